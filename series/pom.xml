@@ -17,5 +17,9 @@
       <groupId>io.skerry</groupId>
       <artifactId>skerry-base</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,131 @@
+package io.skerry.series;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A condition on one label. A missing label has the empty value. Immutable and thread-safe. */
+public final class Matcher {
+  /** The four PromQL match operators. */
+  public enum Type {
+    EQUAL("="),
+    NOT_EQUAL("!="),
+    REGEX("=~"),
+    NOT_REGEX("!~");
+
+    private final String symbol;
+
+    Type(String symbol) {
+      this.symbol = symbol;
+    }
+
+    public String symbol() {
+      return symbol;
+    }
+  }
+
+  private final Type type;
+  private final String name;
+  private final String value;
+  private final byte[] nameBytes;
+  private final boolean onMetricName;
+  private final boolean negated;
+  private final ValuePattern pattern;
+
+  /**
+   * @throws IllegalArgumentException if a regular expression is malformed or too large
+   */
+  public Matcher(Type type, String name, String value) {
+    this.type = type;
+    this.name = name;
+    this.value = value;
+    nameBytes = name.getBytes(UTF_8);
+    onMetricName = name.equals(Labels.METRIC_NAME);
+    negated = type == Type.NOT_EQUAL || type == Type.NOT_REGEX;
+    boolean regex = type == Type.REGEX || type == Type.NOT_REGEX;
+    pattern = regex ? ValuePattern.compile(value) : ValuePattern.anyOf(List.of(value));
+  }
+
+  public static Matcher equal(String name, String value) {
+    return new Matcher(Type.EQUAL, name, value);
+  }
+
+  public static Matcher metric(String metric) {
+    return equal(Labels.METRIC_NAME, metric);
+  }
+
+  public Type type() {
+    return type;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public String value() {
+    return value;
+  }
+
+  /** The label's name in UTF-8. Not a copy. */
+  public byte[] nameBytes() {
+    return nameBytes;
+  }
+
+  public boolean onMetricName() {
+    return onMetricName;
+  }
+
+  /**
+   * The only values that match, as for {@code ="a"} or {@code =~"a|b"}: distinct and none empty, so
+   * an index can look them up. Null if other values, or a missing label, can match.
+   */
+  public @Nullable List<String> requiredValues() {
+    return !negated && pattern instanceof ValuePattern.AnyOf anyOf && !matchesEmpty()
+        ? anyOf.values()
+        : null;
+  }
+
+  /** Whether a series without this label matches. */
+  public boolean matchesEmpty() {
+    return matches(nameBytes, 0, 0);
+  }
+
+  public boolean matches(String labelValue) {
+    byte[] bytes = labelValue.getBytes(UTF_8);
+    return matches(bytes, 0, bytes.length);
+  }
+
+  /** Whether this UTF-8 label value matches. */
+  public boolean matches(byte[] bytes, int offset, int length) {
+    return pattern.matches(bytes, offset, offset + length) != negated;
+  }
+
+  public boolean matches(Labels labels) {
+    return matches(labels.get(name));
+  }
+
+  /** Whether this matcher's label, within a {@link LabelKeys label key}, matches. */
+  public boolean matchesKey(byte[] key, int offset, int length) {
+    long span = LabelKeys.find(key, offset, length, nameBytes);
+    return pattern.matches(key, LabelKeys.start(span), LabelKeys.end(span)) != negated;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Matcher matcher
+        && type == matcher.type
+        && name.equals(matcher.name)
+        && value.equals(matcher.value);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * type.symbol().hashCode() + name.hashCode()) + value.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return Labels.quoteName(name) + type.symbol() + Labels.quote(value);
+  }
+}

@@ -1,0 +1,14 @@
+package io.skerry.series;
+
+/** Lets a query stop a scan that has been cancelled or has passed a limit. */
+@FunctionalInterface
+public interface ScanGuard {
+  /** Never stops a scan. */
+  ScanGuard NONE = () -> {};
+
+  /**
+   * Throws an unchecked exception if the scan must stop. Cheap. Callers check between series, so a
+   * store need only call it before each fetch and inside long loops that yield nothing.
+   */
+  void check();
+}

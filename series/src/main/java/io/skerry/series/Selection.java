@@ -1,0 +1,61 @@
+package io.skerry.series;
+
+import java.util.List;
+
+/**
+ * What a scan asks for.
+ *
+ * @param matchers all must hold; may be empty, which selects everything
+ * @param minNanos inclusive
+ * @param maxNanos inclusive
+ */
+public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Need need) {
+  /** How much of each series the reader needs. A store may always return more of the range. */
+  public enum Need {
+    /** Every point in the range. */
+    ALL_POINTS,
+    /** Only the newest point in the range that is not a string. A stale marker counts as one. */
+    LATEST_NUMBER,
+    /** No points. Whether a series has a point in the range may be judged by its time bounds. */
+    LABELS
+  }
+
+  public Selection {
+    matchers = List.copyOf(matchers);
+  }
+
+  /** Every point ever written to the matching series. */
+  public static Selection of(Matcher... matchers) {
+    return new Selection(List.of(matchers), Long.MIN_VALUE, Long.MAX_VALUE, Need.ALL_POINTS);
+  }
+
+  public Selection withNeed(Need newNeed) {
+    return new Selection(matchers, minNanos, maxNanos, newNeed);
+  }
+
+  /** Whether the matchers on {@code __name__} accept this metric name. */
+  public boolean matchesMetric(String metric) {
+    for (int i = 0; i < matchers.size(); i++) {
+      Matcher matcher = matchers.get(i);
+      if (matcher.onMetricName() && !matcher.matches(metric)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether all the other matchers accept this {@link LabelKeys label key}. */
+  public boolean matchesKey(byte[] key, int offset, int length) {
+    for (int i = 0; i < matchers.size(); i++) {
+      Matcher matcher = matchers.get(i);
+      if (!matcher.onMetricName() && !matcher.matchesKey(key, offset, length)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public boolean matches(SeriesKey key) {
+    return matchesMetric(key.metric()) && matchesKey(key.bytes(), key.offset(), key.length());
+  }
+}

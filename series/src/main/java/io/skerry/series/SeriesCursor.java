@@ -1,0 +1,24 @@
+package io.skerry.series;
+
+/**
+ * A scan that yields each selected series exactly once, in any order.
+ *
+ * <p>The caller pulls, so a scan can be put aside between pages without holding a thread. One
+ * thread uses it at a time, though not always the same one.
+ */
+public interface SeriesCursor extends AutoCloseable {
+  /** Moves to the next series, or returns false at the end. */
+  boolean next();
+
+  /** The current series' identity. Valid until the next call of {@link #next}. */
+  SeriesKey key();
+
+  /**
+   * The current series' points in the time range: never empty, unless only labels were asked for.
+   * Valid until the next call of {@link #next}. The caller may modify them.
+   */
+  Points points();
+
+  @Override
+  default void close() {}
+}

@@ -1,0 +1,49 @@
+package io.skerry.series;
+
+/**
+ * A reusable view of a stored series' identity: its metric name and {@link LabelKeys label key}.
+ */
+public final class SeriesKey {
+  private String metric = "";
+  private byte[] bytes = new byte[0];
+  private int offset;
+  private int length;
+
+  /**
+   * Points this view at a series; nothing is copied. Passing the same {@code String} instance for
+   * the same metric makes comparing names free.
+   */
+  public SeriesKey set(String metric, byte[] bytes, int offset, int length) {
+    this.metric = metric;
+    this.bytes = bytes;
+    this.offset = offset;
+    this.length = length;
+    return this;
+  }
+
+  public String metric() {
+    return metric;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int offset() {
+    return offset;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  /** Decodes the labels, {@code __name__} among them. */
+  public Labels toLabels() {
+    return LabelKeys.decode(metric, bytes, offset, length);
+  }
+
+  @Override
+  public String toString() {
+    return toLabels().toString();
+  }
+}

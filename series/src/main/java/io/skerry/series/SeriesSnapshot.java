@@ -1,0 +1,29 @@
+package io.skerry.series;
+
+import java.util.function.Consumer;
+
+/**
+ * One region's data at one moment. Immutable and safe to read from several threads. Reads may block
+ * on the object store, so they never run on a deciding loop.
+ *
+ * <p>A read that cannot see everything throws; it never returns less.
+ */
+public interface SeriesSnapshot extends AutoCloseable {
+  /** Starts a scan of the series that match and have a point in the selection's time range. */
+  SeriesCursor open(Selection selection, ScanGuard guard);
+
+  /** Reports the label names of the selected series, {@code __name__} too, maybe repeatedly. */
+  default void labelNames(Selection selection, ScanGuard guard, Consumer<String> names) {
+    DistinctLabels.names(this, selection, guard, names);
+  }
+
+  /** Reports the values that one label has among the selected series, maybe repeatedly. */
+  default void labelValues(
+      String name, Selection selection, ScanGuard guard, Consumer<String> values) {
+    DistinctLabels.values(this, name, selection, guard, values);
+  }
+
+  /** Releases the buffers and files that this snapshot pins. Called once, from any thread. */
+  @Override
+  void close();
+}

@@ -1,0 +1,71 @@
+package io.skerry.series;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class MatcherTest {
+  @Test
+  void shortcutsAgreeWithTheRegexEngine() {
+    var random = new Random(1);
+    List<String> patternParts = List.of("a", "b", "é", "|", "\\.", ".*", ".+", "(", ")", "\\", ".");
+    List<String> valueParts = List.of("a", "b", "é", ".", "\n");
+    for (int round = 0; round < 20_000; round++) {
+      String regex = draw(random, patternParts);
+      Pattern reference;
+      try {
+        reference = Pattern.compile(regex, Pattern.DOTALL);
+      } catch (PatternSyntaxException e) {
+        assertThatThrownBy(() -> regex(regex)).isInstanceOf(IllegalArgumentException.class);
+        continue;
+      }
+      String value = draw(random, valueParts);
+      assertThat(regex(regex).matches(value))
+          .as("%s on %s", regex, value)
+          .isEqualTo(reference.matches(value));
+    }
+  }
+
+  @Test
+  void requiredValuesAreKnownOnlyWhenNothingElseMatches() {
+    assertThat(regex("(b|a\\.x|b)").requiredValues()).containsExactly("a.x", "b");
+    assertThat(regex("a|").requiredValues()).isNull();
+    assertThat(new Matcher(Matcher.Type.NOT_EQUAL, "k", "a").requiredValues()).isNull();
+  }
+
+  @Test
+  void refusesPatternsThatExpandWithoutBound() {
+    for (String bomb : List.of("((a{999}){999}){999}", "(([)]{999}){999})", "(".repeat(5000))) {
+      assertThatThrownBy(() -> regex(bomb)).hasMessageContaining("too large");
+    }
+    assertThat(regex("[0-9a-f]{8}-\\d{1,3}").matches("0123abcd-12")).isTrue();
+  }
+
+  @Test
+  void matchesInsideStoredKeys() {
+    Labels labels = Labels.of("z", "x".repeat(300), "__name__", "m", "😀", "1", "\uffee", "2");
+    byte[] key = LabelKeys.encode(labels);
+    assertThat(LabelKeys.decode("m", key, 0, key.length)).isEqualTo(labels);
+    assertThat(labels.name(3)).isEqualTo("😀");
+    assertThat(Matcher.equal("😀", "1").matchesKey(key, 0, key.length)).isTrue();
+    assertThat(Matcher.equal("missing", "").matchesKey(key, 0, key.length)).isTrue();
+    assertThat(Matcher.equal("z", "x").matchesKey(key, 0, key.length)).isFalse();
+  }
+
+  private static Matcher regex(String regex) {
+    return new Matcher(Matcher.Type.REGEX, "k", regex);
+  }
+
+  private static String draw(Random random, List<String> parts) {
+    var text = new StringBuilder();
+    for (int count = random.nextInt(5); count > 0; count--) {
+      text.append(parts.get(random.nextInt(parts.size())));
+    }
+    return text.toString();
+  }
+}
