@@ -1,0 +1,115 @@
+package io.skerry.base.bytes;
+
+import java.nio.charset.StandardCharsets;
+
+/** A cursor over bytes. Reading past the end throws {@link MalformedException}. */
+public final class ByteReader {
+  private byte[] array;
+  private int position;
+  private int end;
+
+  public ByteReader(Slice source) {
+    array = source.array();
+    position = source.offset();
+    end = source.end();
+  }
+
+  public ByteReader(byte[] source) {
+    this(Slice.of(source));
+  }
+
+  /** Points this reader at other bytes. */
+  public void reset(byte[] source, int offset, int length) {
+    array = source;
+    position = offset;
+    end = offset + length;
+  }
+
+  public byte[] array() {
+    return array;
+  }
+
+  /** The offset in {@link #array} of the next byte. */
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+
+  public boolean hasRemaining() {
+    return position < end;
+  }
+
+  /** Steps over {@code count} bytes and returns the offset of the first. */
+  public int skip(int count) {
+    if (count < 0 || count > end - position) {
+      throw new MalformedException("need " + count + " bytes but " + remaining() + " are left");
+    }
+    int start = position;
+    position += count;
+    return start;
+  }
+
+  /** The next byte, from 0 to 255. */
+  public int readByte() {
+    return array[skip(1)] & 0xFF;
+  }
+
+  public int readInt() {
+    return Bytes.getInt(array, skip(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return Bytes.getLong(array, skip(Long.BYTES));
+  }
+
+  public int readVarInt() {
+    long value = readVarLong();
+    if (value >>> 32 != 0) {
+      throw new MalformedException("varint is over 32 bits");
+    }
+    return (int) value;
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedException("varint is over 64 bits");
+  }
+
+  public long readSignedVarLong() {
+    return Bytes.unzigzag(readVarLong());
+  }
+
+  /** A count of things that take a byte or more each, so it is safe to allocate for. */
+  public int readCount() {
+    int count = readVarInt();
+    if (count < 0 || count > remaining()) {
+      throw new MalformedException(
+          "count " + count + " is over the " + remaining() + " bytes left");
+    }
+    return count;
+  }
+
+  /** The next bytes, without a copy. */
+  public Slice read(int length) {
+    return new Slice(array, skip(length), length);
+  }
+
+  public Slice readSized() {
+    return read(readVarInt());
+  }
+
+  public String readString() {
+    int length = readVarInt();
+    return new String(array, skip(length), length, StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,35 @@
+package io.skerry.base.cluster;
+
+import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.env.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Where nodes last said they listen, kept in the object store so that a node needs no list of its
+ * peers. An entry is a hint: its node may be long gone. Calls block.
+ */
+public final class NodeDirectory {
+  private static final StoredFormat<NodeInfo> FORMAT =
+      StoredFormat.of("skerry-node", 1, NodeInfo.class);
+
+  private NodeDirectory() {}
+
+  public static void register(ObjectStore store, NodeInfo node) throws IOException {
+    store.put(prefix(node.role()) + node.id(), FORMAT.encode(node));
+  }
+
+  /** The nodes of one role, sorted by id. */
+  public static List<NodeInfo> list(ObjectStore store, Role role) throws IOException {
+    List<NodeInfo> nodes = new ArrayList<>();
+    for (String key : store.list(prefix(role))) {
+      store.get(key).map(FORMAT::decode).ifPresent(nodes::add);
+    }
+    return nodes;
+  }
+
+  private static String prefix(Role role) {
+    return "nodes/" + role.label() + "/";
+  }
+}

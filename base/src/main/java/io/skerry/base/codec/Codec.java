@@ -1,0 +1,42 @@
+package io.skerry.base.codec;
+
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
+
+/** Turns values into bytes and back. Reading bad bytes throws {@link MalformedException}. */
+public interface Codec<T> {
+  void write(T value, ByteWriter out);
+
+  T read(ByteReader in);
+
+  /**
+   * The codec of a record, or of a sealed interface whose records carry a {@link Tag}.
+   *
+   * <p>Components are coded in order. They may be {@code boolean}, {@code int}, {@code long},
+   * {@code double}, their boxes, {@code String}, enums, {@link Slice} (read without a copy), {@code
+   * byte[]}, {@code int[]}, {@code long[]}, {@code double[]}, further records and sealed
+   * interfaces, and {@code List}, {@code Map} and {@code Optional} of these. None may be null, and
+   * a list may not hold records without components.
+   */
+  @SuppressWarnings("unchecked")
+  static <T> Codec<T> of(Class<T> type) {
+    return (Codec<T>) DerivedCodecs.forClass(type);
+  }
+
+  default byte[] encode(T value) {
+    ByteWriter out = new ByteWriter();
+    write(value, out);
+    return out.toArray();
+  }
+
+  default T decode(Slice bytes) {
+    ByteReader in = new ByteReader(bytes);
+    T value = read(in);
+    if (in.hasRemaining()) {
+      throw new MalformedException(in.remaining() + " bytes follow the value");
+    }
+    return value;
+  }
+}

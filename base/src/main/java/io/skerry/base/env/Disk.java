@@ -1,0 +1,27 @@
+package io.skerry.base.env;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * One flat directory of local files. Calls block and may come from any thread.
+ *
+ * <p>A crash may undo any create, rename or delete since the last {@link #syncDirectory}.
+ */
+public interface Disk {
+  /** Opens a file for reading and writing, creating it if needed. */
+  DiskFile open(String name) throws IOException;
+
+  /** The names of all files, sorted. */
+  List<String> list() throws IOException;
+
+  /** Atomically replaces {@code to}. */
+  void rename(String from, String to) throws IOException;
+
+  /** Deletes a file if it exists. Those who have it open can still read it. */
+  void delete(String name) throws IOException;
+
+  void syncDirectory() throws IOException;
+
+  long freeBytes() throws IOException;
+}

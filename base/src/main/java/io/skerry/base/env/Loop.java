@@ -1,0 +1,61 @@
+package io.skerry.base.env;
+
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The one thread on which a node decides. Every callback runs on it, never inside the call that
+ * asked for it. A callback that throws ends the process.
+ *
+ * <p>Only {@link #post} and the two clocks may be used from other threads.
+ */
+public interface Loop {
+  /** Monotonic time from an arbitrary origin. It may jump ahead, so it proves nothing. */
+  long nowNanos();
+
+  /** Time since 1970. It may jump either way. */
+  long wallMillis();
+
+  RandomGenerator random();
+
+  Timer after(Duration delay, Runnable task);
+
+  /** Runs a task soon. Tasks from one thread run in order. */
+  void post(Runnable task);
+
+  /** Runs a task once the events at hand are handled, and before what they sent is flushed. */
+  void atTurnEnd(Runnable task);
+
+  /**
+   * Runs a job on another thread, then one of the callbacks here. Jobs run in any order, so the
+   * caller orders and bounds them.
+   */
+  <T> void offload(Pool pool, Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure);
+
+  /** Runs a task again and again, with {@code period} between runs. */
+  default Timer every(Duration period, Runnable task) {
+    return new RepeatingTimer(this, period, task);
+  }
+
+  /** A task that has been scheduled. */
+  interface Timer {
+    /** After this the task does not run. */
+    void cancel();
+  }
+
+  /** Kinds of work, each with threads of its own so that none starves another. */
+  enum Pool {
+    /** Local writes and syncs that an acknowledgement waits for. */
+    JOURNAL,
+    /** Short blocking calls to the disk or the object store. */
+    IO,
+    /** Writing buffers to files. */
+    FLUSH,
+    /** Compaction and clean-up. */
+    BACKGROUND,
+    /** Scans for queries. */
+    QUERY
+  }
+}

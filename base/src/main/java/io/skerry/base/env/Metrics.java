@@ -1,0 +1,34 @@
+package io.skerry.base.env;
+
+/**
+ * What a node tells its operators. Labels alternate name and value. Asking twice for one name and
+ * labels gives the same instrument, and instruments may be used from any thread.
+ */
+public interface Metrics {
+  /** A count, with a name such as {@code skerry_log_fenced_total}. */
+  Counter counter(String name, String help, String... labels);
+
+  Gauge gauge(String name, String help, String... labels);
+
+  /** A histogram of durations, with a name that ends in {@code _seconds}. */
+  Durations durations(String name, String help, String... labels);
+
+  /** A number that only rises. */
+  interface Counter {
+    void add(long amount);
+
+    default void increment() {
+      add(1);
+    }
+  }
+
+  /** A number that is set. */
+  interface Gauge {
+    void set(double value);
+  }
+
+  /** How long something takes. */
+  interface Durations {
+    void recordNanos(long nanos);
+  }
+}

@@ -1,0 +1,34 @@
+package io.skerry.base.env;
+
+/**
+ * Messages between nodes, used on the {@link Loop} only. A message arrives whole or not at all, but
+ * may be lost, late, doubled or out of order.
+ */
+public interface Network {
+  /** The largest encoded message. */
+  int MAX_MESSAGE_BYTES = 128 << 20;
+
+  /** Starts to speak a protocol. A process opens each protocol once. */
+  <M> Channel<M> open(Protocol<M> protocol, Receiver<M> receiver);
+
+  /** The sending side of a protocol. */
+  interface Channel<M> {
+    /**
+     * Encodes the message now, so its slices may be reused on return. It is dropped if the peer
+     * cannot be reached or its queue is full.
+     */
+    void send(Address to, M message);
+  }
+
+  /** The receiving side of a protocol. */
+  interface Receiver<M> {
+    /** The message's slices are the receiver's to keep; nothing else writes to them. */
+    void onMessage(Address from, M message);
+
+    /**
+     * A hint that the connection to a peer broke or was refused, and messages may be lost. It can
+     * come for any peer, often, or never.
+     */
+    default void onDisconnect(Address peer) {}
+  }
+}

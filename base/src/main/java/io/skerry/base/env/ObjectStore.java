@@ -1,0 +1,31 @@
+package io.skerry.base.env;
+
+import io.skerry.base.bytes.Slice;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The cluster's shared store of whole objects, under keys such as {@code a/b/c}. Calls block and
+ * may come from any thread.
+ *
+ * <p>A change that returns is atomic, durable and visible to all. One that throws has an unknown
+ * outcome: it may have happened, or may still happen later.
+ */
+public interface ObjectStore {
+  void put(String key, Slice content) throws IOException;
+
+  /** Stores the object unless the key exists, and says whether it did. */
+  boolean putIfAbsent(String key, Slice content) throws IOException;
+
+  Optional<byte[]> get(String key) throws IOException;
+
+  /** Reads exactly this range, or throws. */
+  byte[] getRange(String key, long offset, int length) throws IOException;
+
+  /** All keys under a prefix that ends in a slash, at any depth, whole and sorted. */
+  List<String> list(String prefix) throws IOException;
+
+  /** Deletes an object if it exists. */
+  void delete(String key) throws IOException;
+}

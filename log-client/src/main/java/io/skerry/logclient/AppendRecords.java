@@ -1,0 +1,71 @@
+package io.skerry.logclient;
+
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+
+/** A cursor over packed appends: region, epoch, sequence and length as varints, then the entry. */
+public final class AppendRecords {
+  private final ByteReader in = new ByteReader(Slice.EMPTY);
+  private int recordOffset;
+  private int region;
+  private long epoch;
+  private long sequence;
+  private int entryOffset;
+
+  public static void write(ByteWriter out, int region, long epoch, long sequence, Slice entry) {
+    out.writeVarInt(region);
+    out.writeVarLong(epoch);
+    out.writeVarLong(sequence);
+    out.writeSized(entry);
+  }
+
+  public void reset(Slice records) {
+    in.reset(records.array(), records.offset(), records.length());
+  }
+
+  public boolean next() {
+    if (!in.hasRemaining()) {
+      return false;
+    }
+    recordOffset = in.position();
+    region = in.readVarInt();
+    epoch = in.readVarLong();
+    sequence = in.readVarLong();
+    entryOffset = in.skip(in.readVarInt());
+    return true;
+  }
+
+  public int region() {
+    return region;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public long sequence() {
+    return sequence;
+  }
+
+  /** The array that the offsets point into. */
+  public byte[] array() {
+    return in.array();
+  }
+
+  public int recordOffset() {
+    return recordOffset;
+  }
+
+  public int recordLength() {
+    return in.position() - recordOffset;
+  }
+
+  public int entryOffset() {
+    return entryOffset;
+  }
+
+  public int entryLength() {
+    return in.position() - entryOffset;
+  }
+}

@@ -1,0 +1,91 @@
+package io.skerry.logclient;
+
+import io.skerry.base.bytes.Slice;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The log as a storage node or controller uses it, on its loop.
+ *
+ * <p>Each call is repeated, across elections and outages, until it has a definite answer. Callbacks
+ * never run inside the call. The caller bounds what it has outstanding and keeps its own deadlines.
+ */
+public interface Log {
+  /** A region's committed state, which may be out of date on arrival. */
+  Call describe(int region, Consumer<RegionState> onState);
+
+  /**
+   * Tries to take the epoch after {@code expectedEpoch}. A cancelled claim may still take effect. A
+   * process is given a writer for an epoch only once.
+   */
+  Call claim(
+      int region, long expectedEpoch, WriterListener listener, Consumer<ClaimResult> onResult);
+
+  /** The regions' epochs, in order, as of some moment after this call. */
+  Call confirm(int[] regions, Consumer<long[]> onEpochs);
+
+  /**
+   * Reads the next entries of a region: at least one if there is one, and about {@code maxBytes}.
+   */
+  Call read(int region, long fromSequence, int maxBytes, Consumer<Page> onPage);
+
+  /** As {@link #read}, but if all is as in {@code known}, waits up to a few seconds for news. */
+  Call tail(int region, long fromSequence, int maxBytes, RegionState known, Consumer<Page> onPage);
+
+  /** Whether the topic is close to full or has stopped answering, so new writes should wait. */
+  boolean congested(int topic);
+
+  /** A call that has not been answered yet. */
+  interface Call {
+    /** After this the callback does not run. */
+    void cancel();
+  }
+
+  /**
+   * Consecutive committed entries from the sequence asked for. If there are none and the state's
+   * checkpoint covers that sequence, the reader must go on from the checkpoint.
+   */
+  record Page(RegionState state, List<Slice> entries) {}
+
+  /** How a claim ended. */
+  sealed interface ClaimResult {
+    /** The region is ours. Entries before {@code state.nextSequence()} are the old leaders'. */
+    record Won(RegionState state, RegionWriter writer) implements ClaimResult {}
+
+    /** The epoch was not the expected one. */
+    record Lost(RegionState state) implements ClaimResult {}
+  }
+
+  /** The right to write one region for one epoch. */
+  interface RegionWriter {
+    long epoch();
+
+    /** Copies the entry, sends it with its neighbours and returns its sequence. */
+    long append(Slice entry);
+
+    /**
+     * Publishes the checkpoint after the current one, whose sequence must be committed. One at a
+     * time. If the writer is fenced first, {@code onCommitted} never runs and the outcome is
+     * unknown.
+     */
+    void publish(Checkpoint checkpoint, Runnable onCommitted);
+
+    /** Ends all callbacks. What was sent may still commit. */
+    void close();
+  }
+
+  /** What happens to a {@link RegionWriter}. */
+  interface WriterListener {
+    /** Every entry up to this sequence is durable. */
+    void onCommitted(long sequence);
+
+    /**
+     * A later epoch has begun, and the writer is closed. Entries not reported as committed may or
+     * may not be in the log.
+     */
+    void onFenced(RegionState state);
+
+    /** The region's unflushed entries keep the log from trimming. */
+    void onFlushWanted();
+  }
+}

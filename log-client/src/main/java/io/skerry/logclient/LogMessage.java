@@ -1,0 +1,117 @@
+package io.skerry.logclient;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.codec.Tag;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Protocol;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Messages between a log node and its clients.
+ *
+ * <p>Any request may be repeated, and a log node may drop any. Every answer, a refusal too, tells
+ * only of committed state, as of the request's place in the log or later.
+ */
+public sealed interface LogMessage {
+  Protocol<LogMessage> PROTOCOL = Protocol.of(1, LogMessage.class);
+
+  /** For a topic's leader. Other nodes answer with a {@link Redirect}. */
+  sealed interface Request extends LogMessage {
+    int topic();
+
+    long id();
+  }
+
+  /** The answer to the request with the same id. */
+  sealed interface Reply extends LogMessage {
+    int topic();
+
+    long id();
+  }
+
+  /**
+   * Adds {@link AppendRecords}, each judged alone. One at the region's epoch is stored if it has
+   * the next sequence, and counts as stored already if it has an earlier one. Others are refused.
+   */
+  @Tag(1)
+  record Append(int topic, long id, Slice records) implements Request {}
+
+  /**
+   * Raises the epoch by one and sets the owner, if the epoch is as expected. Gets a {@link State}.
+   */
+  @Tag(2)
+  record Claim(int topic, long id, int region, long expectedEpoch, Owner owner)
+      implements Request {}
+
+  /**
+   * Replaces the checkpoint, if the epoch is current, the version is the next, and the sequence is
+   * appended and does not go back. Gets a {@link State}.
+   */
+  @Tag(3)
+  record Publish(int topic, long id, int region, long epoch, Checkpoint checkpoint)
+      implements Request {}
+
+  /** Asks for the regions' epochs, backed by a quorum round that began after this arrived. */
+  @Tag(4)
+  record Confirm(int topic, long id, int[] regions) implements Request {}
+
+  /**
+   * Asks for one region's entries, up to {@code maxBytes} but at least one; with {@code maxBytes}
+   * 0, for its state alone. If there is no such entry yet and the epoch and checkpoint version are
+   * the known ones, the answer waits up to {@code waitMillis} for a change.
+   */
+  @Tag(5)
+  record Read(
+      int topic,
+      long id,
+      int region,
+      long fromSequence,
+      int maxBytes,
+      int waitMillis,
+      long knownEpoch,
+      long knownCheckpointVersion)
+      implements Request {}
+
+  /** Every record is committed, but for some of those of the refused regions. */
+  @Tag(10)
+  record Appended(int topic, long id, List<Refusal> refusals) implements Reply {}
+
+  /** A region whose records met another epoch or left a gap. */
+  record Refusal(int region, RegionState state) {}
+
+  /** The region's state once the request was judged, which shows whether it took effect. */
+  @Tag(11)
+  record State(int topic, long id, RegionState state) implements Reply {}
+
+  /** The epochs, in the order asked. */
+  @Tag(12)
+  record Confirmed(int topic, long id, long[] epochs) implements Reply {}
+
+  /**
+   * Consecutive entries from the sequence asked for, each as a varint length and its bytes. There
+   * are none if that sequence is trimmed, which {@code state} then shows by its checkpoint.
+   */
+  @Tag(13)
+  record Entries(int topic, long id, RegionState state, Slice entries) implements Reply {}
+
+  /** The node does not lead the topic; this is what it knows of who does. */
+  @Tag(14)
+  record Redirect(int topic, long id, Optional<Address> leader, List<Address> replicas)
+      implements Reply {}
+
+  /** To owners, repeatedly: these regions pin a topic that is over its budget. */
+  @Tag(20)
+  record FlushWanted(int topic, int[] regions) implements LogMessage {}
+
+  /**
+   * To owners, several times a second while it holds: the topic is close to full, so admit no new
+   * writes. What was admitted is still appended.
+   */
+  @Tag(21)
+  record Pressure(int topic) implements LogMessage {}
+
+  /** To owners, from a new leader, so that they need not search for it. */
+  @Tag(22)
+  record Leading(int topic) implements LogMessage {}
+}

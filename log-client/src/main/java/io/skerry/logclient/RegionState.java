@@ -1,0 +1,9 @@
+package io.skerry.logclient;
+
+/**
+ * What a topic has committed about one region. The log holds its entries from {@code
+ * checkpoint.sequence() + 1} to {@code nextSequence - 1}.
+ */
+public record RegionState(long epoch, Owner owner, long nextSequence, Checkpoint checkpoint) {
+  public static final RegionState INITIAL = new RegionState(0, Owner.NONE, 1, Checkpoint.NONE);
+}
