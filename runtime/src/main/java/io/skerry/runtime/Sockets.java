@@ -1,0 +1,65 @@
+package io.skerry.runtime;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+
+/** The one place that picks Netty's transport: epoll on Linux, NIO elsewhere. */
+public final class Sockets {
+  private static final boolean EPOLL = Epoll.isAvailable();
+  private static final int BACKLOG = 4096;
+
+  private Sockets() {}
+
+  /** Daemon event loops, each started when first used. */
+  public static EventLoopGroup newEventLoops(String name, int threads) {
+    return new MultiThreadIoEventLoopGroup(
+        threads,
+        new DefaultThreadFactory(name, true),
+        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** The class of outgoing connections that suits {@link #newEventLoops}. */
+  public static Class<? extends SocketChannel> clientChannel() {
+    return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  /**
+   * Starts to listen. Must not be called on one of the bootstrap's event loops.
+   *
+   * @throws StartupException if the address is taken or is not this machine's
+   */
+  public static Channel listen(ServerBootstrap bootstrap, InetSocketAddress address) {
+    ChannelFuture bound =
+        bootstrap
+            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      String cause = String.valueOf(bound.cause().getMessage());
+      throw new StartupException(
+          "cannot listen on %s:%d: %s"
+              .formatted(
+                  address.getHostString(),
+                  address.getPort(),
+                  cause.substring(cause.lastIndexOf(':') + 1).strip()));
+    }
+    return bound.channel();
+  }
+}

@@ -1,0 +1,54 @@
+package io.skerry.runtime.http;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The memory that all of a server's unfinished request bodies share. Thread-safe. */
+final class BodyBudget {
+  private static final long SHED_INTERVAL_NANOS = 100_000_000;
+
+  private final HttpLimits limits;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong lastShedNanos = new AtomicLong(System.nanoTime() - SHED_INTERVAL_NANOS);
+  private final Set<BodyBuffer> holders = ConcurrentHashMap.newKeySet();
+
+  BodyBudget(HttpLimits limits) {
+    this.limits = limits;
+  }
+
+  /**
+   * Takes bytes if there are enough. Shedding starts at three quarters, so that prompt senders
+   * still find room while the slow ones are being turned out.
+   */
+  boolean reserve(BodyBuffer holder, int bytes) {
+    long used = usedBytes.addAndGet(bytes);
+    if (used > limits.bodyBudgetBytes() / 4 * 3) {
+      shedSlowBodies();
+    }
+    if (used > limits.bodyBudgetBytes()) {
+      usedBytes.addAndGet(-bytes);
+      return false;
+    }
+    holders.add(holder);
+    return true;
+  }
+
+  void release(BodyBuffer holder, int bytes) {
+    holders.remove(holder);
+    usedBytes.addAndGet(-bytes);
+  }
+
+  long usedBytes() {
+    return usedBytes.get();
+  }
+
+  private void shedSlowBodies() {
+    long now = System.nanoTime();
+    long last = lastShedNanos.get();
+    if (now - last >= SHED_INTERVAL_NANOS && lastShedNanos.compareAndSet(last, now)) {
+      long startedBefore = now - limits.slowBody().toNanos();
+      holders.forEach(holder -> holder.shedIfStartedBefore(startedBefore));
+    }
+  }
+}

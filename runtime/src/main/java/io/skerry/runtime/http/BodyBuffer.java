@@ -1,0 +1,78 @@
+package io.skerry.runtime.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers one request's body in a pooled array. Room follows the bytes that really arrived, so
+ * announcing a large body costs a client's neighbours nothing.
+ */
+final class BodyBuffer {
+  private static final int GROWTH = 4;
+  private static final HttpExchange.Body EMPTY = new HttpExchange.Body(new byte[0], 0, 0);
+
+  private final BodyBudget budget;
+  private final int limitBytes;
+  private final Runnable shed;
+  private final long startedNanos = System.nanoTime();
+  private @Nullable ByteBuf bytes;
+
+  /**
+   * Starts empty.
+   *
+   * @param limitBytes the announced length, or else the route's limit
+   * @param shed refuses the request; called from any thread
+   */
+  BodyBuffer(BodyBudget budget, int limitBytes, Runnable shed) {
+    this.budget = budget;
+    this.limitBytes = limitBytes;
+    this.shed = shed;
+  }
+
+  /** Copies a part in, or throws the refusal. */
+  void append(ByteBuf part) {
+    if (!part.isReadable()) {
+      return;
+    }
+    long needed = (long) part.readableBytes() + (bytes == null ? 0 : bytes.readableBytes());
+    if (needed > limitBytes) {
+      throw tooLarge(limitBytes);
+    }
+    if (bytes == null || needed > bytes.capacity()) {
+      int capacity = (int) Math.min(limitBytes, needed * GROWTH);
+      if (!budget.reserve(this, capacity - (bytes == null ? 0 : bytes.capacity()))) {
+        throw new HttpException(503, "too many request bodies are arriving at once");
+      }
+      bytes =
+          bytes == null
+              ? PooledByteBufAllocator.DEFAULT.heapBuffer(capacity)
+              : bytes.capacity(capacity);
+    }
+    bytes.writeBytes(part);
+  }
+
+  static HttpException tooLarge(int limitBytes) {
+    return new HttpException(413, "the body is over the limit of " + limitBytes + " bytes");
+  }
+
+  HttpExchange.Body view() {
+    return bytes == null
+        ? EMPTY
+        : new HttpExchange.Body(bytes.array(), bytes.arrayOffset(), bytes.readableBytes());
+  }
+
+  void shedIfStartedBefore(long nanos) {
+    if (startedNanos - nanos < 0) {
+      shed.run();
+    }
+  }
+
+  void release() {
+    if (bytes != null) {
+      budget.release(this, bytes.capacity());
+      bytes.release();
+      bytes = null;
+    }
+  }
+}

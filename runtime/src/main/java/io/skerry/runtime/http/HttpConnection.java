@@ -1,0 +1,349 @@
+package io.skerry.runtime.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Locale;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves one connection's requests, one at a time and in order. All state belongs to the channel's
+ * event loop. The socket is still read while a handler works, to notice a client that leaves, but
+ * no further once a pipelined request is waiting.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+  private static final Duration NO_DEADLINE = Duration.ofDays(365);
+
+  /** The request in hand. It is over once it is both received and its answer written. */
+  private static final class Call {
+    final HttpExchange exchange;
+    final HttpVersion version;
+    @Nullable Route route;
+
+    /** Null once the body is unwanted. */
+    @Nullable BodyBuffer body;
+
+    boolean keepAlive;
+    boolean received;
+    boolean written;
+
+    Call(HttpExchange exchange, HttpRequest request) {
+      this.exchange = exchange;
+      this.version = request.protocolVersion();
+      this.keepAlive = HttpUtil.isKeepAlive(request);
+    }
+
+    void dropBody() {
+      if (body != null) {
+        body.release();
+        body = null;
+      }
+    }
+  }
+
+  private final HttpServer server;
+  private final SocketChannel channel;
+  private final InetSocketAddress client;
+  private final ArrayDeque<HttpObject> pipelined = new ArrayDeque<>(0);
+  private @Nullable Call call;
+  private @Nullable Future<?> deadlineCheck;
+  private long deadlineNanos;
+  private boolean resuming;
+
+  HttpConnection(HttpServer server, SocketChannel channel) {
+    this.server = server;
+    this.channel = channel;
+    this.client = channel.remoteAddress();
+  }
+
+  InetSocketAddress client() {
+    return client;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    allow(server.limits().idle());
+    long period = server.limits().transfer().toNanos() / 6;
+    deadlineCheck =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(this::checkDeadline, period, period, NANOSECONDS);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if ((call != null && call.received) || !pipelined.isEmpty()) {
+      pipelined.add((HttpObject) message);
+      channel.config().setAutoRead(false);
+    } else {
+      accept((HttpObject) message);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (deadlineCheck != null) {
+      deadlineCheck.cancel(false);
+    }
+    pipelined.forEach(ReferenceCountUtil::release);
+    pipelined.clear();
+    Call last = call;
+    if (last != null) {
+      call = null;
+      last.dropBody();
+      server.requestEnded();
+      last.exchange.markClientLeft();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("closing the connection from {}", client, cause);
+    close();
+  }
+
+  private void accept(HttpObject part) {
+    if (!channel.isActive()) {
+      ReferenceCountUtil.release(part);
+      return;
+    }
+    if (part instanceof HttpRequest request) {
+      call = new Call(new HttpExchange(this, request), request);
+      server.requestBegan();
+      allow(server.limits().transfer());
+    }
+    Call current = call;
+    try {
+      if (current != null) {
+        advance(current, part);
+      }
+    } catch (HttpException refusal) {
+      refuse(requireNonNull(current), refusal.status(), String.valueOf(refusal.getMessage()));
+    } catch (RuntimeException bug) {
+      LOG.error("{} failed", requireNonNull(current).exchange.path(), bug);
+      refuse(current, 500, "internal error: " + bug);
+    } finally {
+      ReferenceCountUtil.release(part);
+    }
+    if (current != null) {
+      endIfOver(current);
+    }
+  }
+
+  private void advance(Call current, HttpObject part) {
+    if (part.decoderResult().isFailure()) {
+      // The decoder has lost its place, so nothing more can be read from this connection.
+      current.received = true;
+      current.keepAlive = false;
+      throw malformed(part.decoderResult().cause());
+    }
+    if (part instanceof HttpRequest request) {
+      begin(current, request);
+    }
+    if (part instanceof HttpContent content) {
+      current.received = part instanceof LastHttpContent;
+      if (current.body != null) {
+        current.body.append(content.content());
+        if (current.received) {
+          dispatch(current, requireNonNull(current.route), current.body.view());
+        }
+      }
+    }
+  }
+
+  private void begin(Call current, HttpRequest request) {
+    // A client that waits for leave to send its body may never send it after a refusal, so until
+    // that leave is given, an answer also ends the connection.
+    boolean waitsForLeave = HttpUtil.is100ContinueExpected(request);
+    boolean keepAlive = current.keepAlive;
+    current.keepAlive = keepAlive && !waitsForLeave;
+
+    Route route = server.admit(current.exchange);
+    long announced = HttpUtil.getContentLength(request, -1L);
+    if (announced > route.maxBodyBytes()) {
+      throw BodyBuffer.tooLarge(route.maxBodyBytes());
+    }
+    route.beforeBody().handle(current.exchange);
+    if (current.exchange.answered()) {
+      return;
+    }
+    current.keepAlive = keepAlive;
+    current.route = route;
+    current.body =
+        new BodyBuffer(
+            server.bodyBudget(),
+            announced < 0 ? route.maxBodyBytes() : (int) announced,
+            () -> channel.eventLoop().execute(() -> shed(current)));
+    if (waitsForLeave) {
+      var _ =
+          channel.writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void dispatch(Call current, Route route, HttpExchange.Body body) {
+    HttpExchange exchange = current.exchange;
+    allow(NO_DEADLINE);
+    if (route.form() && isForm(exchange.header("content-type"))) {
+      exchange.addParameters(new String(body.array(), body.offset(), body.length(), UTF_8));
+    }
+    exchange.setBody(body);
+    try {
+      route.handler().handle(exchange);
+    } finally {
+      exchange.setBody(null);
+      current.dropBody();
+    }
+  }
+
+  private void shed(Call current) {
+    if (current.body != null) {
+      refuse(current, 503, "the body is arriving too slowly");
+    }
+  }
+
+  private static void refuse(Call current, int status, String message) {
+    current.dropBody();
+    current.exchange.fail(status, message);
+  }
+
+  /** Sends a whole answer. Called from any thread. */
+  void send(HttpResponse response) {
+    onLoop(
+        () -> {
+          markKeepAlive(response);
+          writeLast(response);
+        });
+  }
+
+  /** Sends the head of a streamed answer. Called from any thread. */
+  ResponseStream stream(HttpResponse head) {
+    onLoop(
+        () -> {
+          markKeepAlive(head);
+          var _ = channel.writeAndFlush(head);
+        });
+    return new ResponseStream(
+        channel,
+        server.limits().transfer(),
+        () -> onLoop(() -> writeLast(LastHttpContent.EMPTY_LAST_CONTENT)));
+  }
+
+  private void markKeepAlive(HttpResponse head) {
+    if (call != null) {
+      call.keepAlive &= !server.closing();
+      HttpUtil.setKeepAlive(head.headers(), call.version, call.keepAlive);
+    }
+  }
+
+  private void writeLast(HttpObject last) {
+    Call current = call;
+    if (current == null) {
+      return;
+    }
+    allow(server.limits().transfer());
+    var _ =
+        channel
+            .writeAndFlush(last)
+            .addListener(
+                write -> {
+                  if (write.isSuccess()) {
+                    current.written = true;
+                    endIfOver(current);
+                  } else {
+                    close();
+                  }
+                });
+  }
+
+  /**
+   * After an early refusal the rest of the body is still read and dropped, since closing on unread
+   * bytes resets the connection and can destroy the answer.
+   */
+  private void endIfOver(Call current) {
+    if (!current.equals(call) || !current.received || !current.written) {
+      return;
+    }
+    call = null;
+    server.requestEnded();
+    allow(server.limits().idle());
+    if (!current.keepAlive) {
+      close();
+    } else if (!pipelined.isEmpty() && !resuming) {
+      resuming = true;
+      channel.eventLoop().execute(this::resume);
+    }
+  }
+
+  private void resume() {
+    while (!pipelined.isEmpty() && (call == null || !call.received)) {
+      accept(pipelined.remove());
+    }
+    resuming = false;
+    channel.config().setAutoRead(pipelined.isEmpty());
+  }
+
+  private void allow(Duration time) {
+    deadlineNanos = System.nanoTime() + time.toNanos();
+  }
+
+  private void checkDeadline() {
+    if (System.nanoTime() - deadlineNanos > 0) {
+      if (call != null) {
+        call.keepAlive = false;
+        shed(call);
+      }
+      close();
+    }
+  }
+
+  private void onLoop(Runnable action) {
+    if (channel.eventLoop().inEventLoop()) {
+      action.run();
+    } else {
+      channel.eventLoop().execute(action);
+    }
+  }
+
+  private void close() {
+    var _ = channel.close();
+  }
+
+  private static boolean isForm(@Nullable String contentType) {
+    return contentType != null
+        && contentType.toLowerCase(Locale.ROOT).startsWith("application/x-www-form-urlencoded");
+  }
+
+  private static HttpException malformed(Throwable cause) {
+    String limit = " over the limit of " + HttpLimits.HEAD_BYTES + " bytes";
+    return switch (cause) {
+      case TooLongHttpLineException _ ->
+          new HttpException(414, "the URL is" + limit + "; use POST");
+      case TooLongHttpHeaderException _ -> new HttpException(431, "the headers are" + limit);
+      default -> new HttpException(400, "malformed HTTP: " + cause.getMessage());
+    };
+  }
+}

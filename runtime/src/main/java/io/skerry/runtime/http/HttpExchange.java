@@ -1,0 +1,216 @@
+package io.skerry.runtime.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.JsonStringEncoder;
+
+/**
+ * One request and its answer. It may be handed to any thread, except that {@link #body} is valid
+ * only while the handler runs. The first answer wins and later ones are ignored.
+ */
+public final class HttpExchange {
+  /** The content type of JSON answers. */
+  public static final String JSON = "application/json";
+
+  private static final int MAX_PARAMETERS = 10_000;
+
+  /** A view of a pooled array that is reused as soon as the handler returns. */
+  public record Body(byte[] array, int offset, int length) {}
+
+  private final HttpConnection connection;
+  private final HttpRequest request;
+  private final HttpHeaders responseHeaders =
+      DefaultHttpHeadersFactory.headersFactory().newHeaders();
+  private final Map<String, List<String>> parameters = new LinkedHashMap<>();
+  private final AtomicBoolean answered = new AtomicBoolean();
+  private final CompletableFuture<Boolean> left = new CompletableFuture<>();
+  private String path = "";
+  private Map<String, String> pathVariables = Map.of();
+  private @Nullable Body body;
+
+  HttpExchange(HttpConnection connection, HttpRequest request) {
+    this.connection = connection;
+    this.request = request;
+  }
+
+  public String method() {
+    return request.method().name();
+  }
+
+  /** The path as sent, without the query. */
+  public String path() {
+    return path;
+  }
+
+  /** The decoded segment that matched {@code {name}} in the route's path. */
+  public String pathVariable(String name) {
+    String value = pathVariables.get(name);
+    if (value == null) {
+      throw new IllegalArgumentException("the route has no variable " + name);
+    }
+    return value;
+  }
+
+  /** The first value of a parameter. */
+  public @Nullable String parameter(String name) {
+    List<String> values = parameters.get(name);
+    return values == null ? null : values.getFirst();
+  }
+
+  /** Every value of a parameter, those of the URL before those of a form. */
+  public List<String> parameters(String name) {
+    return parameters.getOrDefault(name, List.of());
+  }
+
+  /** The first value of a request header, whatever the case of its name. */
+  public @Nullable String header(String name) {
+    return request.headers().get(name);
+  }
+
+  /** The client's end of the connection. */
+  public InetSocketAddress client() {
+    return connection.client();
+  }
+
+  /** The body as sent, still compressed if it was. */
+  public Body body() {
+    if (body == null) {
+      throw new IllegalStateException("the body is valid only while the handler runs");
+    }
+    return body;
+  }
+
+  /** Sets a header of the coming answer. Call it on the thread that then answers. */
+  public HttpExchange setHeader(String name, String value) {
+    if (!answered.get()) {
+      responseHeaders.set(name, value);
+    }
+    return this;
+  }
+
+  /** Answers with no body. */
+  public void respond(int status) {
+    send(status, null, new byte[0]);
+  }
+
+  /** Answers with a body, which the caller must not change afterwards. */
+  public void respond(int status, String contentType, byte[] content) {
+    send(status, contentType, content);
+  }
+
+  /** Answers with text in UTF-8. */
+  public void respond(int status, String contentType, String content) {
+    send(status, contentType, content.getBytes(UTF_8));
+  }
+
+  /** Answers {@code {"status":"error","error":message}}. */
+  public void fail(int status, String message) {
+    StringBuilder json = new StringBuilder("{\"status\":\"error\",\"error\":\"");
+    JsonStringEncoder.getInstance().quoteAsString(message, json);
+    respond(status, JSON, json.append("\"}\n").toString());
+  }
+
+  /** Starts a chunked answer, to be written from a thread that may block. */
+  public ResponseStream stream(int status, String contentType) {
+    if (!answered.compareAndSet(false, true)) {
+      throw new IllegalStateException("the request is already answered");
+    }
+    responseHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+    return connection.stream(
+        new DefaultHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), responseHeaders));
+  }
+
+  public boolean answered() {
+    return answered.get();
+  }
+
+  /** Whether the connection closed before the answer was complete. */
+  public boolean clientLeft() {
+    return left.isDone();
+  }
+
+  /** Runs a brief action when {@link #clientLeft} turns true, or at once if it has. */
+  public void onClientLeft(Runnable action) {
+    var _ = left.thenRun(action);
+  }
+
+  private void send(int status, @Nullable String contentType, byte[] content) {
+    if (!answered.compareAndSet(false, true)) {
+      return;
+    }
+    if (contentType != null) {
+      responseHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
+      responseHeaders.set("x-content-type-options", "nosniff");
+    }
+    if (status == 503 && !responseHeaders.contains(HttpHeaderNames.RETRY_AFTER)) {
+      responseHeaders.setInt(HttpHeaderNames.RETRY_AFTER, 1);
+    }
+    responseHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
+    connection.send(
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(status),
+            Unpooled.wrappedBuffer(content),
+            responseHeaders,
+            EmptyHttpHeaders.INSTANCE));
+  }
+
+  /** Splits the target. Netty reads it as Latin-1, while clients that skip escaping send UTF-8. */
+  void parseTarget() {
+    String target = new String(request.uri().getBytes(ISO_8859_1), UTF_8);
+    int query = target.indexOf('?');
+    path = query < 0 ? target : target.substring(0, query);
+    if (query >= 0) {
+      addParameters(target.substring(query + 1));
+    }
+  }
+
+  void addParameters(String encoded) {
+    Map<String, List<String>> decoded;
+    try {
+      decoded = new QueryStringDecoder(encoded, UTF_8, false, MAX_PARAMETERS, true).parameters();
+    } catch (IllegalArgumentException badEscape) {
+      throw new HttpException(400, "a parameter has a bad percent escape");
+    }
+    if (decoded.values().stream().mapToInt(List::size).sum() >= MAX_PARAMETERS) {
+      throw new HttpException(400, "a request must have under " + MAX_PARAMETERS + " parameters");
+    }
+    decoded.forEach(
+        (name, values) -> parameters.computeIfAbsent(name, _ -> new ArrayList<>()).addAll(values));
+  }
+
+  void setPathVariables(Map<String, String> variables) {
+    pathVariables = variables;
+  }
+
+  void setBody(@Nullable Body body) {
+    this.body = body;
+  }
+
+  void markClientLeft() {
+    left.complete(true);
+  }
+}

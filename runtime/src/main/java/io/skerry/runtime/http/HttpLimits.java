@@ -1,0 +1,32 @@
+package io.skerry.runtime.http;
+
+import java.time.Duration;
+
+/**
+ * What one server lets its clients hold.
+ *
+ * @param connections further connections are closed at once
+ * @param bodyBudgetBytes memory for all bodies that are still arriving; past it a request gets 503
+ * @param slowBody when that budget runs out, bodies older than this are refused to make room
+ * @param transfer the longest that a body may take to arrive, or a client may leave an answer
+ *     unread
+ * @param idle the longest wait for the whole head of the next request
+ */
+public record HttpLimits(
+    int connections, long bodyBudgetBytes, Duration slowBody, Duration transfer, Duration idle) {
+  /** The longest request line, and the most bytes of headers. */
+  static final int HEAD_BYTES = 16 << 10;
+
+  /**
+   * The standard limits. The idle time is longer than the five minutes for which Prometheus keeps a
+   * connection, so that the client closes first and no request meets a closing socket.
+   */
+  public static HttpLimits withBodyBudget(long bodyBudgetBytes) {
+    return new HttpLimits(
+        20_000,
+        bodyBudgetBytes,
+        Duration.ofSeconds(2),
+        Duration.ofSeconds(30),
+        Duration.ofMinutes(6));
+  }
+}

@@ -1,0 +1,190 @@
+package io.skerry.runtime.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.skerry.runtime.Sockets;
+import io.skerry.runtime.security.Tokens;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Listens on one port and serves a fixed list of routes on I/O threads of its own. */
+public final class HttpServer implements AutoCloseable {
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  /** How to listen. Port 0 picks a free one. */
+  public record Options(
+      InetSocketAddress address,
+      int threads,
+      HttpLimits limits,
+      Tokens tokens,
+      @Nullable SslContext tls) {
+    /** A plain server on a free loopback port. */
+    public static Options local() {
+      return new Options(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+          2,
+          HttpLimits.withBodyBudget(256 << 20),
+          Tokens.NONE,
+          null);
+    }
+  }
+
+  private final Options options;
+  private final Router router;
+  private final BodyBudget bodyBudget;
+  private final EventLoopGroup threads;
+  private final Channel listener;
+  private final AtomicInteger connections = new AtomicInteger();
+  private final AtomicInteger requests = new AtomicInteger();
+  private volatile boolean closing;
+
+  /** Starts to serve. */
+  public HttpServer(Options options, List<Route> routes) {
+    this.options = options;
+    this.router = new Router(routes);
+    this.bodyBudget = new BodyBudget(options.limits());
+    this.threads = Sockets.newEventLoops("http", options.threads());
+    ServerBootstrap bootstrap =
+        new ServerBootstrap()
+            .group(threads)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES))
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    open(channel);
+                  }
+                });
+    this.listener = Sockets.listen(bootstrap, options.address());
+  }
+
+  public int port() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  public int openConnections() {
+    return connections.get();
+  }
+
+  /** The memory held by request bodies that are still arriving. */
+  public long bodyBytes() {
+    return bodyBudget.usedBytes();
+  }
+
+  /**
+   * Stops listening, tells each client with its next answer to go elsewhere, and waits until no
+   * request has been open for a short while, or the time is up.
+   */
+  public void drain(Duration patience) {
+    closing = true;
+    listener.close().awaitUninterruptibly();
+    long deadline = System.nanoTime() + patience.toNanos();
+    int quietRounds = 0;
+    while (quietRounds < 50 && connections.get() > 0 && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+      quietRounds = requests.get() == 0 ? quietRounds + 1 : 0;
+    }
+  }
+
+  /** Closes every connection at once. */
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void open(SocketChannel channel) {
+    var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+    if (connections.incrementAndGet() > options.limits().connections()) {
+      var _ = channel.close();
+      return;
+    }
+    SslContext tls = options.tls();
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    HttpDecoderConfig decoding =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(HttpLimits.HEAD_BYTES)
+            .setMaxHeaderSize(HttpLimits.HEAD_BYTES)
+            .setMaxChunkSize(MAX_READ_BYTES);
+    channel.pipeline().addLast(new HttpServerCodec(decoding), new HttpConnection(this, channel));
+  }
+
+  /** Finds the route and checks the token, or throws the refusal. */
+  Route admit(HttpExchange exchange) {
+    exchange.parseTarget();
+    List<Router.Match> matches;
+    try {
+      matches = router.find(exchange.path());
+    } catch (IllegalArgumentException badEscape) {
+      throw new HttpException(400, "the path has a bad percent escape");
+    }
+    if (matches.isEmpty()) {
+      throw new HttpException(404, "no such endpoint: " + exchange.path());
+    }
+    for (Router.Match match : matches) {
+      if (match.route().methods().contains(exchange.method())) {
+        authorize(exchange, match.route());
+        exchange.setPathVariables(match.variables());
+        return match.route();
+      }
+    }
+    String allowed =
+        String.join(
+            ", ", matches.stream().flatMap(match -> match.route().methods().stream()).toList());
+    exchange.setHeader("allow", allowed);
+    throw new HttpException(405, exchange.path() + " takes " + allowed);
+  }
+
+  private void authorize(HttpExchange exchange, Route route) {
+    switch (options.tokens().check(exchange.header("authorization"), route.access())) {
+      case ALLOWED -> {}
+      case UNKNOWN -> {
+        exchange.setHeader("www-authenticate", "Basic realm=\"skerry\", charset=\"UTF-8\"");
+        throw new HttpException(401, "the token is missing or unknown");
+      }
+      case FORBIDDEN ->
+          throw new HttpException(
+              403,
+              "this needs a token with %s access"
+                  .formatted(route.access().name().toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  HttpLimits limits() {
+    return options.limits();
+  }
+
+  BodyBudget bodyBudget() {
+    return bodyBudget;
+  }
+
+  boolean closing() {
+    return closing;
+  }
+
+  void requestBegan() {
+    requests.incrementAndGet();
+  }
+
+  void requestEnded() {
+    requests.decrementAndGet();
+  }
+}

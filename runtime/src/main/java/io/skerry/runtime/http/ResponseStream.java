@@ -1,0 +1,108 @@
+package io.skerry.runtime.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+
+/**
+ * A chunked answer with back pressure, for one thread that is not an I/O thread. Writes block while
+ * the client lags, and throw once it has left or has read nothing for too long.
+ *
+ * <p>Only {@link #finish} makes the answer look complete. {@link #close} without it breaks the
+ * connection, so an exception inside try-with-resources can never pass for a short result.
+ */
+public final class ResponseStream extends OutputStream {
+  private static final int CHUNK_BYTES = 64 << 10;
+  private static final int CHUNKS_IN_FLIGHT = 4;
+
+  private final Channel channel;
+  private final Duration patience;
+  private final Runnable end;
+  private final ArrayDeque<ChannelFuture> inFlight = new ArrayDeque<>();
+  private byte[] chunk = new byte[CHUNK_BYTES];
+  private int length;
+  private boolean over;
+
+  ResponseStream(Channel channel, Duration patience, Runnable end) {
+    this.channel = channel;
+    this.patience = patience;
+    this.end = end;
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    if (length == CHUNK_BYTES) {
+      flush();
+    }
+    chunk[length++] = (byte) value;
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int count) throws IOException {
+    Objects.checkFromIndexSize(offset, count, bytes.length);
+    for (int done = 0; done < count; ) {
+      if (length == CHUNK_BYTES) {
+        flush();
+      }
+      int step = Math.min(count - done, CHUNK_BYTES - length);
+      System.arraycopy(bytes, offset + done, chunk, length, step);
+      length += step;
+      done += step;
+    }
+  }
+
+  @Override
+  public void flush() throws IOException {
+    if (length == 0) {
+      return;
+    }
+    if (over || !channel.isActive()) {
+      throw new IOException("the connection is closed");
+    }
+    inFlight.add(
+        channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk, 0, length))));
+    chunk = new byte[CHUNK_BYTES];
+    length = 0;
+    if (inFlight.size() > CHUNKS_IN_FLIGHT) {
+      await(inFlight.remove());
+    }
+  }
+
+  /** Ends the answer as complete. */
+  public void finish() throws IOException {
+    flush();
+    if (!over) {
+      over = true;
+      end.run();
+    }
+  }
+
+  /** Breaks the connection unless the answer is finished. */
+  @Override
+  public void close() {
+    if (!over) {
+      over = true;
+      var _ = channel.close();
+    }
+  }
+
+  private void await(ChannelFuture write) throws IOException {
+    try {
+      if (!write.await(patience.toMillis()) || !write.isSuccess()) {
+        close();
+        throw new IOException("the client left or stopped reading", write.cause());
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      close();
+      throw new InterruptedIOException("interrupted while waiting for the client");
+    }
+  }
+}

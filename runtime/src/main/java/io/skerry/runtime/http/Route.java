@@ -1,0 +1,51 @@
+package io.skerry.runtime.http;
+
+import io.skerry.runtime.security.Access;
+import java.util.List;
+
+/**
+ * An endpoint and the rules for reaching it.
+ *
+ * @param path a literal path, in which a segment {@code {name}} matches any one segment
+ * @param maxBodyBytes a longer body gets 413. Counts bytes as sent: the server decompresses nothing
+ * @param form whether a URL-encoded body adds to the parameters
+ * @param beforeBody runs once the head is in. If it answers, the body is discarded as it arrives
+ */
+public record Route(
+    List<String> methods,
+    String path,
+    Access access,
+    int maxBodyBytes,
+    boolean form,
+    HttpHandler beforeBody,
+    HttpHandler handler) {
+  private static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;
+
+  /** Serves GET and HEAD. */
+  public static Route get(String path, Access access, HttpHandler handler) {
+    return of(List.of("GET", "HEAD"), path, access, false, handler);
+  }
+
+  /** Serves POST, with a raw body of up to 1 MiB. */
+  public static Route post(String path, Access access, HttpHandler handler) {
+    return of(List.of("POST"), path, access, false, handler);
+  }
+
+  /** Serves GET and POST, with parameters from the URL and from a form of up to 1 MiB. */
+  public static Route getOrForm(String path, Access access, HttpHandler handler) {
+    return of(List.of("GET", "POST"), path, access, true, handler);
+  }
+
+  private static Route of(
+      List<String> methods, String path, Access access, boolean form, HttpHandler handler) {
+    return new Route(methods, path, access, DEFAULT_MAX_BODY_BYTES, form, _ -> {}, handler);
+  }
+
+  public Route withMaxBodyBytes(int limit) {
+    return new Route(methods, path, access, limit, form, beforeBody, handler);
+  }
+
+  public Route withBeforeBody(HttpHandler check) {
+    return new Route(methods, path, access, maxBodyBytes, form, check, handler);
+  }
+}

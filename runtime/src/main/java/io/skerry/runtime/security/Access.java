@@ -1,0 +1,10 @@
+package io.skerry.runtime.security;
+
+/** The kind of token that an endpoint needs. An admin token passes everywhere. */
+public enum Access {
+  /** No token: liveness probes, and static pages that hold no data. */
+  OPEN,
+  WRITE,
+  READ,
+  ADMIN
+}

@@ -1,0 +1,217 @@
+package io.skerry.runtime.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.runtime.security.Access;
+import io.skerry.runtime.security.Tokens;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class HttpServerTest {
+  private static final String CLOSE = "Connection: close\r\n\r\n";
+
+  private final CompletableFuture<String> event = new CompletableFuture<>();
+  private final HttpServer server = start(Tokens.NONE, Duration.ofSeconds(30));
+
+  private HttpServer start(Tokens tokens, Duration patience) {
+    HttpLimits limits = new HttpLimits(100, 1 << 20, Duration.ofMillis(200), patience, patience);
+    return new HttpServer(
+        new HttpServer.Options(HttpServer.Options.local().address(), 2, limits, tokens, null),
+        List.of(
+            Route.post("/echo", Access.WRITE, HttpServerTest::echo).withMaxBodyBytes(200_000),
+            Route.post("/busy", Access.WRITE, HttpServerTest::echo)
+                .withBeforeBody(exchange -> exchange.fail(503, "busy")),
+            Route.getOrForm(
+                "/label/{name}",
+                Access.READ,
+                exchange ->
+                    exchange.respond(
+                        200,
+                        "text/plain",
+                        exchange.pathVariable("name") + exchange.parameters("q"))),
+            Route.get(
+                "/later",
+                Access.OPEN,
+                exchange -> Thread.startVirtualThread(() -> exchange.respond(204))),
+            Route.get(
+                "/never",
+                Access.OPEN,
+                exchange -> exchange.onClientLeft(() -> event.complete("left"))),
+            Route.get(
+                "/stream",
+                Access.OPEN,
+                exchange -> Thread.startVirtualThread(() -> stream(exchange)))));
+  }
+
+  private static void echo(HttpExchange exchange) {
+    HttpExchange.Body body = exchange.body();
+    exchange.respond(
+        200, "text/plain", new String(body.array(), body.offset(), body.length(), UTF_8));
+  }
+
+  private void stream(HttpExchange exchange) {
+    try (ResponseStream out = exchange.stream(200, "text/plain")) {
+      for (long left = Long.parseLong(exchange.parameter("kib")); left > 0; left--) {
+        out.write(new byte[1024]);
+      }
+      if (exchange.parameter("break") == null) {
+        out.finish();
+      }
+    } catch (IOException gone) {
+      event.complete("stopped");
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+  }
+
+  private static Socket send(HttpServer target, String text) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), target.port());
+    socket.setSoTimeout(20_000);
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String ask(HttpServer target, String text) throws IOException {
+    try (Socket socket = send(target, text)) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private static String post(String path, int length) {
+    return "POST " + path + " HTTP/1.1\r\nContent-Length: " + length + "\r\n";
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws IOException {
+    String answer =
+        ask(
+            server,
+            "GET /later HTTP/1.1\r\n\r\n"
+                + "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+                + "2\r\nab\r\n1\r\nc\r\n0\r\n\r\n"
+                + "GET /later HTTP/1.1\r\n\r\n"
+                + (post("/echo", 3) + CLOSE + "xyz"));
+    assertThat(answer).containsSubsequence(" 204 ", " 200 ", "abc", " 204 ", " 200 ", "xyz");
+    assertThat(server.bodyBytes()).isZero();
+  }
+
+  @Test
+  void mergesUrlAndFormParameters() throws IOException {
+    String form = "Content-Type: application/x-www-form-urlencoded\r\n";
+    assertThat(ask(server, post("/label/a%2Fb+c?q=é;1", 8) + form + CLOSE + "q=%C3%A5"))
+        .endsWith("a/b+c[é;1, å]");
+    assertThat(ask(server, "GET /label/a?q=%zz HTTP/1.1\r\n" + CLOSE)).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void earlyRefusalsLeaveTheConnectionUsable() throws IOException {
+    String answer =
+        ask(
+            server,
+            (post("/busy", 3) + "\r\nabc")
+                + (post("/echo", 200_001) + "\r\n" + "x".repeat(200_001))
+                + "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+                + ("30d41\r\n" + "x".repeat(200_001) + "\r\n0\r\n\r\n")
+                + "GET /nothing HTTP/1.1\r\n\r\nGET /echo HTTP/1.1\r\n\r\n"
+                + (post("/echo", 2) + CLOSE + "ok"));
+    assertThat(answer)
+        .containsSubsequence(" 503 ", "retry-after", " 413 ", " 413 ", " 404 ", " 405 ", " 200 ");
+  }
+
+  @Test
+  void refusesMalformedHttp() throws IOException {
+    assertThat(ask(server, "nonsense\r\n\r\n")).contains(" 400 ");
+    assertThat(ask(server, "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
+        .contains(" 400 ");
+  }
+
+  @Test
+  void invitesTheBodyWhenAsked() throws IOException {
+    try (Socket socket = send(server, post("/echo", 2) + "Expect: 100-continue\r\n" + CLOSE)) {
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+          .isEqualTo("HTTP/1.1 100");
+      socket.getOutputStream().write("hi".getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).endsWith("hi");
+    }
+  }
+
+  @Test
+  void onlyAFinishedStreamLooksComplete() throws IOException {
+    assertThat(ask(server, "GET /stream?kib=2000 HTTP/1.1\r\n" + CLOSE))
+        .hasSizeGreaterThan(2000 * 1024)
+        .endsWith("\r\n0\r\n\r\n");
+    assertThat(ask(server, "GET /stream?kib=2000&break=1 HTTP/1.1\r\n\r\n"))
+        .doesNotEndWith("\r\n0\r\n\r\n");
+  }
+
+  @Test
+  void signalsThatTheClientLeft() throws Exception {
+    send(server, "GET /never HTTP/1.1\r\n\r\n").close();
+    assertThat(event.get(20, SECONDS)).isEqualTo("left");
+  }
+
+  @Test
+  void givesUpOnSilentClients() throws Exception {
+    try (HttpServer hasty = start(Tokens.NONE, Duration.ofMillis(300));
+        Socket _ = send(hasty, "GET /stream?kib=1000000000 HTTP/1.1\r\n\r\n")) {
+      assertThat(event.get(20, SECONDS)).isEqualTo("stopped");
+      assertThat(ask(hasty, "GET /lat")).isEmpty();
+      assertThat(ask(hasty, post("/echo", 5) + "\r\nab")).startsWith("HTTP/1.1 503");
+    }
+  }
+
+  @Test
+  void slowBodiesStayInTheBudgetAndYieldToPromptOnes() throws Exception {
+    List<Socket> slow = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      slow.add(send(server, post("/echo", 200_000) + "\r\n" + "x".repeat(100_000)));
+    }
+    Thread.sleep(500);
+    assertThat(server.bodyBytes()).isLessThanOrEqualTo(1 << 20);
+    String prompt = post("/echo", 150_000) + CLOSE + "y".repeat(150_000);
+    ask(server, prompt);
+    Thread.sleep(200);
+    assertThat(ask(server, prompt)).startsWith("HTTP/1.1 200");
+    for (Socket socket : slow) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void checksTokensInEveryForm() throws IOException {
+    String write = "w".repeat(16);
+    String admin = "a".repeat(16);
+    String basic = Base64.getEncoder().encodeToString(("me:" + write).getBytes(UTF_8));
+    Tokens tokens = Tokens.parse("test", "write " + write + "\r\n# note\nadmin " + admin);
+    try (HttpServer guarded = start(tokens, Duration.ofSeconds(30))) {
+      for (String form :
+          List.of("Bearer " + write, "token " + write, "Basic " + basic, "Bearer " + admin)) {
+        assertThat(ask(guarded, post("/echo", 0) + "Authorization: " + form + "\r\n" + CLOSE))
+            .startsWith("HTTP/1.1 200");
+      }
+      for (String form : List.of("", write, "Bearer " + write + "x", "Basic !")) {
+        assertThat(ask(guarded, post("/echo", 0) + "Authorization: " + form + "\r\n" + CLOSE))
+            .startsWith("HTTP/1.1 401");
+      }
+      assertThat(
+              ask(guarded, post("/label/a", 0) + "Authorization: Token " + write + "\r\n" + CLOSE))
+          .startsWith("HTTP/1.1 403");
+      assertThat(ask(guarded, "GET /later HTTP/1.1\r\n" + CLOSE)).startsWith("HTTP/1.1 204");
+    }
+  }
+}
