@@ -1,0 +1,44 @@
+package io.skerry.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Converts between a row's key and labels, for code that is off the per-row path. */
+public final class Keys {
+  /** The order of label names in a key. */
+  public static final Comparator<String> NAME_ORDER =
+      Comparator.comparing(name -> name.getBytes(UTF_8), Arrays::compareUnsigned);
+
+  private Keys() {}
+
+  /** The key of these labels, which must not include the metric name. */
+  public static Slice encode(Map<String, String> labels) {
+    ByteWriter out = new ByteWriter();
+    labels.entrySet().stream()
+        .filter(label -> !label.getValue().isEmpty())
+        .sorted(Map.Entry.comparingByKey(NAME_ORDER))
+        .forEachOrdered(
+            label -> {
+              out.writeString(label.getKey());
+              out.writeString(label.getValue());
+            });
+    return Slice.of(out.toArray());
+  }
+
+  /** The labels, in the key's order. */
+  public static Map<String, String> decode(Slice key) {
+    Map<String, String> labels = new LinkedHashMap<>();
+    ByteReader in = new ByteReader(key);
+    while (in.hasRemaining()) {
+      labels.put(in.readString(), in.readString());
+    }
+    return labels;
+  }
+}

@@ -1,0 +1,103 @@
+package io.skerry.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSpec;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/**
+ * Chooses a row's region. Regions own equal ranges of a hash of the partition labels. Stored data
+ * depends on this function, so it must never change. Safe to share between threads.
+ */
+public final class Partitioner {
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private final int regions;
+  private final List<String> partitionBy;
+  private final byte[][] names;
+
+  public Partitioner(ClusterSpec cluster) {
+    this(cluster.regions(), cluster.partitionBy());
+  }
+
+  /** With no labels named, the whole key is hashed. */
+  public Partitioner(int regions, List<String> partitionBy) {
+    this.regions = regions;
+    this.partitionBy = List.copyOf(partitionBy);
+    names =
+        partitionBy.stream().distinct().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
+  }
+
+  /** A stable hash of bytes. Within one region the high bits of keys' hashes are alike. */
+  public static long hash(byte[] array, int offset, int length) {
+    return HASHER.hashBytesToLong(array, offset, length);
+  }
+
+  public int regions() {
+    return regions;
+  }
+
+  public int regionOf(byte[] array, int keyOffset, int keyLength) {
+    long hash =
+        names.length == 0
+            ? hash(array, keyOffset, keyLength)
+            : hashPartitionLabels(array, keyOffset, keyOffset + keyLength);
+    return (int) (((hash >>> 32) * regions) >>> 32);
+  }
+
+  public int regionOf(Slice key) {
+    return regionOf(key.array(), key.offset(), key.length());
+  }
+
+  /** The region of the series with exactly these labels, the metric name left out. */
+  public int regionOf(Map<String, String> labels) {
+    return regionOf(Keys.encode(labels));
+  }
+
+  /**
+   * The one region that can hold series with these label values, where an empty value means that
+   * the label is absent. There is none unless partition labels are named and all are given.
+   */
+  public OptionalInt regionMatching(Map<String, String> equalities) {
+    return !partitionBy.isEmpty()
+            && equalities.keySet().containsAll(partitionBy)
+            && !partitionBy.contains("__name__")
+        ? OptionalInt.of(regionOf(equalities))
+        : OptionalInt.empty();
+  }
+
+  private long hashPartitionLabels(byte[] array, int position, int end) {
+    long hash = 0;
+    int missing = names.length;
+    while (position < end && missing > 0) {
+      int label = position;
+      int name = textStart(array, label);
+      int nameEnd = name + textLength(array, label);
+      position = textStart(array, nameEnd) + textLength(array, nameEnd);
+      for (byte[] wanted : names) {
+        if (wanted.length == nameEnd - name
+            && Arrays.equals(wanted, 0, wanted.length, array, name, nameEnd)) {
+          hash = 31 * hash + hash(array, label, position - label);
+          missing--;
+        }
+      }
+    }
+    return hash;
+  }
+
+  /** A key is under 2^14 bytes, so a length in it takes one byte or two. */
+  private static int textLength(byte[] array, int offset) {
+    int first = array[offset];
+    return first >= 0 ? first : (first & 0x7F) | array[offset + 1] << 7;
+  }
+
+  private static int textStart(byte[] array, int offset) {
+    return offset + (array[offset] >= 0 ? 1 : 2);
+  }
+}

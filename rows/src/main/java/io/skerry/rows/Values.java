@@ -1,0 +1,113 @@
+package io.skerry.rows;
+
+import io.skerry.base.bytes.Bytes;
+
+/**
+ * One value: a head byte, whose high five bits are a tag and low three a count of payload bytes,
+ * then the payload. Head and payload fit one 8-byte load.
+ *
+ * <table>
+ * <caption>Tags</caption>
+ * <tr><td>0 to 22<td>a float that equals zigzag payload / 10^tag, with the mantissa under 2^53
+ * <tr><td>{@link #INTEGER}<td>a signed integer, as a zigzag payload
+ * <tr><td>{@link #STRING}<td>the payload is a length, and that many UTF-8 bytes follow
+ * <tr><td>{@link #DOUBLE}, {@link #WIDE_INTEGER}, {@link #UNSIGNED}<td>no payload; 8 bytes follow
+ * </table>
+ *
+ * <p>A decimal keeps the scale it was written with, so 1.50 and 1.5 differ here and are the same
+ * float. The writers may overwrite up to {@link #MAX_NUMBER_BYTES} bytes.
+ */
+public final class Values {
+  public static final int MAX_SCALE = 22;
+  public static final int INTEGER = 23;
+  public static final int STRING = 24;
+
+  /** The bits of a float that is no short decimal, such as a NaN or negative zero. */
+  public static final int DOUBLE = 25;
+
+  /** A signed integer that needs more than 56 bits. */
+  public static final int WIDE_INTEGER = 26;
+
+  /** An unsigned integer of 2^63 or more. Smaller ones are written as signed. */
+  public static final int UNSIGNED = 27;
+
+  /** Mantissas are under this in size, where dividing by a power of ten rounds correctly. */
+  public static final long MANTISSA_LIMIT = 1L << 53;
+
+  public static final int MAX_NUMBER_BYTES = 1 + Long.BYTES;
+
+  private static final double[] POWERS_OF_TEN = {
+    1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16,
+    1e17, 1e18, 1e19, 1e20, 1e21, 1e22
+  };
+
+  /** The scale at which a float's bits are first tried as a decimal. */
+  private static final int COMMON_SCALE = 4;
+
+  private static final int FINE_SCALE = 9;
+
+  private Values() {}
+
+  /** The float that a decimal stands for. */
+  public static double toDouble(long mantissa, int scale) {
+    return mantissa / POWERS_OF_TEN[scale];
+  }
+
+  /** Like the other writers, returns the offset after the value. */
+  public static int putDecimal(byte[] array, int offset, long mantissa, int scale) {
+    return putPacked(array, offset, scale, Bytes.zigzag(mantissa));
+  }
+
+  /** Writes a float as the shortest decimal of up to nine places with its bits, or else raw. */
+  public static int putDouble(byte[] array, int offset, double value) {
+    long bits = Double.doubleToRawLongBits(value);
+    int scale = COMMON_SCALE;
+    long mantissa = (long) Math.rint(value * POWERS_OF_TEN[scale]);
+    if (!isDecimal(bits, mantissa, scale)) {
+      scale = Math.abs(value) < 1e6 ? FINE_SCALE : 0;
+      mantissa = (long) Math.rint(value * POWERS_OF_TEN[scale]);
+      if (!isDecimal(bits, mantissa, scale)) {
+        return putWide(array, offset, DOUBLE, bits);
+      }
+    }
+    while (scale > 0 && mantissa % 10 == 0) {
+      mantissa /= 10;
+      scale--;
+    }
+    return putDecimal(array, offset, mantissa, scale);
+  }
+
+  public static int putInteger(byte[] array, int offset, long value) {
+    long zigzag = Bytes.zigzag(value);
+    return zigzag >>> 56 == 0
+        ? putPacked(array, offset, INTEGER, zigzag)
+        : putWide(array, offset, WIDE_INTEGER, value);
+  }
+
+  public static int putUnsigned(byte[] array, int offset, long value) {
+    return value >= 0 ? putInteger(array, offset, value) : putWide(array, offset, UNSIGNED, value);
+  }
+
+  /** Writes what precedes a string's bytes. */
+  public static int putStringHead(byte[] array, int offset, int length) {
+    return putPacked(array, offset, STRING, length);
+  }
+
+  private static boolean isDecimal(long bits, long mantissa, int scale) {
+    return mantissa > -MANTISSA_LIMIT
+        && mantissa < MANTISSA_LIMIT
+        && Double.doubleToRawLongBits(toDouble(mantissa, scale)) == bits;
+  }
+
+  private static int putPacked(byte[] array, int offset, int tag, long payload) {
+    int payloadBytes = (Long.SIZE + 7 - Long.numberOfLeadingZeros(payload)) >>> 3;
+    Bytes.putLong(array, offset, payload << 8 | tag << 3 | payloadBytes);
+    return offset + 1 + payloadBytes;
+  }
+
+  private static int putWide(byte[] array, int offset, int tag, long bits) {
+    array[offset] = (byte) (tag << 3);
+    Bytes.putLong(array, offset + 1, bits);
+    return offset + MAX_NUMBER_BYTES;
+  }
+}
