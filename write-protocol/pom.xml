@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.skerry</groupId>
-      <artifactId>skerry-rows</artifactId>
+      <artifactId>skerry-base</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,36 @@
+package io.skerry.write;
+
+import java.util.List;
+
+/**
+ * What one gateway may admit for one storage node, until it hears otherwise.
+ *
+ * <p>A request may be admitted if, for every node it touches, the gateway's admitted and
+ * unacknowledged batch bytes are below {@code creditBytes} <i>before</i> the request is counted (so
+ * any size can get in), and none of its batches is over its region's limit.
+ *
+ * <p>A node says when its room shrinks or grows, but that may be lost, so a gateway probes a node
+ * about every 100 ms while that node's room holds requests back. When the connection breaks, the
+ * gateway goes back to {@link #INITIAL}.
+ *
+ * @param incarnation of the storage node
+ * @param version rises within an incarnation
+ * @param limits the regions that are slowed or closed
+ */
+public record Room(long incarnation, long version, long creditBytes, List<Limit> limits) {
+  /** What a gateway assumes of a node that it has not heard from. */
+  public static final Room INITIAL = new Room(0, 0, 256 << 10, List.of());
+
+  /**
+   * A region over its share of memory takes only small batches, so that the heaviest senders wait
+   * first and requests that merely touch it do not.
+   *
+   * @param maxBatchBytes the most that one request may have for the region; 0 closes it
+   */
+  public record Limit(int region, int maxBatchBytes) {}
+
+  /** Whether this should take the place of the room last heard from the same address. */
+  public boolean replaces(Room known) {
+    return incarnation != known.incarnation || version > known.version;
+  }
+}

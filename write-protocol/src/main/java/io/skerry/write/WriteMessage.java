@@ -1,0 +1,60 @@
+package io.skerry.write;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.codec.Tag;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Protocol;
+import java.time.Duration;
+import java.util.List;
+
+/** Messages between gateways and storage nodes. The package's page has the rules. */
+public sealed interface WriteMessage {
+  Protocol<WriteMessage> PROTOCOL = Protocol.of(3, WriteMessage.class);
+
+  /** How long a gateway leaves a region alone after a {@link Wait}, unless its epoch rises. */
+  Duration RETRY_AFTER_WAIT = Duration.ofMillis(20);
+
+  /**
+   * To a storage node. With no parts it is a probe, which is answered at once.
+   *
+   * @param slot the gateway's number, the same across its restarts
+   * @param generation higher at each start of the gateway
+   * @param parts packed by {@link PartRecords}, all with this slot and generation
+   */
+  @Tag(1)
+  record Parts(int slot, long generation, Slice parts) implements WriteMessage {}
+
+  /**
+   * To a gateway, which ignores it unless the slot and generation are its own. It answers no frame
+   * in particular, and also comes unasked when the room or a region's leader changes.
+   *
+   * @param done packed by {@link DoneRecords}; true whoever leads the regions by now
+   */
+  @Tag(2)
+  record Reply(int slot, long generation, Slice done, List<Notice> notices, Room room)
+      implements WriteMessage {}
+
+  /** News about one region. It never says that a part is absent: an earlier copy may be stored. */
+  sealed interface Notice {
+    int region();
+  }
+
+  /**
+   * Parts were dropped: one came out of order, or the node does not lead the region yet or any
+   * more, and knows of nobody who does. Send again soon, by the route of that time.
+   */
+  @Tag(1)
+  record Wait(int region) implements Notice {}
+
+  /**
+   * The log gave this epoch to this node, which may be the sender. It is a fact, never a guess, so
+   * it replaces any route of a lower epoch, and the gateway then sends again at once. If the epoch
+   * is not news, it means {@link Wait}, but nothing at all if it names the sender.
+   */
+  @Tag(2)
+  record Leader(int region, long epoch, String node, Address address) implements Notice {}
+
+  /** A later generation has used this slot, so the gateway's parts will never be acknowledged. */
+  @Tag(3)
+  record Superseded(int region) implements Notice {}
+}
