@@ -17,5 +17,10 @@
       <groupId>io.skerry</groupId>
       <artifactId>skerry-base</artifactId>
     </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,71 @@
+package io.skerry.logclient;
+
+import io.skerry.base.env.Address;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Looks for a topic's leader with empty confirmations, which only a leader with a quorum answers.
+ * They are tiny, so a slow log is not buried under copies of the appends that wait for it.
+ */
+final class LeaderSearch {
+  private static final long FIRST_GAP_NANOS = 25_000_000;
+  private static final long LONGEST_GAP_NANOS = 150_000_000;
+
+  /** After this many rounds the replicas may all have changed, so every log node is asked. */
+  private static final int ROUNDS_BEFORE_ALL = 10;
+
+  private final int topic;
+  private final LogNodes nodes;
+  private final Set<Address> askedThisRound = new LinkedHashSet<>();
+  private List<Address> replicas = List.of();
+  private long probeId;
+  private long nextRoundNanos;
+  private int rounds;
+
+  LeaderSearch(int topic, LogNodes nodes) {
+    this.topic = topic;
+    this.nodes = nodes;
+  }
+
+  /** Starts a search, or its next round if that is due. */
+  void proceed(long nowNanos) {
+    if (rounds == 0) {
+      probeId = nodes.nextRequestId();
+    } else if (nowNanos - nextRoundNanos < 0) {
+      return;
+    }
+    nextRoundNanos = nowNanos + Math.min(LONGEST_GAP_NANOS, FIRST_GAP_NANOS * (rounds + 1));
+    rounds++;
+    askedThisRound.clear();
+    (replicas.isEmpty() ? nodes.founders(topic) : replicas).forEach(this::ask);
+    if (askedThisRound.isEmpty() || rounds % ROUNDS_BEFORE_ALL == 0) {
+      nodes.refresh();
+      nodes.all().forEach(this::ask);
+    }
+  }
+
+  boolean isProbe(long requestId) {
+    return rounds > 0 && requestId == probeId;
+  }
+
+  void onRedirect(LogMessage.Redirect redirect) {
+    if (!redirect.replicas().isEmpty()) {
+      replicas = redirect.replicas();
+    }
+    if (rounds > 0) {
+      redirect.leader().ifPresent(this::ask);
+    }
+  }
+
+  void end() {
+    rounds = 0;
+  }
+
+  private void ask(Address node) {
+    if (askedThisRound.add(node)) {
+      nodes.send(node, new LogMessage.Confirm(topic, probeId, new int[0]));
+    }
+  }
+}

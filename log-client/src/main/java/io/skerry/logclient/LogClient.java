@@ -1,0 +1,239 @@
+package io.skerry.logclient;
+
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A process's one client of the log. It paces appends and hands each topic to its own link. */
+public final class LogClient implements Log {
+  private static final Duration DEFAULT_PACE = Duration.ofMillis(2);
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final int TAIL_WAIT_MILLIS = 2_000;
+
+  private final NodeContext context;
+  private final Loop loop;
+  private final Owner self;
+  private final long paceNanos;
+  private final LogNodes nodes;
+  private final Map<Integer, TopicLink> links = new TreeMap<>();
+
+  /** The last writer given out for each region, open or not: no epoch may get a second. */
+  private final Map<Integer, Writer> writers = new HashMap<>();
+
+  private long lastSendNanos;
+  private boolean sendScheduled;
+  private boolean ticking;
+
+  public LogClient(NodeContext context) {
+    this(context, DEFAULT_PACE);
+  }
+
+  /** Appends leave at most once each {@code pace}, all topics together; after a lull, at once. */
+  public LogClient(NodeContext context, Duration pace) {
+    this.context = context;
+    loop = context.loop();
+    self = Owner.of(context);
+    paceNanos = pace.toNanos();
+    lastSendNanos = loop.nowNanos() - paceNanos;
+    nodes = new LogNodes(context, context.network().open(LogMessage.PROTOCOL, new Inbox()));
+  }
+
+  @Override
+  public Call describe(int region, Consumer<RegionState> onState) {
+    return read(region, 1, 0, page -> onState.accept(page.state()));
+  }
+
+  @Override
+  public Call claim(
+      int region, long expectedEpoch, WriterListener listener, Consumer<ClaimResult> onResult) {
+    TopicLink link = linkOf(region);
+    return link.call(
+        new LogMessage.Claim(link.topic(), nodes.nextRequestId(), region, expectedEpoch, self),
+        LogMessage.State.class,
+        reply -> {
+          RegionState state = reply.state();
+          Writer earlier = writers.get(region);
+          if (state.epoch() != expectedEpoch + 1
+              || !state.owner().equals(self)
+              || (earlier != null && earlier.epoch() >= state.epoch())) {
+            onResult.accept(new ClaimResult.Lost(state));
+            return;
+          }
+          Writer writer = new Writer(link, nodes, region, state, listener, this::sendSoon);
+          writers.put(region, writer);
+          onResult.accept(new ClaimResult.Won(state, writer));
+        });
+  }
+
+  @Override
+  public Call confirm(int[] regions, Consumer<long[]> onEpochs) {
+    long[] epochs = new long[regions.length];
+    if (regions.length == 0) {
+      return loop.after(Duration.ZERO, () -> onEpochs.accept(epochs))::cancel;
+    }
+    Map<Integer, List<Integer>> placesByTopic = new TreeMap<>();
+    for (int i = 0; i < regions.length; i++) {
+      placesByTopic
+          .computeIfAbsent(context.cluster().topicOf(regions[i]), _ -> new ArrayList<>())
+          .add(i);
+    }
+    int[] unanswered = {placesByTopic.size()};
+    List<Call> calls = new ArrayList<>();
+    placesByTopic.forEach(
+        (topic, places) -> {
+          int[] asked = new int[places.size()];
+          Arrays.setAll(asked, i -> regions[places.get(i)]);
+          Consumer<LogMessage.Confirmed> onReply =
+              reply -> {
+                for (int i = 0; i < asked.length; i++) {
+                  epochs[places.get(i)] = reply.epochs()[i];
+                }
+                if (--unanswered[0] == 0) {
+                  onEpochs.accept(epochs);
+                }
+              };
+          calls.add(
+              link(topic)
+                  .call(
+                      new LogMessage.Confirm(topic, nodes.nextRequestId(), asked),
+                      LogMessage.Confirmed.class,
+                      onReply));
+        });
+    return () -> calls.forEach(Call::cancel);
+  }
+
+  @Override
+  public Call read(int region, long fromSequence, int maxBytes, Consumer<Page> onPage) {
+    return fetch(region, fromSequence, maxBytes, 0, RegionState.INITIAL, onPage);
+  }
+
+  @Override
+  public Call tail(
+      int region, long fromSequence, int maxBytes, RegionState known, Consumer<Page> onPage) {
+    return fetch(region, fromSequence, maxBytes, TAIL_WAIT_MILLIS, known, onPage);
+  }
+
+  private Call fetch(
+      int region,
+      long from,
+      int maxBytes,
+      int waitMillis,
+      RegionState known,
+      Consumer<Page> onPage) {
+    TopicLink link = linkOf(region);
+    return link.call(
+        new LogMessage.Read(
+            link.topic(),
+            nodes.nextRequestId(),
+            region,
+            from,
+            maxBytes,
+            waitMillis,
+            known.epoch(),
+            known.checkpoint().version()),
+        LogMessage.Entries.class,
+        reply -> {
+          List<Slice> entries = new ArrayList<>();
+          for (ByteReader in = new ByteReader(reply.entries()); in.hasRemaining(); ) {
+            entries.add(in.readSized());
+          }
+          onPage.accept(new Page(reply.state(), entries));
+        });
+  }
+
+  @Override
+  public boolean congested(int topic) {
+    TopicLink link = links.get(topic);
+    return link != null && link.congested();
+  }
+
+  private TopicLink linkOf(int region) {
+    return link(context.cluster().topicOf(region));
+  }
+
+  private TopicLink link(int topic) {
+    keepTicking();
+    return links.computeIfAbsent(topic, _ -> new TopicLink(topic, loop, nodes, this::keepTicking));
+  }
+
+  private void sendSoon() {
+    if (sendScheduled) {
+      return;
+    }
+    sendScheduled = true;
+    long waitNanos = lastSendNanos + paceNanos - loop.nowNanos();
+    if (waitNanos > 0) {
+      loop.after(Duration.ofNanos(waitNanos), this::sendAppends);
+    } else {
+      loop.atTurnEnd(this::sendAppends);
+    }
+  }
+
+  private void sendAppends() {
+    sendScheduled = false;
+    lastSendNanos = loop.nowNanos();
+    links.values().forEach(TopicLink::sendAppends);
+    keepTicking();
+  }
+
+  /** The timer runs only while something is unanswered, so an idle process stays asleep. */
+  private void keepTicking() {
+    if (!ticking) {
+      ticking = true;
+      loop.after(TICK, this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    for (TopicLink link : links.values()) {
+      if (link.busy()) {
+        link.tick();
+        keepTicking();
+      }
+    }
+  }
+
+  private final class Inbox implements Network.Receiver<LogMessage> {
+    @Override
+    public void onMessage(Address from, LogMessage message) {
+      switch (message) {
+        case LogMessage.Reply reply -> withLink(reply.topic(), link -> link.onReply(from, reply));
+        case LogMessage.Leading(int topic) -> withLink(topic, link -> link.onLeading(from));
+        case LogMessage.Pressure(int topic) -> withLink(topic, TopicLink::onPressure);
+        case LogMessage.FlushWanted(int _, int[] regions) -> {
+          for (int region : regions) {
+            Writer writer = writers.get(region);
+            if (writer != null) {
+              writer.onFlushWanted();
+            }
+          }
+        }
+        case LogMessage.Request _ -> {}
+      }
+    }
+
+    private void withLink(int topic, Consumer<TopicLink> action) {
+      TopicLink link = links.get(topic);
+      if (link != null) {
+        action.accept(link);
+      }
+    }
+
+    @Override
+    public void onDisconnect(Address peer) {
+      links.values().forEach(link -> link.onLeaderLost(peer));
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.skerry.logclient;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Network;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The log nodes as the directory last listed them, and the channel to them. */
+final class LogNodes {
+  private static final Logger LOG = LoggerFactory.getLogger(LogNodes.class);
+  private static final long REFRESH_NANOS = 1_000_000_000;
+
+  private final NodeContext context;
+  private final Network.Channel<LogMessage> channel;
+  private List<NodeInfo> known = List.of();
+  private long nextRefreshNanos;
+  private boolean refreshing;
+  private long nextRequestId;
+
+  LogNodes(NodeContext context, Network.Channel<LogMessage> channel) {
+    this.context = context;
+    this.channel = channel;
+    // An earlier process at this address may still get replies, which must match nothing here.
+    nextRequestId = context.loop().random().nextLong(1L << 62);
+    nextRefreshNanos = context.loop().nowNanos();
+    refresh();
+  }
+
+  long nextRequestId() {
+    return nextRequestId++;
+  }
+
+  void send(Address to, LogMessage.Request request) {
+    channel.send(to, request);
+  }
+
+  List<Address> all() {
+    return known.stream().map(NodeInfo::address).toList();
+  }
+
+  List<Address> founders(int topic) {
+    List<String> ids = context.cluster().founders().get(topic);
+    return known.stream().filter(node -> ids.contains(node.id())).map(NodeInfo::address).toList();
+  }
+
+  /** Reads the directory again, unless that was just done. */
+  void refresh() {
+    if (refreshing || context.loop().nowNanos() - nextRefreshNanos < 0) {
+      return;
+    }
+    refreshing = true;
+    context
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> NodeDirectory.list(context.store(), Role.LOG),
+            this::refreshed,
+            failure -> {
+              LOG.warn("Cannot list the log nodes: {}", failure.toString());
+              refreshed(known);
+            });
+  }
+
+  private void refreshed(List<NodeInfo> nodes) {
+    known = nodes;
+    refreshing = false;
+    nextRefreshNanos = context.loop().nowNanos() + (nodes.isEmpty() ? 0 : REFRESH_NANOS);
+  }
+}

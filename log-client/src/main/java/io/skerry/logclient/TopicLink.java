@@ -1,0 +1,177 @@
+package io.skerry.logclient;
+
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Drives one topic's requests to an answer from whichever node leads it. */
+final class TopicLink {
+  /** An answer this late starts a search for another leader. */
+  private static final long DOUBT_NANOS = 200_000_000;
+
+  /** An answer this late from a live leader was probably lost. */
+  private static final long RESEND_NANOS = 500_000_000;
+
+  private static final long STALLED_NANOS = 2_000_000_000;
+  private static final long PRESSURE_NANOS = 1_000_000_000;
+
+  private static final class Pending {
+    final LogMessage.Request request;
+    final Consumer<LogMessage.Reply> onReply;
+    long dueNanos;
+
+    Pending(LogMessage.Request request, Consumer<LogMessage.Reply> onReply) {
+      this.request = request;
+      this.onReply = onReply;
+    }
+  }
+
+  private final int topic;
+  private final Loop loop;
+  private final LogNodes nodes;
+  private final Runnable onBusy;
+  private final LeaderSearch search;
+  private final AppendQueue appends;
+  private final Map<Long, Pending> calls = new LinkedHashMap<>();
+  private @Nullable Address leader;
+  private long pressureUntilNanos;
+  private long leaderSeenNanos;
+
+  TopicLink(int topic, Loop loop, LogNodes nodes, Runnable onBusy) {
+    this.topic = topic;
+    this.loop = loop;
+    this.nodes = nodes;
+    this.onBusy = onBusy;
+    search = new LeaderSearch(topic, nodes);
+    appends = new AppendQueue(topic, loop, nodes);
+    pressureUntilNanos = loop.nowNanos();
+    leaderSeenNanos = loop.nowNanos();
+  }
+
+  int topic() {
+    return topic;
+  }
+
+  AppendQueue appends() {
+    return appends;
+  }
+
+  <R extends LogMessage.Reply> Log.Call call(
+      LogMessage.Request request, Class<R> replyType, Consumer<R> onReply) {
+    Pending pending = new Pending(request, reply -> onReply.accept(replyType.cast(reply)));
+    calls.put(request.id(), pending);
+    send(pending);
+    onBusy.run();
+    return () -> calls.remove(request.id());
+  }
+
+  private void send(Pending pending) {
+    long now = loop.nowNanos();
+    pending.dueNanos =
+        now
+            + (pending.request instanceof LogMessage.Read read
+                ? read.waitMillis() * 1_000_000L
+                : 0);
+    if (leader == null) {
+      search.proceed(now);
+    } else {
+      nodes.send(leader, pending.request);
+    }
+  }
+
+  void sendAppends() {
+    appends.seal();
+    if (leader != null) {
+      appends.sendNew(leader);
+    } else if (!appends.isEmpty()) {
+      search.proceed(loop.nowNanos());
+    }
+  }
+
+  boolean busy() {
+    return !calls.isEmpty() || !appends.isEmpty();
+  }
+
+  boolean congested() {
+    return loop.nowNanos() - pressureUntilNanos < 0 || appends.stalledNanos() > STALLED_NANOS;
+  }
+
+  void tick() {
+    long now = loop.nowNanos();
+    long lateNanos = appends.stalledNanos();
+    for (Pending pending : calls.values()) {
+      lateNanos = Math.max(lateNanos, now - pending.dueNanos);
+    }
+    if (leader == null || (lateNanos > DOUBT_NANOS && now - leaderSeenNanos > DOUBT_NANOS)) {
+      search.proceed(now);
+    }
+    if (leader == null || now - leaderSeenNanos > RESEND_NANOS) {
+      return;
+    }
+    for (Pending pending : calls.values()) {
+      if (now - pending.dueNanos > RESEND_NANOS) {
+        send(pending);
+      }
+    }
+    appends.resendIfUnanswered(leader, RESEND_NANOS);
+  }
+
+  void onReply(Address from, LogMessage.Reply reply) {
+    if (reply instanceof LogMessage.Redirect redirect) {
+      onLeaderLost(from);
+      search.onRedirect(redirect);
+      return;
+    }
+    if (search.isProbe(reply.id())) {
+      follow(from);
+      return;
+    }
+    if (from.equals(leader)) {
+      leaderSeenNanos = loop.nowNanos();
+    }
+    if (reply instanceof LogMessage.Appended appended) {
+      appends.onAppended(appended);
+      if (leader != null) {
+        appends.sendNew(leader);
+      }
+      return;
+    }
+    Pending pending = calls.remove(reply.id());
+    if (pending != null) {
+      pending.onReply.accept(reply);
+    }
+  }
+
+  /** A new term: even the same node has forgotten what it was asked. */
+  void onLeading(Address node) {
+    leader = null;
+    follow(node);
+  }
+
+  private void follow(Address node) {
+    search.end();
+    leaderSeenNanos = loop.nowNanos();
+    if (!node.equals(leader)) {
+      leader = node;
+      appends.rewind();
+      appends.sendNew(node);
+      calls.values().forEach(this::send);
+    }
+  }
+
+  void onLeaderLost(Address node) {
+    if (node.equals(leader)) {
+      leader = null;
+      if (busy()) {
+        search.proceed(loop.nowNanos());
+      }
+    }
+  }
+
+  void onPressure() {
+    pressureUntilNanos = loop.nowNanos() + PRESSURE_NANOS;
+  }
+}

@@ -1,0 +1,243 @@
+package io.skerry.testkit;
+
+import io.skerry.base.env.Disk;
+import io.skerry.base.env.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * A host's disk.
+ *
+ * <p>The fault model: at a power loss each write since its file's last sync is kept, lost or torn
+ * on its own, and the directory returns to any state it has had since it was last synced. A write
+ * past the capacity fails half way. While no process runs, the disk can be wiped or put back to an
+ * earlier image. A bit can flip at any time.
+ */
+public final class SimDisk {
+  /** What a disk durably held at one moment. */
+  public record Image(Map<String, byte[]> files) {}
+
+  private final RandomGenerator random;
+  private TreeMap<String, SimFile> files = new TreeMap<>();
+
+  /** The directory as last synced, then after each change since. */
+  private final List<TreeMap<String, SimFile>> directories = new ArrayList<>();
+
+  private long capacityBytes = 1L << 40;
+  private long bytesRead;
+  private long syncs;
+
+  SimDisk(RandomGenerator random) {
+    this.random = random;
+    settleDirectory();
+  }
+
+  public void setCapacity(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  public long usedBytes() {
+    long used = 0;
+    for (SimFile file : files.values()) {
+      used += file.size();
+    }
+    return used;
+  }
+
+  public long bytesRead() {
+    return bytesRead;
+  }
+
+  public long syncs() {
+    return syncs;
+  }
+
+  public List<String> fileNames() {
+    return List.copyOf(files.keySet());
+  }
+
+  public Image image() {
+    Map<String, byte[]> content = new TreeMap<>();
+    directories.getFirst().forEach((name, file) -> content.put(name, file.durableCopy()));
+    return new Image(content);
+  }
+
+  public void restore(Image image) {
+    files = new TreeMap<>();
+    image.files.forEach((name, content) -> files.put(name, new SimFile(content)));
+    settleDirectory();
+  }
+
+  public void wipe() {
+    restore(new Image(Map.of()));
+  }
+
+  /** Flips one bit of a random file. */
+  public void corrupt() {
+    if (!files.isEmpty()) {
+      corrupt(fileNames().get(random.nextInt(files.size())));
+    }
+  }
+
+  /** Flips one bit of a file, before any run of zeros that pads its end. */
+  public void corrupt(String name) {
+    SimFile file = files.get(name);
+    if (file == null) {
+      return;
+    }
+    int used = file.size();
+    while (used > 0 && file.content()[used - 1] == 0) {
+      used--;
+    }
+    if (used > 0) {
+      file.flipBit(random.nextInt(used), random.nextInt(8));
+    }
+  }
+
+  void losePower() {
+    files = directories.get(random.nextInt(directories.size()));
+    files.values().forEach(file -> file.losePower(random));
+    settleDirectory();
+  }
+
+  private void settleDirectory() {
+    directories.clear();
+    noteDirectory();
+  }
+
+  private void noteDirectory() {
+    directories.add(new TreeMap<>(files));
+  }
+
+  Disk openFor(SimProcess process) {
+    return new Mount(process);
+  }
+
+  private final class Mount implements Disk {
+    private final SimProcess process;
+
+    Mount(SimProcess process) {
+      this.process = process;
+    }
+
+    @Override
+    public DiskFile open(String name) {
+      process.beforeBlockingCall();
+      SimFile file = files.get(name);
+      if (file == null) {
+        file = new SimFile();
+        files.put(name, file);
+        noteDirectory();
+      }
+      return new Handle(process, file);
+    }
+
+    @Override
+    public List<String> list() {
+      return fileNames();
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+      process.beforeBlockingCall();
+      SimFile file = files.remove(from);
+      if (file == null) {
+        throw new NoSuchFileException(from);
+      }
+      files.put(to, file);
+      noteDirectory();
+    }
+
+    @Override
+    public void delete(String name) {
+      process.beforeBlockingCall();
+      if (files.remove(name) != null) {
+        noteDirectory();
+      }
+    }
+
+    @Override
+    public void syncDirectory() {
+      process.beforeBlockingCall();
+      settleDirectory();
+    }
+
+    @Override
+    public long freeBytes() {
+      return Math.max(0, capacityBytes - usedBytes());
+    }
+  }
+
+  private final class Handle implements DiskFile {
+    private final SimProcess process;
+    private final SimFile file;
+    private boolean closed;
+
+    Handle(SimProcess process, SimFile file) {
+      this.process = process;
+      this.file = file;
+    }
+
+    private void enter() throws IOException {
+      process.beforeBlockingCall();
+      if (closed) {
+        throw new ClosedChannelException();
+      }
+    }
+
+    @Override
+    public long size() throws IOException {
+      enter();
+      return file.size();
+    }
+
+    @Override
+    public void read(long position, byte[] into, int offset, int length) throws IOException {
+      enter();
+      if (position + length > file.size()) {
+        throw new EOFException();
+      }
+      bytesRead += length;
+      System.arraycopy(file.content(), (int) position, into, offset, length);
+    }
+
+    @Override
+    public void write(long position, byte[] from, int offset, int length) throws IOException {
+      enter();
+      long limit = file.size() + Math.max(0, capacityBytes - usedBytes());
+      int fits = Math.clamp(limit - position, 0, length);
+      if (fits > 0) {
+        file.write((int) position, Arrays.copyOfRange(from, offset, offset + fits));
+      }
+      if (fits < length) {
+        throw new IOException("No space left on device");
+      }
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      enter();
+      file.truncate((int) size);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      enter();
+      syncs++;
+      file.sync();
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package io.skerry.testkit;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
+import io.skerry.base.env.Protocol;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The network between hosts. Every message is encoded and decoded. Without faults it arrives once,
+ * in order, within a millisecond.
+ */
+public final class SimNetwork {
+  private static final Logger LOG = LoggerFactory.getLogger(SimNetwork.class);
+
+  /** Sees each message as it is sent. To act on a host, it schedules a task with the world. */
+  public interface Filter {
+    /** Whether the message goes on its way. */
+    boolean allow(String from, String to, Object message);
+  }
+
+  /**
+   * The chance of each fault, for each message.
+   *
+   * @param delay held up to {@code maxDelayMillis} while later messages pass it
+   */
+  public record Faults(double loss, double duplication, double delay, int maxDelayMillis) {
+    public static final Faults NONE = new Faults(0, 0, 0, 1);
+  }
+
+  private record Link(String from, String to) {}
+
+  private final SimWorld world;
+  private final Map<String, Endpoint> endpoints = new HashMap<>();
+  private final Set<Link> cut = new HashSet<>();
+  private final List<Filter> filters = new ArrayList<>();
+  private Faults faults = Faults.NONE;
+  private long messages;
+  private long bytes;
+
+  SimNetwork(SimWorld world) {
+    this.world = world;
+  }
+
+  public void setFaults(Faults newFaults) {
+    faults = newFaults;
+  }
+
+  public void addFilter(Filter filter) {
+    filters.add(filter);
+  }
+
+  public void removeFilter(Filter filter) {
+    filters.remove(filter);
+  }
+
+  /** Silently drops what one host sends to another. The other direction stays open. */
+  public void cut(String from, String to) {
+    LOG.info("CUT {} -> {}", from, to);
+    cut.add(new Link(from, to));
+  }
+
+  /** Cuts a host off from all others, both ways. */
+  public void isolate(String id) {
+    for (SimHost other : world.hosts()) {
+      cut(id, other.id());
+      cut(other.id(), id);
+    }
+  }
+
+  /** Undoes every cut. */
+  public void heal() {
+    LOG.info("HEAL");
+    cut.clear();
+  }
+
+  public long messagesSent() {
+    return messages;
+  }
+
+  public long bytesSent() {
+    return bytes;
+  }
+
+  Network attach(SimProcess process) {
+    Endpoint endpoint = new Endpoint(process);
+    endpoints.put(process.host().id(), endpoint);
+    return endpoint;
+  }
+
+  void breakConnections(SimProcess process) {
+    Endpoint dying = endpoints.get(process.host().id());
+    if (dying != null) {
+      for (String peer : dying.lastArrivalNanos.keySet()) {
+        Endpoint endpoint = endpoints.get(peer);
+        if (endpoint != null && !cut.contains(new Link(dying.id, peer))) {
+          endpoint.hintDisconnect(process.host().info().address());
+        }
+      }
+    }
+  }
+
+  private long latencyNanos() {
+    return world.random().nextLong(50_000, 400_000);
+  }
+
+  private final class Endpoint implements Network {
+    private record Listener(Network.Receiver<?> receiver, Consumer<Packet> deliver) {}
+
+    private record Packet(Address from, int protocol, byte[] content) {}
+
+    private final SimProcess process;
+    private final String id;
+    private final Map<Integer, Listener> listeners = new TreeMap<>();
+
+    /** By every peer that this process has a connection with. */
+    private final Map<String, Long> lastArrivalNanos = new LinkedHashMap<>();
+
+    Endpoint(SimProcess process) {
+      this.process = process;
+      id = process.host().id();
+    }
+
+    @Override
+    public <M> Channel<M> open(Protocol<M> protocol, Receiver<M> receiver) {
+      Consumer<Packet> deliver =
+          packet -> {
+            M message = protocol.codec().decode(Slice.of(packet.content.clone()));
+            LOG.debug("from {}: {}", packet.from.host(), message);
+            receiver.onMessage(packet.from, message);
+          };
+      Invariant.check(
+          listeners.put(protocol.id(), new Listener(receiver, deliver)) == null,
+          "a protocol is opened once");
+      return (to, message) ->
+          send(
+              to,
+              message,
+              new Packet(
+                  process.host().info().address(),
+                  protocol.id(),
+                  protocol.codec().encode(message)));
+    }
+
+    private void send(Address to, Object message, Packet packet) {
+      if (!process.alive()) {
+        return;
+      }
+      messages++;
+      bytes += packet.content.length;
+      for (int i = 0; i < filters.size(); i++) {
+        if (!filters.get(i).allow(id, to.host(), message)) {
+          return;
+        }
+      }
+      if (!cut.isEmpty() && cut.contains(new Link(id, to.host()))) {
+        return;
+      }
+      if (world.chance(faults.loss)) {
+        if (world.chance(0.2)) {
+          hintDisconnect(to);
+        }
+        return;
+      }
+      long arrival =
+          Math.max(world.nowNanos() + latencyNanos(), lastArrivalNanos.getOrDefault(to.host(), 0L));
+      lastArrivalNanos.put(to.host(), arrival);
+      long delay = world.chance(faults.delay) ? longDelayNanos() : arrival - world.nowNanos();
+      world.schedule(delay, () -> arrive(to, packet));
+      if (world.chance(faults.duplication)) {
+        world.schedule(longDelayNanos(), () -> arrive(to, packet));
+      }
+    }
+
+    /** Short delays reorder neighbours and long ones revive the past, so draw both often. */
+    private long longDelayNanos() {
+      return (long) (1e6 * Math.pow(faults.maxDelayMillis, world.random().nextDouble()));
+    }
+
+    private void arrive(Address to, Packet packet) {
+      Endpoint target = endpoints.get(to.host());
+      if (target == null || !target.process.alive()) {
+        if (target == null || target.process.host().powered()) {
+          hintDisconnect(to);
+        }
+        return;
+      }
+      target.lastArrivalNanos.putIfAbsent(id, 0L);
+      Listener listener = target.listeners.get(packet.protocol);
+      if (listener != null) {
+        target.process.run(() -> listener.deliver.accept(packet));
+      }
+    }
+
+    private void hintDisconnect(Address peer) {
+      world.schedule(
+          latencyNanos(),
+          () ->
+              process.run(
+                  () ->
+                      List.copyOf(listeners.values())
+                          .forEach(listener -> listener.receiver.onDisconnect(peer))));
+    }
+  }
+}

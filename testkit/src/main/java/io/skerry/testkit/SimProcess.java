@@ -1,0 +1,207 @@
+package io.skerry.testkit;
+
+import io.skerry.base.env.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** One run of a node: its loop, which stops for good when the process ends. */
+final class SimProcess implements Loop {
+  private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
+
+  /** Unwinds a job whose process has ended under it. */
+  private static final class Ended extends Error {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final SimWorld world;
+  private final SimHost host;
+  private final RandomGenerator random;
+  private final Queue<Runnable> turnEnd = new ArrayDeque<>();
+  private final Set<SimTimer> timers = new LinkedHashSet<>();
+  private final List<Runnable> heldEvents = new ArrayList<>();
+  private final List<Runnable> heldTimers = new ArrayList<>();
+  private long clockOffsetNanos;
+  private long wallOffsetNanos;
+  private boolean alive = true;
+  private boolean paused;
+  private boolean inTurn;
+  private boolean inJob;
+
+  SimProcess(SimWorld world, SimHost host) {
+    this.world = world;
+    this.host = host;
+    random = new SplittableRandom(world.random().nextLong());
+    clockOffsetNanos = random.nextLong(1L << 40, 1L << 50);
+  }
+
+  SimHost host() {
+    return host;
+  }
+
+  @Override
+  public long nowNanos() {
+    return world.nowNanos() + clockOffsetNanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return WALL_ORIGIN_MILLIS + (world.nowNanos() + wallOffsetNanos) / 1_000_000;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public Timer after(Duration delay, Runnable task) {
+    SimTimer timer = new SimTimer(nowNanos() + delay.toNanos(), task);
+    timers.add(timer);
+    timer.arm();
+    return timer;
+  }
+
+  @Override
+  public void post(Runnable task) {
+    world.schedule(0, () -> run(task));
+  }
+
+  @Override
+  public void atTurnEnd(Runnable task) {
+    if (inTurn) {
+      turnEnd.add(task);
+    } else {
+      post(task);
+    }
+  }
+
+  @Override
+  public <T> void offload(
+      Pool pool, Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
+    world.schedule(world.jobDelayNanos(), () -> run(() -> runJob(job, onDone, onFailure)));
+  }
+
+  private <T> void runJob(Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
+    Runnable callback;
+    inJob = true;
+    try {
+      T result = job.call();
+      callback = () -> onDone.accept(result);
+    } catch (Ended _) {
+      return;
+    } catch (Exception e) {
+      callback = () -> onFailure.accept(e);
+    } finally {
+      inJob = false;
+    }
+    Runnable outcome = callback;
+    world.schedule(world.jobDelayNanos(), () -> run(outcome));
+  }
+
+  /** Runs one turn of the loop now, or when the process wakes. */
+  void run(Runnable task) {
+    if (paused) {
+      heldEvents.add(task);
+    } else if (alive) {
+      world.traceAs(host.id());
+      inTurn = true;
+      for (Runnable next = task; next != null && alive; next = turnEnd.poll()) {
+        next.run();
+      }
+      inTurn = false;
+    }
+  }
+
+  /** Comes before each disk and store call, none of which may happen after the process ends. */
+  void beforeBlockingCall() {
+    if (inJob) {
+      host.onCallInJob();
+    }
+    if (!alive) {
+      throw new Ended();
+    }
+  }
+
+  boolean alive() {
+    return alive;
+  }
+
+  boolean paused() {
+    return paused;
+  }
+
+  void end() {
+    alive = false;
+    paused = false;
+    timers.clear();
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  /** A woken process may see its overdue timers before its mail, or after. */
+  void resume() {
+    paused = false;
+    List<List<Runnable>> held = new ArrayList<>(List.of(heldEvents, heldTimers));
+    Collections.shuffle(held, world.random());
+    for (List<Runnable> tasks : held) {
+      tasks.forEach(this::post);
+      tasks.clear();
+    }
+  }
+
+  void jumpClock(long nanos) {
+    wallOffsetNanos += nanos;
+    if (nanos > 0) {
+      clockOffsetNanos += nanos;
+      timers.stream()
+          .sorted(Comparator.comparingLong(timer -> timer.dueNanos))
+          .forEach(SimTimer::arm);
+    }
+  }
+
+  private final class SimTimer implements Timer {
+    private final long dueNanos;
+    private final Runnable task;
+
+    SimTimer(long dueNanos, Runnable task) {
+      this.dueNanos = dueNanos;
+      this.task = task;
+    }
+
+    void arm() {
+      world.schedule(dueNanos - nowNanos(), this::onDue);
+    }
+
+    private void onDue() {
+      if (paused) {
+        heldTimers.add(this::fire);
+      } else if (timers.remove(this)) {
+        run(task);
+      }
+    }
+
+    private void fire() {
+      if (timers.remove(this)) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      timers.remove(this);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.skerry.testkit;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.ObjectStore;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * The object store. Used directly it never fails. Through a node's context a call can fail, and a
+ * change that failed has then happened, will happen within a few seconds, or never does.
+ */
+public final class SimStore implements ObjectStore {
+  private final SimWorld world;
+  private final TreeMap<String, byte[]> objects = new TreeMap<>();
+  private double errorChance;
+  private Predicate<String> failingPuts = _ -> false;
+
+  SimStore(SimWorld world) {
+    this.world = world;
+  }
+
+  /** The chance that a call fails; 1 for an outage. */
+  public void setErrorChance(double probability) {
+    errorChance = probability;
+  }
+
+  /** Makes every put of a matching key fail. */
+  public void failPuts(Predicate<String> keys) {
+    failingPuts = keys;
+  }
+
+  @Override
+  public void put(String key, Slice content) {
+    objects.put(key, content.toArray());
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, Slice content) {
+    return objects.putIfAbsent(key, content.toArray()) == null;
+  }
+
+  @Override
+  public Optional<byte[]> get(String key) {
+    return Optional.ofNullable(objects.get(key)).map(byte[]::clone);
+  }
+
+  @Override
+  public byte[] getRange(String key, long offset, int length) throws IOException {
+    byte[] object = objects.get(key);
+    if (object == null) {
+      throw new NoSuchFileException(key);
+    }
+    if (offset + length > object.length) {
+      throw new EOFException(key);
+    }
+    return Arrays.copyOfRange(object, (int) offset, (int) offset + length);
+  }
+
+  @Override
+  public List<String> list(String prefix) {
+    return List.copyOf(objects.subMap(prefix, prefix + Character.MAX_VALUE).keySet());
+  }
+
+  @Override
+  public void delete(String key) {
+    objects.remove(key);
+  }
+
+  ObjectStore openFor(SimProcess process) {
+    return new Client(process);
+  }
+
+  private final class Client implements ObjectStore {
+    private final SimProcess process;
+
+    Client(SimProcess process) {
+      this.process = process;
+    }
+
+    private void beforeRead() throws IOException {
+      process.beforeBlockingCall();
+      if (world.chance(errorChance)) {
+        throw new IOException("the simulated store failed");
+      }
+    }
+
+    private boolean change(boolean doomed, BooleanSupplier change) throws IOException {
+      process.beforeBlockingCall();
+      if (!doomed && !world.chance(errorChance)) {
+        return change.getAsBoolean();
+      }
+      Runnable unseen =
+          () -> {
+            boolean _ = change.getAsBoolean();
+          };
+      switch (world.random().nextInt(4)) {
+        case 0 -> unseen.run();
+        case 1 -> world.schedule(world.random().nextLong(3_000_000_000L), unseen);
+        default -> {}
+      }
+      throw new IOException("the simulated store failed, with an unknown outcome");
+    }
+
+    @Override
+    public void put(String key, Slice content) throws IOException {
+      byte[] copy = content.toArray();
+      change(failingPuts.test(key), () -> objects.put(key, copy) == null);
+    }
+
+    @Override
+    public boolean putIfAbsent(String key, Slice content) throws IOException {
+      byte[] copy = content.toArray();
+      return change(failingPuts.test(key), () -> objects.putIfAbsent(key, copy) == null);
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+      change(false, () -> objects.remove(key) != null);
+    }
+
+    @Override
+    public Optional<byte[]> get(String key) throws IOException {
+      beforeRead();
+      return SimStore.this.get(key);
+    }
+
+    @Override
+    public byte[] getRange(String key, long offset, int length) throws IOException {
+      beforeRead();
+      return SimStore.this.getRange(key, offset, length);
+    }
+
+    @Override
+    public List<String> list(String prefix) throws IOException {
+      beforeRead();
+      return SimStore.this.list(prefix);
+    }
+  }
+}
