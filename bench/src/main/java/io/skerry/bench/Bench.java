@@ -1,0 +1,195 @@
+package io.skerry.bench;
+
+import io.skerry.bench.check.Checker;
+import io.skerry.bench.check.Ledger;
+import io.skerry.bench.check.Verdict;
+import io.skerry.bench.grid.Grid;
+import io.skerry.bench.load.Mover;
+import io.skerry.bench.load.Pacer;
+import io.skerry.bench.load.Querier;
+import io.skerry.bench.load.Schedule;
+import io.skerry.bench.load.Tally;
+import io.skerry.bench.load.Writer;
+import io.skerry.bench.store.ClusterFile;
+import io.skerry.bench.store.ProcessMeter;
+import io.skerry.bench.store.StoreClient;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+
+/**
+ * One run of the load generator: {@link #write}, then {@link #check} as often as wanted.
+ *
+ * {@snippet :
+ * Bench bench = Bench.of("--url", url, "--series", "1M", "--rate", "500k", "--duration", "5m");
+ * Report report = bench.write();
+ * Verdict verdict = bench.check();
+ * }
+ */
+public final class Bench {
+  private static final URI DEFAULT_URL = URI.create("http://127.0.0.1:9400");
+  private static final int PROGRESS_SECONDS = 5;
+
+  private final BenchOptions options;
+  private final Ledger ledger;
+  private final Grid grid;
+  private final StoreClient client;
+  private final ProcessMeter meter = new ProcessMeter();
+  private volatile Tally tally = new Tally();
+  private volatile @Nullable Schedule running;
+  private volatile boolean stopped;
+
+  Bench(BenchOptions options, Ledger ledger) throws IOException {
+    this.options = options;
+    this.ledger = ledger;
+    this.grid = new Grid(ledger.workload());
+    List<URI> urls = List.of(DEFAULT_URL);
+    if (options.cluster != null) {
+      ClusterFile cluster = ClusterFile.read(options.cluster);
+      cluster.processes().forEach(node -> meter.watch(node.pid(), node.role()));
+      urls = cluster.urls();
+    }
+    options.pids.forEach(pid -> meter.watch(pid, "store"));
+    for (URI url : options.urls) {
+      if (url.getHost() == null || !List.of("http", "https").contains(url.getScheme())) {
+        throw new IllegalArgumentException(url + " is not a URL such as " + DEFAULT_URL);
+      }
+    }
+    this.client = new StoreClient(options.urls.isEmpty() ? urls : options.urls, options.token);
+  }
+
+  /** Prepares a run from the options of {@code skerry bench}. */
+  public static Bench of(String... arguments) throws IOException {
+    BenchOptions options = new BenchOptions();
+    new CommandLine(options).setOverwrittenOptionsAllowed(true).parseArgs(arguments);
+    return new Bench(options, new Ledger(options.workload()));
+  }
+
+  /**
+   * Writes for the whole duration, then lets the store finish. A second call carries on with the
+   * batches after the first call's.
+   */
+  public Report write() throws IOException, InterruptedException {
+    stopped = false;
+    if (options.warmup.isPositive()) {
+      runPhase(options.warmup, Long.MAX_VALUE);
+    }
+    return runPhase(options.duration, options.points);
+  }
+
+  /** Ends {@link #write} early, from another thread. Requests under way still complete. */
+  public void stop() {
+    stopped = true;
+    Schedule schedule = running;
+    if (schedule != null) {
+      schedule.stop();
+    }
+  }
+
+  /** Reads everything back and compares each point with what the store answered. */
+  public Verdict check() throws IOException, InterruptedException {
+    return new Checker(client, options.kind, ledger).check(options.checkThreads);
+  }
+
+  /** Returns the live counts of the current phase. */
+  public Tally tally() {
+    return tally;
+  }
+
+  /** Counts the CPU time of one more process, such as a node that was started again. */
+  public void watch(long pid, String role) {
+    meter.watch(pid, role);
+  }
+
+  private Report runPhase(Duration duration, long maxPoints)
+      throws IOException, InterruptedException {
+    tally = new Tally();
+    Mover mover = new Mover(client, tally, options.seed + options.shard);
+    Querier querier = new Querier(client, grid);
+    meter.reset();
+    double generatorCpuBefore = ownCpuSeconds();
+    long rate = Math.ceilDiv(options.rate, options.shards);
+    long start = System.nanoTime();
+    Schedule schedule = new Schedule(ledger, rate, duration, maxPoints);
+    running = schedule;
+    if (stopped) {
+      schedule.stop();
+    }
+    long written;
+    try (var _ = new Pacer(options.movesPerSecond, _ -> mover.moveOne());
+        var _ = new Pacer(options.queriesPerSecond, querier::askOne)) {
+      runWriters(schedule);
+      written = System.nanoTime();
+    } finally {
+      schedule.stop();
+    }
+    double generatorCpu = ownCpuSeconds() - generatorCpuBefore;
+    if (!options.noFlush) {
+      options.kind.flush(client);
+      meter.awaitIdle();
+    }
+    meter.sample();
+    return new Report(
+        tally.points(),
+        tally.bytes(),
+        (written - start) / 1e9,
+        (System.nanoTime() - written) / 1e9,
+        meter.cpuSecondsByRole(),
+        meter.peakBytesByRole(),
+        generatorCpu,
+        tally.waits(),
+        tally.statuses(),
+        tally.firstErrors(),
+        schedule.unsent(),
+        mover.result(),
+        querier.result());
+  }
+
+  private void runWriters(Schedule schedule) throws InterruptedException {
+    var shared = new Writer.Shared(client, schedule, ledger, tally, !options.noRetry);
+    List<Writer> writers =
+        IntStream.range(0, options.connections())
+            .mapToObj(number -> new Writer(shared, options.newEncoder(grid), number))
+            .toList();
+    Executor ownThread = task -> Thread.ofPlatform().daemon().name("writer").start(task);
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(
+            writers.stream()
+                .map(writer -> CompletableFuture.runAsync(writer, ownThread))
+                .toArray(CompletableFuture<?>[]::new));
+    for (int second = 1; !finishesWithinASecond(all); second++) {
+      meter.sample();
+      writers.forEach(Writer::abortIfOverdue);
+      if (options.progress && second % PROGRESS_SECONDS == 0) {
+        System.err.printf(
+            "%4d s  %,d points  p99 %.1f ms  %s%n",
+            second, tally.points(), tally.waits().p99(), tally.statuses());
+      }
+    }
+  }
+
+  private static boolean finishesWithinASecond(CompletableFuture<Void> writers)
+      throws InterruptedException {
+    try {
+      writers.get(1, TimeUnit.SECONDS);
+      return true;
+    } catch (TimeoutException stillWriting) {
+      return false;
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("a writer failed", e);
+    }
+  }
+
+  private static double ownCpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
+  }
+}

@@ -1,0 +1,106 @@
+package io.skerry.bench;
+
+import io.skerry.bench.check.Ledger;
+import io.skerry.bench.check.Verdict;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code skerry bench}. It exits with 1 on a wrong point, or if nothing was acknowledged. */
+@Command(
+    name = "bench",
+    description = "Write a simulated power grid to a store, measure it and check every point.",
+    mixinStandardHelpOptions = true,
+    sortOptions = false)
+public final class BenchCommand implements Callable<Integer> {
+  @Mixin private BenchOptions options = new BenchOptions();
+
+  @Option(names = "--no-check", description = "Do not read the points back.")
+  private boolean noCheck;
+
+  @Option(
+      names = "--ledger",
+      paramLabel = "FILE",
+      description = "Save what was acknowledged, for --check-ledger.")
+  private @Nullable Path ledgerToSave;
+
+  @Option(
+      names = "--check-ledger",
+      paramLabel = "FILE",
+      description = "Write nothing, and check an earlier run.")
+  private @Nullable Path ledgerToCheck;
+
+  @Option(names = "--json", description = "Print the results as one JSON object.")
+  private boolean json;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new BenchCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try {
+      return run() ? 0 : 1;
+    } catch (NoSuchFileException e) {
+      System.err.println("skerry bench: no such file: " + e.getFile());
+      return 2;
+    } catch (IOException | IllegalArgumentException e) {
+      System.err.println("skerry bench: " + e.getMessage());
+      return 2;
+    }
+  }
+
+  private boolean run() throws IOException, InterruptedException {
+    JsonMapper mapper =
+        JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+    Ledger ledger =
+        ledgerToCheck != null ? Ledger.load(ledgerToCheck) : new Ledger(options.workload());
+    Bench bench = new Bench(options, ledger);
+    ObjectNode results = mapper.createObjectNode().putPOJO("workload", ledger.workload());
+    boolean passed = true;
+    if (ledgerToCheck == null) {
+      Report report = writeAndSave(bench, ledger);
+      results.put("points_per_second", report.pointsPerSecond());
+      results.put("points_per_cpu_second", report.pointsPerCpuSecond());
+      results.put("client_errors", report.clientErrors());
+      results.putPOJO("report", report);
+      printUnlessJson(report.text());
+      passed = report.points() > 0;
+    }
+    if (passed && !noCheck) {
+      Verdict verdict = bench.check();
+      results.putPOJO("check", verdict);
+      printUnlessJson(verdict.text());
+      passed = verdict.passed();
+    }
+    if (json) {
+      System.out.println(mapper.writeValueAsString(results.put("passed", passed)));
+    }
+    return passed;
+  }
+
+  private Report writeAndSave(Bench bench, Ledger ledger) throws IOException, InterruptedException {
+    try {
+      return bench.write();
+    } finally {
+      if (ledgerToSave != null) {
+        ledger.save(ledgerToSave);
+      }
+    }
+  }
+
+  private void printUnlessJson(String text) {
+    if (!json) {
+      System.out.println(text);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.skerry.bench.check;
+
+import io.skerry.bench.check.Verdict.Violation;
+import io.skerry.bench.grid.Grid;
+import io.skerry.bench.store.StoreClient;
+import io.skerry.bench.store.StoreKind;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/** Reads a whole run back, several zones at a time, and compares every point with the ledger. */
+public final class Checker {
+  /** A read may fail while a store recovers. Only a wrong answer is a violation. */
+  private static final int ATTEMPTS = 15;
+
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final StoreClient client;
+  private final StoreKind store;
+  private final Grid grid;
+  private final byte[] outcomes;
+
+  public Checker(StoreClient client, StoreKind store, Ledger ledger) {
+    this.client = client;
+    this.store = store;
+    this.grid = new Grid(ledger.workload());
+    this.outcomes = ledger.outcomes();
+  }
+
+  public Verdict check(int threads) throws IOException, InterruptedException {
+    if (store == StoreKind.QUESTDB) {
+      return countRows();
+    }
+    long start = System.nanoTime();
+    ExecutorService pool = Executors.newFixedThreadPool(threads);
+    try {
+      List<Future<Verdict>> zones = new ArrayList<>();
+      IntStream.range(0, grid.zones()).forEach(z -> zones.add(pool.submit(() -> checkZone(z))));
+      Verdict total = new Verdict(0, Map.of(), List.of(), 0);
+      for (Future<Verdict> zone : zones) {
+        total = total.plus(zone.get(), (System.nanoTime() - start) / 1e9);
+      }
+      return total;
+    } catch (ExecutionException e) {
+      throw new IOException("could not read the points back: " + e.getCause(), e);
+    } finally {
+      pool.shutdownNow();
+    }
+  }
+
+  private Verdict checkZone(int zone) throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      var check = new ZoneCheck(grid, outcomes, store == StoreKind.VICTORIA_METRICS, zone);
+      String path = "/api/v1/export?match%5B%5D=" + StoreClient.escape(check.selector());
+      try (ExportReader export = new ExportReader(client.open("GET", path))) {
+        return check.check(export);
+      } catch (IOException e) {
+        if (attempt == ATTEMPTS) {
+          throw e;
+        }
+        System.err.println("reading " + check.selector() + " again: " + e.getMessage());
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  /** QuestDB has no export of this form, so it is held only to the number of its rows. */
+  private Verdict countRows() throws IOException {
+    long rows = 0;
+    for (String table : List.of("meter", "substation")) {
+      String sql =
+          "select count() from %s where grid = '%s'".formatted(table, grid.workload().name());
+      rows += StoreKind.sqlNumber(client, sql);
+    }
+    long points = rows * grid.workload().fields();
+    long written =
+        IntStream.range(0, outcomes.length)
+            .filter(b -> (outcomes[b] & Ledger.WRITTEN) != 0)
+            .count();
+    long missing = written * grid.workload().pointsPerBatch() - points;
+    return missing <= 0
+        ? new Verdict(points, Map.of(), List.of(), 0)
+        : new Verdict(points, Map.of(Violation.MISSING, missing), List.of("by row count"), 0);
+  }
+}

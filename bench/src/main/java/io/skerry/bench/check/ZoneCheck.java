@@ -1,0 +1,182 @@
+package io.skerry.bench.check;
+
+import io.skerry.bench.check.Verdict.Violation;
+import io.skerry.bench.grid.Field;
+import io.skerry.bench.grid.Fleet;
+import io.skerry.bench.grid.Grid;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks one zone's export against the ledger, holding one byte for each point of the zone. */
+final class ZoneCheck {
+  private static final int SEEN_ORIGINAL = 1;
+  private static final int SEEN_CORRECTED = 2;
+  private static final int LABEL_COUNT = 6;
+
+  private final Grid grid;
+  private final byte[] outcomes;
+  private final boolean keepsDuplicates;
+  private final int zone;
+  private final Map<String, Device> devices = new HashMap<>();
+  private final Map<String, Integer> fieldByName = new HashMap<>();
+  private final Map<Violation, Long> violations = new TreeMap<>();
+  private final List<String> examples = new ArrayList<>();
+  private long points;
+
+  /** A device, and which versions were seen of each of its fields in each pass. */
+  private static final class Device {
+    final Fleet fleet;
+    final int number;
+    final int passes;
+    final byte[][] seen;
+
+    Device(Fleet fleet, int number, int passes, int fields) {
+      this.fleet = fleet;
+      this.number = number;
+      this.passes = passes;
+      this.seen = new byte[fields][passes];
+    }
+  }
+
+  ZoneCheck(Grid grid, byte[] outcomes, boolean keepsDuplicates, int zone) {
+    this.grid = grid;
+    this.outcomes = outcomes;
+    this.keepsDuplicates = keepsDuplicates;
+    this.zone = zone;
+    int fields = grid.fields().size();
+    for (Fleet fleet : grid.fleets()) {
+      int passes = Math.toIntExact(grid.passesWithin(fleet, outcomes.length));
+      int perSite = fleet.kind().devicesPerSite();
+      for (int site = zone; site < fleet.sites(); site += grid.zones()) {
+        int end = Math.min(fleet.devices(), (site + 1) * perSite);
+        for (int number = site * perSite; number < end; number++) {
+          devices.put(label(fleet, number), new Device(fleet, number, passes, fields));
+        }
+      }
+      for (int field = 0; field < fields; field++) {
+        fieldByName.put(metricName(fleet, field), field);
+      }
+    }
+  }
+
+  String selector() {
+    return "{grid=\"%s\",zone=\"z%d\"}".formatted(grid.workload().name(), grid.labelNumber(zone));
+  }
+
+  Verdict check(ExportReader export) throws IOException {
+    while (export.next()) {
+      points += export.size();
+      Device device = devices.get(export.labels().get("device"));
+      Integer field = fieldByName.get(export.labels().get("__name__"));
+      if (device == null || field == null || !labelsFit(export.labels(), device, field)) {
+        report(Violation.NEVER_WRITTEN, export.size(), "the series " + export.labels());
+      } else {
+        markSeen(export, device, field);
+      }
+    }
+    devices.values().forEach(this::compareWithLedger);
+    return new Verdict(points, violations, examples, 0);
+  }
+
+  private boolean labelsFit(Map<String, String> labels, Device device, int field) {
+    return labels.size() == LABEL_COUNT
+        && metricName(device.fleet, field).equals(labels.get("__name__"))
+        && label(device.fleet, device.fleet.site(device.number)).equals(labels.get("site"))
+        && grid.workload().name().equals(labels.get("grid"))
+        && ("z" + grid.labelNumber(zone)).equals(labels.get("zone"))
+        && labels.getOrDefault("firmware", "").startsWith("v");
+  }
+
+  private void markSeen(ExportReader export, Device device, int index) {
+    Field field = grid.fields().get(index);
+    long key = device.fleet.seriesKey(device.number, index);
+    long firmware = Long.parseLong(export.labels().getOrDefault("firmware", "").substring(1));
+    byte[] seen = device.seen[index];
+    for (int point = 0; point < export.size(); point++) {
+      long pass = device.fleet.passAt(device.number, export.timestamp(point));
+      double value = export.value(point);
+      int version = 0;
+      if (pass >= 0
+          && pass < device.passes
+          && device.fleet.firmware(device.number, pass) == firmware) {
+        if (value == field.toDouble(field.scaled(key, pass, false))) {
+          version = SEEN_ORIGINAL;
+        } else if (value == field.toDouble(field.scaled(key, pass, true))) {
+          version = SEEN_CORRECTED;
+        }
+      }
+      if (version == 0) {
+        String what = "%s = %s at %d".formatted(export.labels(), value, export.timestamp(point));
+        report(Violation.NEVER_WRITTEN, 1, what);
+        continue;
+      }
+      if (seen[(int) pass] != 0 && !keepsDuplicates) {
+        report(Violation.DOUBLED, device, index, pass);
+      }
+      seen[(int) pass] |= (byte) version;
+    }
+  }
+
+  private void compareWithLedger(Device device) {
+    for (int pass = 0; pass < device.passes; pass++) {
+      int outcome = 0;
+      for (int field = 0; field < device.seen.length; field++) {
+        if (field == 0 || grid.workload().scattered()) {
+          long batch = grid.batchOf(device.fleet, device.number, field, pass);
+          outcome = batch < outcomes.length ? outcomes[(int) batch] : 0;
+        }
+        Violation violation = judge(outcome, device.seen[field][pass]);
+        if (violation != null) {
+          report(violation, device, field, pass);
+        }
+      }
+    }
+  }
+
+  private static @Nullable Violation judge(int outcome, int seen) {
+    if (seen == 0) {
+      return (outcome & Ledger.WRITTEN) != 0 ? Violation.MISSING : null;
+    }
+    if ((seen & SEEN_CORRECTED) != 0) {
+      boolean sent = (outcome & (Ledger.CORRECTED | Ledger.MAYBE_CORRECTED)) != 0;
+      return sent ? null : Violation.REFUSED_BUT_PRESENT;
+    }
+    if ((outcome & Ledger.CORRECTED) != 0) {
+      return Violation.STALE;
+    }
+    return outcome == 0 ? Violation.REFUSED_BUT_PRESENT : null;
+  }
+
+  private void report(Violation violation, Device device, int field, long pass) {
+    String what =
+        examples.size() == Verdict.MAX_EXAMPLES
+            ? ""
+            : "%s{device=\"%s\"} at %d, from batch %d"
+                .formatted(
+                    metricName(device.fleet, field),
+                    label(device.fleet, device.number),
+                    device.fleet.timestampMillis(device.number, pass),
+                    grid.batchOf(device.fleet, device.number, field, pass));
+    report(violation, 1, what);
+  }
+
+  private void report(Violation violation, long count, String what) {
+    violations.merge(violation, count, Long::sum);
+    if (examples.size() < Verdict.MAX_EXAMPLES) {
+      examples.add(violation + ": " + what);
+    }
+  }
+
+  private String label(Fleet fleet, int number) {
+    return String.valueOf(fleet.kind().letter()) + grid.labelNumber(number);
+  }
+
+  private String metricName(Fleet fleet, int field) {
+    return fleet.kind().measurement() + "_" + grid.fields().get(field).name();
+  }
+}

@@ -1,0 +1,146 @@
+package io.skerry.bench.grid;
+
+/**
+ * Devices of one kind that report equally often. They take turns, and one round of turns is a
+ * <em>pass</em>, so a device and a pass name one row.
+ */
+public final class Fleet {
+  /** What a fleet's devices are. The letter starts their {@code device} and {@code site} labels. */
+  public enum Kind {
+    METER("meter", 'm', 100),
+    FEEDER("substation", 'f', 25),
+    BUSY_FEEDER("substation", 'b', 25),
+    HOT_DEVICE("substation", 'h', 1);
+
+    private final String measurement;
+    private final char letter;
+    private final int devicesPerSite;
+
+    Kind(String measurement, char letter, int devicesPerSite) {
+      this.measurement = measurement;
+      this.letter = letter;
+      this.devicesPerSite = devicesPerSite;
+    }
+
+    public String measurement() {
+      return measurement;
+    }
+
+    public char letter() {
+      return letter;
+    }
+
+    public int devicesPerSite() {
+      return devicesPerSite;
+    }
+  }
+
+  private static final long LATENESS_MILLIS = 3 * 3_600_000L;
+  private static final int OUTAGE_PASSES = 8;
+  private static final int ONE_OUTAGE_IN = 50;
+  private static final int ONE_UPGRADING_DEVICE_IN = 100;
+  private static final int PASSES_PER_UPGRADE = 16;
+  private static final int JITTER_MILLIS = 8;
+
+  private final Kind kind;
+  private final int devices;
+  private final int zones;
+  private final long intervalMillis;
+  private final Workload workload;
+  private final long key;
+  private final Shuffle shuffle;
+
+  Fleet(Kind kind, int devices, int zones, double shareOfLines, Workload workload) {
+    this.kind = kind;
+    this.devices = devices;
+    this.zones = zones;
+    this.workload = workload;
+    double pointsPerMilli = workload.pointsPerSecond() * shareOfLines / 1000;
+    this.intervalMillis = Math.max(1, (long) (devices / pointsPerMilli * workload.fields()));
+    this.key = Mix.of(Mix.of(workload.seed(), workload.shard()), kind.letter);
+    this.shuffle = new Shuffle(linesPerPass(), key);
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public int devices() {
+    return devices;
+  }
+
+  public int sites() {
+    return Math.ceilDiv(devices, kind.devicesPerSite);
+  }
+
+  public int site(int device) {
+    return device / kind.devicesPerSite;
+  }
+
+  public int zone(int device) {
+    return site(device) % zones;
+  }
+
+  /** Returns the key from which all readings of one series follow. */
+  public long seriesKey(int device, int field) {
+    return Mix.of(key, (long) device * workload.fields() + field);
+  }
+
+  /** Returns the {@code firmware} label. An upgrade ends a device's series and starts new ones. */
+  public long firmware(int device, long pass) {
+    if (workload.orderly() || kind == Kind.BUSY_FEEDER || kind == Kind.HOT_DEVICE) {
+      return 1;
+    }
+    long random = Mix.of(key + 1, device);
+    boolean upgrading = Mix.below(random, ONE_UPGRADING_DEVICE_IN) == 0;
+    return upgrading ? 1 + (pass + (random >>> 32) % PASSES_PER_UPGRADE) / PASSES_PER_UPGRADE : 1;
+  }
+
+  /**
+   * Returns a row's time. Meters report on the clock, and now and then a whole site of them sends
+   * readings that are hours old instead. Each substation has its own phase, and every fourth
+   * jitters.
+   */
+  public long timestampMillis(int device, long pass) {
+    long onTheClock = workload.startMillis() + pass * intervalMillis;
+    long siteKey = Mix.of(key + 2, site(device));
+    if (kind == Kind.METER) {
+      boolean late =
+          !workload.orderly()
+              && Mix.below(Mix.of(siteKey, pass / OUTAGE_PASSES), ONE_OUTAGE_IN) == 0;
+      return late ? workload.startMillis() - LATENESS_MILLIS - pass * intervalMillis : onTheClock;
+    }
+    int half = (int) Math.min(Integer.MAX_VALUE, intervalMillis / 2);
+    int jitter = (siteKey >>> 40) % 4 == 0 ? Math.min(half, JITTER_MILLIS) : 0;
+    return onTheClock + Mix.below(siteKey, half) + Mix.below(Mix.of(siteKey, pass), jitter);
+  }
+
+  /** Returns the pass in which the device's row has this time, or -1 if there is none. */
+  public long passAt(int device, long timestampMillis) {
+    long sinceStart = timestampMillis - workload.startMillis();
+    long pass = (sinceStart >= 0 ? sinceStart : -sinceStart - LATENESS_MILLIS) / intervalMillis;
+    return pass >= 0 && timestampMillis(device, pass) == timestampMillis ? pass : -1;
+  }
+
+  int linesPerPass() {
+    return devices * workload.linesPerRow();
+  }
+
+  /** Points {@code line} at this fleet's line of the given number. */
+  void fill(long number, Line line) {
+    long pass = number / linesPerPass();
+    int position = (int) (number - pass * linesPerPass());
+    int source = workload.shuffled() ? shuffle.itemAt(position, pass) : position;
+    line.fleet = this;
+    line.pass = pass;
+    line.device = source / workload.linesPerRow();
+    line.firstField = source % workload.linesPerRow();
+  }
+
+  /** The inverse of {@link #fill}. */
+  long lineNumber(int device, int field, long pass) {
+    int source = workload.scattered() ? device * workload.fields() + field : device;
+    return pass * linesPerPass()
+        + (workload.shuffled() ? shuffle.positionOf(source, pass) : source);
+  }
+}

@@ -1,0 +1,29 @@
+package io.skerry.bench.grid;
+
+/** A reusable cursor on one line of a batch: a device, a time, and some or all of its fields. */
+public final class Line {
+  Fleet fleet;
+  int device;
+  int firstField;
+  long pass;
+
+  public Line(Grid grid) {
+    fleet = grid.fleets().getFirst();
+  }
+
+  public Fleet fleet() {
+    return fleet;
+  }
+
+  public int device() {
+    return device;
+  }
+
+  public int firstField() {
+    return firstField;
+  }
+
+  public long pass() {
+    return pass;
+  }
+}

@@ -1,0 +1,96 @@
+package io.skerry.bench.load;
+
+import io.skerry.bench.check.Ledger;
+import io.skerry.bench.grid.Mix;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands the requests of one phase to the writers. In an open loop each has a time fixed in advance,
+ * from which its wait counts, so a stall is charged to every request that it delays.
+ */
+public final class Schedule {
+  /** Of this many batches, one is later corrected and another is sent again unchanged. */
+  private static final int REPEAT_ODDS = 100;
+
+  private static final int REPEAT_AFTER_REQUESTS = 50;
+
+  /** One request to send. Only the first sending of a batch may lead to a repeat. */
+  record Ticket(int batch, boolean correction, boolean first, long dueNanos) {}
+
+  private record Repeat(int batch, boolean correction, long afterRequests) {}
+
+  private final Ledger ledger;
+  private final double periodNanos;
+  private final long maxRequests;
+  private final long startNanos = System.nanoTime();
+  private final Queue<Repeat> repeats = new ArrayDeque<>();
+  private volatile long endNanos;
+  private long issued;
+
+  /** A rate of 0 makes a closed loop, where each writer sends as soon as it has an answer. */
+  public Schedule(Ledger ledger, long pointsPerSecond, Duration duration, long maxPoints) {
+    long pointsPerBatch = ledger.workload().pointsPerBatch();
+    this.ledger = ledger;
+    this.periodNanos = pointsPerSecond == 0 ? 0 : 1e9 * pointsPerBatch / pointsPerSecond;
+    this.maxRequests = Math.ceilDiv(maxPoints, pointsPerBatch);
+    this.endNanos = startNanos + duration.toNanos();
+  }
+
+  synchronized @Nullable Ticket next() {
+    long due = startNanos + (long) (issued * periodNanos);
+    if (issued == maxRequests || due >= endNanos || isOver()) {
+      return null;
+    }
+    issued++;
+    Repeat repeat = repeats.peek();
+    if (repeat != null && repeat.afterRequests <= issued) {
+      repeats.remove();
+      return new Ticket(repeat.batch, repeat.correction, false, due);
+    }
+    return new Ticket(ledger.nextBatch(), false, true, due);
+  }
+
+  /** Sleeps until a request is due, and returns the time from which its wait counts. */
+  long awaitTurn(Ticket ticket) {
+    if (periodNanos == 0) {
+      return System.nanoTime();
+    }
+    while (ticket.dueNanos > System.nanoTime() && ticket.dueNanos < endNanos) {
+      LockSupport.parkNanos(Math.min(ticket.dueNanos - System.nanoTime(), 100_000_000));
+    }
+    return Math.min(ticket.dueNanos, System.nanoTime());
+  }
+
+  /**
+   * Notes a batch that was acknowledged with no attempt left in doubt. No other is ever corrected,
+   * since an attempt in doubt may still land after the correction, and rightly win.
+   */
+  synchronized void settled(Ticket ticket) {
+    long draw = Mix.of(ledger.workload().seed(), ticket.batch) % REPEAT_ODDS;
+    if (ticket.first && draw < 2 && !ledger.workload().orderly()) {
+      repeats.add(new Repeat(ticket.batch, draw == 0, issued + REPEAT_AFTER_REQUESTS));
+    }
+  }
+
+  public void stop() {
+    endNanos = Math.min(endNanos, System.nanoTime());
+  }
+
+  boolean isOver() {
+    return nanosPastEnd() >= 0;
+  }
+
+  long nanosPastEnd() {
+    return System.nanoTime() - endNanos;
+  }
+
+  /** Returns how many requests fell due but were never sent, because every writer was waiting. */
+  public synchronized long unsent() {
+    long due = periodNanos == 0 ? 0 : (long) ((endNanos - startNanos) / periodNanos);
+    return Math.max(0, Math.min(due, maxRequests) - issued);
+  }
+}

@@ -1,0 +1,125 @@
+package io.skerry.bench.load;
+
+import io.skerry.bench.check.Ledger;
+import io.skerry.bench.load.Schedule.Ticket;
+import io.skerry.bench.store.StoreClient;
+import io.skerry.bench.wire.Body;
+import io.skerry.bench.wire.Connection;
+import io.skerry.bench.wire.Encoder;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** One sender with one connection. Like a stock agent, it retries what may yet succeed. */
+public final class Writer implements Runnable {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration RETRIES_AFTER_END = Duration.ofSeconds(10);
+  private static final Duration PATIENCE_AFTER_END = Duration.ofSeconds(45);
+
+  /** What all the writers of a phase have in common. */
+  public record Shared(
+      StoreClient client, Schedule schedule, Ledger ledger, Tally tally, boolean retry) {}
+
+  private enum Outcome {
+    ACKNOWLEDGED,
+    REFUSED,
+    IN_DOUBT,
+    REJECTED
+  }
+
+  private final Shared shared;
+  private final Encoder encoder;
+  private int urlIndex;
+  private volatile @Nullable Connection connection;
+
+  public Writer(Shared shared, Encoder encoder, int number) {
+    this.shared = shared;
+    this.encoder = encoder;
+    this.urlIndex = number;
+  }
+
+  @Override
+  public void run() {
+    for (Ticket next = shared.schedule.next(); next != null; next = shared.schedule.next()) {
+      deliver(next);
+    }
+    disconnect();
+  }
+
+  /** Breaks off a request that a frozen store has held long past the end of the phase. */
+  public void abortIfOverdue() {
+    if (shared.schedule.nanosPastEnd() > PATIENCE_AFTER_END.toNanos()) {
+      disconnect();
+    }
+  }
+
+  private void deliver(Ticket ticket) {
+    Body body = encoder.encode(ticket.batch(), ticket.correction());
+    long startNanos = shared.schedule.awaitTurn(ticket);
+    boolean doubted = false;
+    Outcome outcome;
+    do {
+      outcome = attempt(body);
+      doubted |= outcome == Outcome.IN_DOUBT || outcome == Outcome.REJECTED;
+    } while (pauseForRetry(outcome));
+    boolean acknowledged = outcome == Outcome.ACKNOWLEDGED;
+    long points = acknowledged ? shared.ledger.workload().pointsPerBatch() : 0;
+    shared.tally.ended((System.nanoTime() - startNanos) / 1000, points, body.length());
+    if (acknowledged) {
+      shared.ledger.acknowledged(ticket.batch(), ticket.correction());
+    }
+    if (doubted) {
+      shared.ledger.inDoubt(ticket.batch(), ticket.correction());
+    } else if (acknowledged) {
+      shared.schedule.settled(ticket);
+    }
+  }
+
+  private boolean pauseForRetry(Outcome outcome) {
+    boolean again =
+        shared.retry
+            && (outcome == Outcome.REFUSED || outcome == Outcome.IN_DOUBT)
+            && shared.schedule.nanosPastEnd() < RETRIES_AFTER_END.toNanos();
+    if (again) {
+      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+    }
+    return again;
+  }
+
+  private Outcome attempt(Body body) {
+    Connection open = connection;
+    try {
+      if (open == null) {
+        URI url = shared.client.urls().get(urlIndex % shared.client.urls().size());
+        String headers = encoder.headers() + shared.client.authorizationHeader();
+        open = new Connection(url, encoder.path(), headers);
+        connection = open;
+      }
+      Connection.Reply reply = open.post(body.array(), body.length());
+      shared.tally.attempt(Integer.toString(reply.status()), reply.text());
+      if (!reply.keepAlive()) {
+        disconnect();
+      }
+      return switch (reply.status()) {
+        case 200, 204 -> Outcome.ACKNOWLEDGED;
+        case 503 -> Outcome.REFUSED;
+        default -> reply.status() >= 500 ? Outcome.IN_DOUBT : Outcome.REJECTED;
+      };
+    } catch (IOException e) {
+      shared.tally.attempt(open == null ? "unreachable" : "broken", e.toString());
+      disconnect();
+      urlIndex++;
+      return open == null ? Outcome.REFUSED : Outcome.IN_DOUBT;
+    }
+  }
+
+  private void disconnect() {
+    Connection open = connection;
+    connection = null;
+    if (open != null) {
+      open.close();
+    }
+  }
+}

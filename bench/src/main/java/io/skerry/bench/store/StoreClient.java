@@ -1,0 +1,110 @@
+package io.skerry.bench.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Calls a store's read and admin endpoints, taking its URLs in turn. */
+public final class StoreClient {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  private final List<URI> urls;
+  private final @Nullable String token;
+  private final AtomicInteger turn = new AtomicInteger();
+  private final HttpClient http =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(Duration.ofSeconds(5))
+          .build();
+
+  /** The store answered, with a status other than 2xx. */
+  public static final class StatusException extends IOException {
+    private static final long serialVersionUID = 1;
+    private final int status;
+
+    StatusException(String call, int status, String text) {
+      super(call + " answered " + status + ": " + text.strip());
+      this.status = status;
+    }
+
+    public int status() {
+      return status;
+    }
+  }
+
+  public StoreClient(List<URI> urls, @Nullable String token) {
+    this.urls = List.copyOf(urls);
+    this.token = token;
+  }
+
+  public static String escape(String parameter) {
+    return URLEncoder.encode(parameter, UTF_8);
+  }
+
+  public List<URI> urls() {
+    return urls;
+  }
+
+  /** Returns the header line that carries the token, or nothing. */
+  public String authorizationHeader() {
+    return token == null ? "" : "Authorization: Bearer " + token + "\r\n";
+  }
+
+  public JsonNode get(String path) throws IOException {
+    return json(open("GET", path));
+  }
+
+  public JsonNode post(String path) throws IOException {
+    return json(open("POST", path));
+  }
+
+  /** Returns the body of a successful response as it arrives. */
+  public InputStream open(String method, String path) throws IOException {
+    URI url = urls.get(Math.floorMod(turn.getAndIncrement(), urls.size())).resolve(path);
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(url)
+            .timeout(TIMEOUT)
+            .method(method, HttpRequest.BodyPublishers.noBody());
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    HttpResponse<InputStream> response;
+    try {
+      response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while calling " + url);
+    } catch (IOException e) {
+      throw new IOException("no answer from " + url + ": " + e, e);
+    }
+    if (response.statusCode() / 100 == 2) {
+      return response.body();
+    }
+    try (InputStream body = response.body()) {
+      String text = new String(body.readNBytes(500), UTF_8);
+      throw new StatusException(method + " " + url.getPath(), response.statusCode(), text);
+    }
+  }
+
+  private static JsonNode json(InputStream body) throws IOException {
+    try (body) {
+      return JsonMapper.shared().readTree(body);
+    } catch (JacksonException e) {
+      throw new IOException("the response broke off or is not JSON: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.skerry.bench.wire;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.util.Locale;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+
+/**
+ * One kept-alive HTTP/1.1 connection that posts and blocks. A general client would hide the two
+ * things that a checker must know: whether a request may have left, and that it left only once.
+ */
+public final class Connection implements AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+
+  /** Longer than the 30 s within which a store has to answer a write. */
+  private static final int READ_TIMEOUT_MILLIS = 40_000;
+
+  private final Socket socket = new Socket();
+  private final InputStream in;
+  private final OutputStream out;
+  private final String head;
+
+  /** A status, and the text that came with it. */
+  public record Reply(int status, String text, boolean keepAlive) {}
+
+  /** Connects. If this fails, nothing was sent. Each of the headers ends in CRLF. */
+  public Connection(URI url, String path, String headers) throws IOException {
+    boolean secure = url.getScheme().equals("https");
+    int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
+    try {
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+      socket.connect(new InetSocketAddress(url.getHost(), port), CONNECT_TIMEOUT_MILLIS);
+      Socket stream = secure ? withTls(url.getHost(), port) : socket;
+      in = new BufferedInputStream(stream.getInputStream(), 1024);
+      out = new BufferedOutputStream(stream.getOutputStream(), 32 << 10);
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+    head =
+        "POST %s HTTP/1.1\r\nHost: %s\r\n%sContent-Length: "
+            .formatted(path, url.getAuthority(), headers);
+  }
+
+  private Socket withTls(String host, int port) throws IOException {
+    var factory = (SSLSocketFactory) SSLSocketFactory.getDefault();
+    var tls = (SSLSocket) factory.createSocket(socket, host, port, true);
+    SSLParameters parameters = tls.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    tls.setSSLParameters(parameters);
+    tls.startHandshake();
+    return tls;
+  }
+
+  /** Posts a body. If this fails, the store may or may not have taken it. */
+  public Reply post(byte[] body, int length) throws IOException {
+    out.write((head + length + "\r\n\r\n").getBytes(ISO_8859_1));
+    out.write(body, 0, length);
+    out.flush();
+    try {
+      return readReply();
+    } catch (NumberFormatException | IndexOutOfBoundsException e) {
+      throw new IOException("the reply is not HTTP", e);
+    }
+  }
+
+  private Reply readReply() throws IOException {
+    int status = Integer.parseInt(readLine(), "HTTP/1.1 ".length(), "HTTP/1.1 204".length(), 10);
+    int contentLength = 0;
+    boolean chunked = false;
+    boolean keepAlive = true;
+    for (String line = readLine(); !line.isEmpty(); line = readLine()) {
+      String header = line.toLowerCase(Locale.ROOT);
+      if (header.startsWith("content-length:")) {
+        contentLength = Integer.parseInt(header.substring(header.indexOf(':') + 1).trim());
+      }
+      chunked |= header.equals("transfer-encoding: chunked");
+      keepAlive &= !header.equals("connection: close");
+    }
+    String text = chunked && status != 204 ? readChunks() : readText(contentLength);
+    return new Reply(status, text, keepAlive);
+  }
+
+  private String readChunks() throws IOException {
+    StringBuilder text = new StringBuilder();
+    int size;
+    do {
+      size = Integer.parseInt(readLine(), 16);
+      text.append(readText(size));
+      readLine();
+    } while (size > 0);
+    return text.toString();
+  }
+
+  private String readText(int length) throws IOException {
+    return new String(in.readNBytes(length), ISO_8859_1);
+  }
+
+  private String readLine() throws IOException {
+    StringBuilder line = new StringBuilder();
+    for (int next = in.read(); next != '\n'; next = in.read()) {
+      if (next < 0) {
+        throw new EOFException("the connection closed before the reply ended");
+      }
+      line.append((char) next);
+    }
+    return line.toString().strip();
+  }
+
+  /** Closes the socket. Another thread may call this to break off a blocked {@link #post}. */
+  @Override
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException ignored) {
+      // The connection is being given up either way.
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.skerry.bench.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.bench.grid.Field;
+import io.skerry.bench.grid.Fleet;
+import io.skerry.bench.grid.Grid;
+import io.skerry.bench.grid.Line;
+
+/** InfluxDB line protocol, with sorted tags and nanosecond timestamps, as Telegraf sends it. */
+public final class LineProtocolEncoder implements Encoder {
+  private static final byte[] METER = "meter,device=".getBytes(UTF_8);
+  private static final byte[] SUBSTATION = "substation,device=".getBytes(UTF_8);
+  private static final byte[] FIRMWARE = ",firmware=v".getBytes(UTF_8);
+  private static final byte[] ZONE = ",zone=z".getBytes(UTF_8);
+  private static final byte[] MILLIS_TO_NANOS = "000000\n".getBytes(UTF_8);
+  private static final int MAX_FIELD_BYTES = 64;
+
+  private final Grid grid;
+  private final Field[] fields;
+  private final byte[][] fieldNames;
+  private final byte[] gridAndSite;
+  private final Line line;
+  private final Body body = new Body();
+
+  public LineProtocolEncoder(Grid grid) {
+    this.grid = grid;
+    this.fields = grid.fields().toArray(Field[]::new);
+    this.fieldNames =
+        grid.fields().stream().map(f -> (f.name() + "=").getBytes(UTF_8)).toArray(byte[][]::new);
+    this.gridAndSite = (",grid=" + grid.workload().name() + ",site=").getBytes(UTF_8);
+    this.line = new Line(grid);
+  }
+
+  @Override
+  public String path() {
+    return "/write";
+  }
+
+  @Override
+  public String headers() {
+    return "Content-Type: text/plain; charset=utf-8\r\n";
+  }
+
+  @Override
+  public Body encode(long batch, boolean corrected) {
+    body.setLength(0);
+    for (int index = 0; index < grid.workload().linesPerBatch(); index++) {
+      grid.fill(batch, index, line);
+      body.reserve(256 + gridAndSite.length + fields.length * MAX_FIELD_BYTES);
+      putTags(line.fleet(), line.device());
+      putFields(corrected);
+      body.put(' ');
+      body.putDigits(line.fleet().timestampMillis(line.device(), line.pass()), 1);
+      body.put(MILLIS_TO_NANOS);
+    }
+    return body;
+  }
+
+  private void putTags(Fleet fleet, int device) {
+    body.put(fleet.kind() == Fleet.Kind.METER ? METER : SUBSTATION);
+    body.put(fleet.kind().letter());
+    body.putDigits(grid.labelNumber(device), 1);
+    body.put(FIRMWARE);
+    body.putDigits(fleet.firmware(device, line.pass()), 1);
+    body.put(gridAndSite);
+    body.put(fleet.kind().letter());
+    body.putDigits(grid.labelNumber(fleet.site(device)), 1);
+    body.put(ZONE);
+    body.putDigits(grid.labelNumber(fleet.zone(device)), 1);
+  }
+
+  private void putFields(boolean corrected) {
+    int first = line.firstField();
+    for (int index = first; index < first + grid.workload().fieldsPerLine(); index++) {
+      Field field = fields[index];
+      long key = line.fleet().seriesKey(line.device(), index);
+      body.put(index == first ? ' ' : ',');
+      body.put(fieldNames[index]);
+      body.putDecimal(field.scaled(key, line.pass(), corrected), field.decimals());
+      if (field.decimals() == 0) {
+        body.put('i');
+      }
+    }
+  }
+}

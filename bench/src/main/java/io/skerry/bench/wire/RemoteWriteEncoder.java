@@ -1,0 +1,145 @@
+package io.skerry.bench.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.airlift.compress.v3.snappy.SnappyCompressor;
+import io.skerry.bench.grid.Field;
+import io.skerry.bench.grid.Fleet;
+import io.skerry.bench.grid.Grid;
+import io.skerry.bench.grid.Line;
+
+/** Prometheus remote write 1.0: one time series message for each sample, compressed by Snappy. */
+public final class RemoteWriteEncoder implements Encoder {
+  // Protobuf keys: the field's number, shifted left by three, and its wire type.
+  private static final int FIRST_MESSAGE = 0x0A;
+  private static final int SECOND_MESSAGE = 0x12;
+  private static final int SAMPLE_VALUE = 0x09;
+  private static final int SAMPLE_TIMESTAMP = 0x10;
+
+  private static final byte[] DEVICE = "device".getBytes(UTF_8);
+  private static final byte[] FIRMWARE = "firmware".getBytes(UTF_8);
+  private static final byte[] SITE = "site".getBytes(UTF_8);
+  private static final byte[] ZONE = "zone".getBytes(UTF_8);
+
+  private final Grid grid;
+  private final Body[] meterNames;
+  private final Body[] substationNames;
+  private final Body gridLabel;
+  private final Line line;
+  private final Body labels = new Body();
+  private final Body message = new Body();
+  private final Body body = new Body();
+  private final SnappyCompressor snappy = SnappyCompressor.create();
+
+  public RemoteWriteEncoder(Grid grid) {
+    this.grid = grid;
+    this.meterNames = names(grid, Fleet.Kind.METER);
+    this.substationNames = names(grid, Fleet.Kind.FEEDER);
+    this.gridLabel = label("grid", grid.workload().name());
+    this.line = new Line(grid);
+    labels.reserve(256 + gridLabel.length());
+  }
+
+  private static Body[] names(Grid grid, Fleet.Kind kind) {
+    return grid.fields().stream()
+        .map(field -> label("__name__", kind.measurement() + "_" + field.name()))
+        .toArray(Body[]::new);
+  }
+
+  private static Body label(String name, String value) {
+    Body label = new Body();
+    label.put(FIRST_MESSAGE);
+    label.put(4 + name.length() + value.length());
+    label.put(FIRST_MESSAGE);
+    label.put(name.length());
+    label.put(name.getBytes(UTF_8));
+    label.put(SECOND_MESSAGE);
+    label.put(value.length());
+    label.put(value.getBytes(UTF_8));
+    return label;
+  }
+
+  @Override
+  public String path() {
+    return "/api/v1/write";
+  }
+
+  @Override
+  public String headers() {
+    return """
+    Content-Type: application/x-protobuf\r
+    Content-Encoding: snappy\r
+    X-Prometheus-Remote-Write-Version: 0.1.0\r
+    """;
+  }
+
+  @Override
+  public Body encode(long batch, boolean corrected) {
+    message.setLength(0);
+    for (int index = 0; index < grid.workload().linesPerBatch(); index++) {
+      grid.fill(batch, index, line);
+      encodeLabels(line.fleet(), line.device());
+      long timestamp = line.fleet().timestampMillis(line.device(), line.pass());
+      for (int offset = 0; offset < grid.workload().fieldsPerLine(); offset++) {
+        putSeries(line.firstField() + offset, timestamp, corrected);
+      }
+    }
+    int room = snappy.maxCompressedLength(message.length());
+    body.setLength(0);
+    body.reserve(room);
+    body.setLength(snappy.compress(message.array(), 0, message.length(), body.array(), 0, room));
+    return body;
+  }
+
+  private void encodeLabels(Fleet fleet, int device) {
+    labels.setLength(0);
+    putLabel(DEVICE, fleet.kind().letter(), grid.labelNumber(device));
+    putLabel(FIRMWARE, 'v', fleet.firmware(device, line.pass()));
+    labels.put(gridLabel.array(), 0, gridLabel.length());
+    putLabel(SITE, fleet.kind().letter(), grid.labelNumber(fleet.site(device)));
+    putLabel(ZONE, 'z', grid.labelNumber(fleet.zone(device)));
+  }
+
+  private void putLabel(byte[] name, char letter, long number) {
+    int label = open(labels, FIRST_MESSAGE);
+    labels.put(FIRST_MESSAGE);
+    labels.put(name.length);
+    labels.put(name);
+    int value = open(labels, SECOND_MESSAGE);
+    labels.put(letter);
+    labels.putDigits(number, 1);
+    close(labels, value);
+    close(labels, label);
+  }
+
+  private void putSeries(int index, long timestamp, boolean corrected) {
+    Field field = grid.fields().get(index);
+    Body name = (line.fleet().kind() == Fleet.Kind.METER ? meterNames : substationNames)[index];
+    long scaled =
+        field.scaled(line.fleet().seriesKey(line.device(), index), line.pass(), corrected);
+    int timestampBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(timestamp | 1), 7);
+    int size = name.length() + labels.length() + 12 + timestampBytes;
+    message.reserve(size + 8);
+    message.put(FIRST_MESSAGE);
+    message.putVarint(size);
+    message.put(name.array(), 0, name.length());
+    message.put(labels.array(), 0, labels.length());
+    int sample = open(message, SECOND_MESSAGE);
+    message.put(SAMPLE_VALUE);
+    message.putFixed64(Double.doubleToRawLongBits(field.toDouble(scaled)));
+    message.put(SAMPLE_TIMESTAMP);
+    message.putVarint(timestamp);
+    close(message, sample);
+  }
+
+  /** Starts a length-delimited field of under 128 bytes, whose length {@link #close} fills in. */
+  private static int open(Body out, int key) {
+    out.put(key);
+    out.put(0);
+    return out.length();
+  }
+
+  private static void close(Body out, int start) {
+    out.array()[start - 1] = (byte) (out.length() - start);
+  }
+}

@@ -1,0 +1,72 @@
+package io.skerry.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.bench.FakeStore.Flaw;
+import io.skerry.bench.check.Verdict;
+import io.skerry.bench.check.Verdict.Violation;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class BenchTest {
+  private static final String SMALL = "--series 2k --batch 5 --points 30k --connections 2";
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, --gzip",
+    "NONE, --shuffled --fields 13 --shard 1 --shards 2 --hot-percent 20",
+    "NONE, --rate 200k",
+    "REFUSES_SOME, --no-retry",
+    "DOUBTS_SOME, --no-retry --shuffled",
+    "REFUSES_SOME, --connections 8"
+  })
+  void passesAnHonestStore(Flaw flaw, String options) throws Exception {
+    try (FakeStore store = new FakeStore(flaw)) {
+      Bench bench = Bench.of(arguments(store, options));
+      Report report = bench.write();
+      Verdict verdict = bench.check();
+      assertThat(report.clientErrors() == 0).isEqualTo(flaw == Flaw.NONE);
+      assertThat(verdict.passed()).as(verdict.text()).isTrue();
+      assertThat(verdict.points()).isGreaterThan(27_000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LOSES_A_BATCH, MISSING",
+    "KEEPS_REFUSED, REFUSED_BUT_PRESENT",
+    "KEEPS_DUPLICATES, DOUBLED",
+    "FIRST_WRITE_WINS, STALE",
+    "DROPS_A_DIGIT, NEVER_WRITTEN"
+  })
+  void catchesAFlaw(Flaw flaw, Violation expected) throws Exception {
+    try (FakeStore store = new FakeStore(flaw)) {
+      Bench bench = Bench.of(arguments(store, "--no-retry --shuffled"));
+      bench.write();
+      assertThat(bench.check().violations()).containsKey(expected);
+    }
+  }
+
+  @Test
+  void aSavedLedgerChecksAnyStoreLater(@TempDir Path directory) throws Exception {
+    Path ledger = directory.resolve("ledger.json");
+    try (FakeStore written = new FakeStore(Flaw.NONE);
+        FakeStore empty = new FakeStore(Flaw.NONE)) {
+      assertThat(run(written, "--json --no-check --ledger " + ledger)).isZero();
+      assertThat(run(written, "--check-ledger " + ledger)).isZero();
+      assertThat(run(empty, "--check-ledger " + ledger)).isOne();
+    }
+  }
+
+  private static int run(FakeStore store, String options) {
+    return new CommandLine(new BenchCommand()).execute(arguments(store, options));
+  }
+
+  private static String[] arguments(FakeStore store, String options) {
+    return ("--url " + store.url() + " " + SMALL + " " + options).split(" ", -1);
+  }
+}
