@@ -1,0 +1,231 @@
+package io.skerry.control;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Network;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.ControlMessage.Ack;
+import io.skerry.control.wire.ControlMessage.Heartbeat;
+import io.skerry.control.wire.ControlMessage.Offer;
+import io.skerry.control.wire.ControlMessage.Probe;
+import io.skerry.control.wire.ControlMessage.Update;
+import io.skerry.control.wire.Delta;
+import io.skerry.control.wire.NodeStatus;
+import io.skerry.control.wire.Session;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the links of all roles share: finding controllers, heartbeats, and one session with the
+ * active controller. Used on the loop only. Nothing here blocks a node when there is no controller.
+ */
+public abstract class ControlLink {
+  /** The time between heartbeats. */
+  public static final Duration BEAT = Duration.ofMillis(250);
+
+  private static final int BEATS_PER_STATUS = 4;
+
+  /** The controller acknowledges a few heartbeats in this many. */
+  private static final int BEATS_UNTIL_LOST = 12;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ControlLink.class);
+
+  protected final NodeContext context;
+  private final Network.Channel<ControlMessage> channel;
+  private final Set<Address> controllers = new LinkedHashSet<>();
+  private final List<Runnable> onReleased = new ArrayList<>();
+  private Session session = Session.NONE;
+  private @Nullable Address active;
+  private long received;
+  private long beats;
+  private int silentBeats;
+  private boolean searching;
+  private boolean ready;
+  private boolean leaving;
+
+  protected ControlLink(NodeContext context) {
+    this.context = context;
+    channel =
+        context
+            .network()
+            .open(
+                ControlMessage.PROTOCOL,
+                new Network.Receiver<>() {
+                  @Override
+                  public void onMessage(Address from, ControlMessage message) {
+                    receive(from, message);
+                  }
+
+                  @Override
+                  public void onDisconnect(Address peer) {
+                    disconnected(peer);
+                  }
+                });
+    context.loop().every(BEAT, this::beat);
+    context.loop().post(this::search);
+  }
+
+  /** Says whether the node has caught up. Until then the controller shows it as recovering. */
+  public final void setReady(boolean nowReady) {
+    if (ready != nowReady) {
+      ready = nowReady;
+      context.loop().post(this::heartbeatNow);
+    }
+  }
+
+  /**
+   * Asks the controller to take this process's work away, for as long as the process lives. Calls
+   * back when that is done, when there is nobody to take it, or after 3 s without a controller.
+   */
+  public final void leave(Runnable done) {
+    leaving = true;
+    onReleased.add(done);
+    context.loop().post(this::heartbeatNow);
+  }
+
+  /** Whether an active controller has been heard in the last 3 s. */
+  public final boolean connected() {
+    return active != null && silentBeats < BEATS_UNTIL_LOST;
+  }
+
+  /** The role's measurements. */
+  protected abstract NodeStatus status();
+
+  /** A message that the shared part does not deal with. */
+  protected abstract void handle(Address from, ControlMessage message);
+
+  /** The next delta of the controller's feed. */
+  protected void apply(Delta delta) {}
+
+  /** A new session has begun, in which the controller knows nothing of this node. */
+  protected void sessionStarted() {}
+
+  protected void acknowledged(Ack ack) {}
+
+  protected void beforeBeat(boolean withStatus) {}
+
+  protected void disconnected(Address peer) {}
+
+  protected final Session session() {
+    return session;
+  }
+
+  protected final void send(Address to, ControlMessage message) {
+    channel.send(to, message);
+  }
+
+  protected final void sendToActive(ControlMessage message) {
+    if (active != null) {
+      channel.send(active, message);
+    }
+  }
+
+  /** Tells the active controller the node's status without waiting for the next beat. */
+  protected final void heartbeatNow() {
+    sendToActive(heartbeat(status()));
+  }
+
+  /** Starts to send heartbeats to a controller. */
+  protected final void addController(Address address) {
+    if (!address.equals(context.self().address()) && controllers.add(address)) {
+      channel.send(address, heartbeat(new NodeStatus.None()));
+    }
+  }
+
+  private void receive(Address from, ControlMessage message) {
+    switch (message) {
+      case Probe _ -> {
+        addController(from);
+        channel.send(from, heartbeat(new NodeStatus.None()));
+      }
+      case Offer offer -> accept(from, offer);
+      case Ack ack when ack.session().equals(session) -> onAck(ack);
+      case Update update when update.session().equals(session) -> {
+        if (update.delta().follows(received)) {
+          received = update.delta().version();
+          apply(update.delta());
+        }
+      }
+      default -> handle(from, message);
+    }
+  }
+
+  private void accept(Address from, Offer offer) {
+    if (offer.incarnation() != context.incarnation() || !offer.session().isAfter(session)) {
+      return;
+    }
+    LOG.info("joining the controller at {}, epoch {}", from, offer.session().epoch());
+    session = offer.session();
+    active = from;
+    controllers.add(from);
+    received = 0;
+    silentBeats = 0;
+    heartbeatNow();
+    sessionStarted();
+  }
+
+  private void onAck(Ack ack) {
+    silentBeats = 0;
+    controllers.retainAll(ack.controllers());
+    ack.controllers().forEach(this::addController);
+    acknowledged(ack);
+    if (ack.released()) {
+      release();
+    }
+  }
+
+  private void release() {
+    onReleased.forEach(context.loop()::post);
+    onReleased.clear();
+  }
+
+  private void beat() {
+    boolean withStatus = ++beats % BEATS_PER_STATUS == 0;
+    silentBeats++;
+    beforeBeat(withStatus);
+    for (Address controller : controllers) {
+      boolean full = withStatus && controller.equals(active);
+      channel.send(controller, heartbeat(full ? status() : new NodeStatus.None()));
+    }
+    if (!connected()) {
+      release();
+      if (controllers.isEmpty() || beats % (2 * BEATS_PER_STATUS) == 0) {
+        search();
+      }
+    }
+  }
+
+  private Heartbeat heartbeat(NodeStatus status) {
+    return new Heartbeat(
+        context.self(), context.incarnation(), session, received, ready, leaving, status);
+  }
+
+  private void search() {
+    if (searching) {
+      return;
+    }
+    searching = true;
+    context
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> NodeDirectory.list(context.store(), Role.CONTROLLER),
+            found -> {
+              searching = false;
+              found.forEach(controller -> addController(controller.address()));
+            },
+            failure -> {
+              searching = false;
+              LOG.warn("cannot list the controllers in the object store: {}", failure.toString());
+            });
+  }
+}

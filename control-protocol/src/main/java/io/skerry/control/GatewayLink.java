@@ -1,0 +1,121 @@
+package io.skerry.control;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.Delta;
+import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.control.wire.NodeStatus;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A gateway's link: its identity and routes come in, and operators' requests go out. */
+public final class GatewayLink extends ControlLink {
+  private static final int MAX_CALLS = 4096;
+
+  /** A call fails once no controller has said a word about it for 10 s. */
+  private static final int BEATS_UNTIL_UNAVAILABLE = 40;
+
+  private static final int BEATS_PER_RESEND = 2;
+
+  private static final class PendingCall {
+    final ControlMessage.Call message;
+    final Consumer<AdminReply> onReply;
+    int silentBeats;
+
+    PendingCall(ControlMessage.Call message, Consumer<AdminReply> onReply) {
+      this.message = message;
+      this.onReply = onReply;
+    }
+  }
+
+  private final RouteTable routes;
+  private final Consumer<GatewayIdentity> onIdentity;
+  private final Map<Long, PendingCall> calls = new LinkedHashMap<>();
+  private boolean identified;
+
+  /**
+   * Starts to look for the controller.
+   *
+   * @param onIdentity called once, when this process's identity is durable
+   */
+  public GatewayLink(NodeContext context, Consumer<GatewayIdentity> onIdentity) {
+    super(context);
+    this.onIdentity = onIdentity;
+    routes = new RouteTable(context.cluster().regions());
+  }
+
+  public RouteTable routes() {
+    return routes;
+  }
+
+  /** Drives a request to exactly one reply, across changes of controller. */
+  public void call(AdminRequest request, Consumer<AdminReply> onReply) {
+    if (calls.size() >= MAX_CALLS) {
+      AdminReply busy = unavailable(MAX_CALLS + " admin requests are already waiting");
+      context.loop().post(() -> onReply.accept(busy));
+      return;
+    }
+    var message = new ControlMessage.Call(context.loop().random().nextLong(), request);
+    calls.put(message.id(), new PendingCall(message, onReply));
+    sendToActive(message);
+  }
+
+  @Override
+  protected NodeStatus status() {
+    return new NodeStatus.Gateway(!identified);
+  }
+
+  @Override
+  protected void apply(Delta delta) {
+    routes.apply(delta.facts());
+  }
+
+  @Override
+  protected void acknowledged(ControlMessage.Ack ack) {
+    if (!identified && ack.identity().isPresent()) {
+      identified = true;
+      onIdentity.accept(ack.identity().get());
+    }
+  }
+
+  @Override
+  protected void handle(Address from, ControlMessage message) {
+    if (message instanceof ControlMessage.Answer answer) {
+      PendingCall call = calls.remove(answer.id());
+      if (call != null) {
+        call.onReply.accept(answer.reply());
+      }
+    } else if (message instanceof ControlMessage.Working working) {
+      PendingCall call = calls.get(working.id());
+      if (call != null) {
+        call.silentBeats = 0;
+      }
+    }
+  }
+
+  @Override
+  protected void sessionStarted() {
+    calls.values().forEach(call -> sendToActive(call.message));
+  }
+
+  @Override
+  protected void beforeBeat(boolean withStatus) {
+    for (PendingCall call : List.copyOf(calls.values())) {
+      if (++call.silentBeats >= BEATS_UNTIL_UNAVAILABLE) {
+        calls.remove(call.message.id());
+        call.onReply.accept(unavailable("no active controller has answered for 10 s"));
+      } else if (call.silentBeats % BEATS_PER_RESEND == 0) {
+        sendToActive(call.message);
+      }
+    }
+  }
+
+  private static AdminReply unavailable(String cause) {
+    return new AdminReply.Failed(AdminReply.Failed.Kind.UNAVAILABLE, cause);
+  }
+}

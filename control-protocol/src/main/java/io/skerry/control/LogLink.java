@@ -1,0 +1,69 @@
+package io.skerry.control;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.env.Address;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.NodeStatus;
+import io.skerry.control.wire.TopicStatus;
+import java.util.List;
+
+/** A log node's link: topic status goes out, and wishes about membership come in. */
+public final class LogLink extends ControlLink {
+  private final Listener listener;
+  private boolean sendScheduled;
+
+  /**
+   * The log node. Wishes are repeated about once a second until the status shows them met, so a
+   * replica that does not lead, or is busy with a change, ignores them.
+   */
+  public interface Listener {
+    /** Every replica on this node. Asked once a second, and after {@link #statusChanged}. */
+    List<TopicStatus> topics();
+
+    /**
+     * Take the next step toward exactly these voters: drop a learner that is not among them, add a
+     * missing node as a learner, promote it once it has caught up, and then remove a voter that is
+     * not among them, handing over leadership first if that is the leader.
+     */
+    void onReconfigure(int topic, List<NodeInfo> voters);
+
+    /** Hand the topic's leadership to this voter. */
+    void onTransferLeader(int topic, String to);
+  }
+
+  public LogLink(NodeContext context, Listener listener) {
+    super(context);
+    this.listener = listener;
+  }
+
+  /** Sends the status soon, as after an election or a change of members. */
+  public void statusChanged() {
+    if (!sendScheduled) {
+      sendScheduled = true;
+      context
+          .loop()
+          .post(
+              () -> {
+                sendScheduled = false;
+                heartbeatNow();
+              });
+    }
+  }
+
+  @Override
+  protected NodeStatus status() {
+    return new NodeStatus.Topics(listener.topics());
+  }
+
+  @Override
+  protected void handle(Address from, ControlMessage message) {
+    switch (message) {
+      case ControlMessage.Reconfigure wish when wish.session().equals(session()) ->
+          listener.onReconfigure(wish.topic(), wish.voters());
+      case ControlMessage.TransferLeader wish when wish.session().equals(session()) ->
+          listener.onTransferLeader(wish.topic(), wish.to());
+      default -> {}
+    }
+  }
+}

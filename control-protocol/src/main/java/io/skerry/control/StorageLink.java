@@ -1,0 +1,149 @@
+package io.skerry.control;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.Delta;
+import io.skerry.control.wire.Fact;
+import io.skerry.control.wire.Feed;
+import io.skerry.control.wire.FeedCursor;
+import io.skerry.control.wire.NodeStatus;
+import io.skerry.control.wire.RegionOrder;
+import io.skerry.control.wire.RegionReport;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A storage node's link: orders come in, and reports and load go out. */
+public final class StorageLink extends ControlLink {
+  private final Listener listener;
+  private final Map<Integer, RegionOrder> orders = new TreeMap<>();
+  private final Feed reports = new Feed();
+  private final LoadMeter meter = new LoadMeter();
+  private FeedCursor cursor = new FeedCursor(reports);
+  private boolean sendScheduled;
+  private boolean hasOrders;
+
+  /** The storage node. It is never called from inside a call to the link. */
+  public interface Listener {
+    /** A region's order has changed. Orders last until replaced, with or without a controller. */
+    void onOrder(RegionOrder order);
+
+    /**
+     * An operator waits until the region's checkpoint reaches this sequence. Repeated until it
+     * does, so a node that does not lead the region, or is already flushing that far, ignores it.
+     */
+    void onFlushWanted(int region, long sequence);
+
+    /** Asked once a second. */
+    Usage usage();
+  }
+
+  /**
+   * A node's memory and traffic.
+   *
+   * @param regions those that the node leads
+   */
+  public record Usage(long bufferBytes, long bufferLimit, List<RegionUsage> regions) {}
+
+  /**
+   * One region's memory and traffic.
+   *
+   * @param writtenBytes a running count of the bytes of writes taken as leader, from any origin
+   */
+  public record RegionUsage(int region, long writtenBytes, long bufferBytes) {}
+
+  public StorageLink(NodeContext context, Listener listener) {
+    super(context);
+    this.listener = listener;
+  }
+
+  /** Tells the controller of a region's new phase. A drop needs no report. */
+  public void report(RegionReport report) {
+    boolean wanted = report.blank() || orders.containsKey(report.region());
+    if (wanted && reports.put(report) && !sendScheduled) {
+      sendScheduled = true;
+      context.loop().atTurnEnd(this::sendReports);
+    }
+  }
+
+  /** Whether this process has had its orders, even if there are none. */
+  public boolean hasOrders() {
+    return hasOrders;
+  }
+
+  @Override
+  protected NodeStatus status() {
+    return meter.total();
+  }
+
+  @Override
+  protected void apply(Delta delta) {
+    hasOrders = true;
+    Map<Integer, RegionOrder> changes = new TreeMap<>();
+    if (delta.base() == 0) {
+      orders.keySet().forEach(region -> changes.put(region, new RegionOrder.Drop(region)));
+    }
+    for (Fact fact : delta.facts()) {
+      if (fact instanceof RegionOrder order) {
+        changes.put(order.region(), order);
+      }
+    }
+    changes.values().forEach(this::obey);
+  }
+
+  private void obey(RegionOrder order) {
+    if (order.blank()) {
+      if (orders.remove(order.region()) != null) {
+        report(RegionReport.of(order.region(), RegionReport.Phase.CLOSED, 0));
+        listener.onOrder(order);
+      }
+    } else if (!order.equals(orders.put(order.region(), order))) {
+      listener.onOrder(order);
+    }
+  }
+
+  @Override
+  protected void handle(Address from, ControlMessage message) {
+    switch (message) {
+      case ControlMessage.Survey survey when survey.session().equals(session()) ->
+          send(from, new ControlMessage.Loads(context.self().id(), meter.loads(listener.usage())));
+      case ControlMessage.Flush flush when flush.session().equals(session()) -> {
+        for (int i = 0; i < flush.regions().length; i++) {
+          listener.onFlushWanted(flush.regions()[i], flush.sequences()[i]);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  @Override
+  protected void sessionStarted() {
+    cursor = new FeedCursor(reports);
+    sendReports();
+  }
+
+  @Override
+  protected void acknowledged(ControlMessage.Ack ack) {
+    cursor.acknowledge(ack.received());
+    reports.forgetBlanksThrough(ack.received());
+  }
+
+  @Override
+  protected void beforeBeat(boolean withStatus) {
+    if (withStatus) {
+      meter.sample(listener.usage(), context.loop().nowNanos());
+    }
+    cursor.beat();
+    sendReports();
+  }
+
+  private void sendReports() {
+    sendScheduled = false;
+    cursor
+        .next()
+        .ifPresent(
+            delta ->
+                sendToActive(new ControlMessage.Reports(context.self().id(), session(), delta)));
+  }
+}

@@ -1,0 +1,116 @@
+package io.skerry.control.admin;
+
+import io.skerry.base.codec.Tag;
+import java.util.List;
+
+/** How an {@link AdminRequest} ended. An empty node id stands for no node. */
+public sealed interface AdminReply {
+  /** The request was carried out. */
+  @Tag(1)
+  record Done() implements AdminReply {}
+
+  /** The request was not carried out, or not in time. */
+  @Tag(2)
+  record Failed(Kind kind, String cause) implements AdminReply {
+    /** Why not. */
+    public enum Kind {
+      /** There is no such region or node. */
+      UNKNOWN,
+      /** The cluster's state does not allow it. */
+      CONFLICT,
+      /** No controller answers, or it is too busy. */
+      UNAVAILABLE,
+      /** The wait ended, and the work may still go on. */
+      TIMED_OUT
+    }
+  }
+
+  /** A finished move. */
+  @Tag(3)
+  record Moved(long epoch, long pauseMicros) implements AdminReply {}
+
+  /** Every region, by id. */
+  @Tag(4)
+  record Regions(List<RegionView> regions) implements AdminReply {}
+
+  /** Every node that has ever joined. */
+  @Tag(5)
+  record Nodes(List<NodeView> nodes) implements AdminReply {}
+
+  /** Every topic, by id. */
+  @Tag(6)
+  record Topics(List<TopicView> topics) implements AdminReply {}
+
+  /** The moves under way, then the latest finished ones, newest first. */
+  @Tag(7)
+  record Moves(List<MoveView> moves) implements AdminReply {}
+
+  /**
+   * One region.
+   *
+   * @param state {@code unassigned}, {@code opening}, {@code active} or {@code moving}
+   */
+  record RegionView(
+      int id,
+      String leader,
+      List<String> followers,
+      long epoch,
+      int topic,
+      String state,
+      long bufferBytes,
+      long bytesPerSecond) {}
+
+  /**
+   * One node.
+   *
+   * @param state {@code up}, {@code recovering}, {@code draining}, {@code drained}, {@code down} or
+   *     {@code standby}
+   * @param leads how many regions or topics it leads
+   * @param follows how many more it has a copy of
+   */
+  record NodeView(
+      String id,
+      String role,
+      String state,
+      String zone,
+      String address,
+      int leads,
+      int follows,
+      long bytesPerSecond,
+      long bufferBytes,
+      long bufferLimit) {}
+
+  /**
+   * One topic.
+   *
+   * @param waiting why replicas cannot take part; empty if all do
+   */
+  record TopicView(
+      int id,
+      String leader,
+      List<String> replicas,
+      List<String> inSync,
+      long retainedBytes,
+      List<Integer> pinnedBy,
+      String waiting) {}
+
+  /**
+   * One change of a region's leader.
+   *
+   * @param reason {@code operator}, {@code balance}, {@code drain}, {@code return} or {@code
+   *     failover}
+   * @param phase {@code recording}, {@code catching_up}, {@code taking_over}, {@code done} or
+   *     {@code aborted}
+   * @param cause why it was aborted
+   */
+  record MoveView(
+      int region,
+      String from,
+      String to,
+      String reason,
+      String phase,
+      long startedAtMillis,
+      long durationMillis,
+      long pauseMicros,
+      String cause) {}
+}

@@ -1,0 +1,38 @@
+package io.skerry.control.admin;
+
+import io.skerry.base.codec.Tag;
+
+/** Something an operator asks for. Asking twice does no harm. */
+public sealed interface AdminRequest {
+  /** Gets {@link AdminReply.Regions}. */
+  @Tag(1)
+  record ListRegions() implements AdminRequest {}
+
+  /** Gets {@link AdminReply.Nodes}. */
+  @Tag(2)
+  record ListNodes() implements AdminRequest {}
+
+  /** Gets {@link AdminReply.Topics}. */
+  @Tag(3)
+  record ListTopics() implements AdminRequest {}
+
+  /** Gets {@link AdminReply.Moves}. */
+  @Tag(4)
+  record ListMoves() implements AdminRequest {}
+
+  /** Gets {@link AdminReply.Moved} once the node leads the region. */
+  @Tag(5)
+  record Move(int region, String to) implements AdminRequest {}
+
+  /** Gets {@link AdminReply.Done} once the node holds no region or replica. */
+  @Tag(6)
+  record Drain(String node) implements AdminRequest {}
+
+  /** Gets {@link AdminReply.Done} once the node may be given work again. */
+  @Tag(7)
+  record Undrain(String node) implements AdminRequest {}
+
+  /** Gets {@link AdminReply.Done} once everything acknowledged so far is in files. */
+  @Tag(8)
+  record FlushAll() implements AdminRequest {}
+}

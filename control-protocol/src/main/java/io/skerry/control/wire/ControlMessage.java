@@ -1,0 +1,110 @@
+package io.skerry.control.wire;
+
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.codec.Tag;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Protocol;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Messages between nodes and controllers. None of them bears on safety, which the log keeps: a lost
+ * or late one costs time at most.
+ */
+public sealed interface ControlMessage {
+  Protocol<ControlMessage> PROTOCOL = Protocol.of(4, ControlMessage.class);
+
+  /** From a node. */
+  sealed interface ToController extends ControlMessage {}
+
+  /** From an active controller. */
+  sealed interface ToNode extends ControlMessage {}
+
+  /**
+   * Goes to every controller, so that a standby already knows who is silent when it takes over.
+   *
+   * @param received the version of the controller's feed that the node has in this session
+   * @param leaving whether the process is about to stop and wants its work taken away
+   */
+  @Tag(1)
+  record Heartbeat(
+      NodeInfo node,
+      long incarnation,
+      Session session,
+      long received,
+      boolean ready,
+      boolean leaving,
+      NodeStatus status)
+      implements ToController {}
+
+  /** Changes in a storage node's {@link RegionReport}s. */
+  @Tag(2)
+  record Reports(String node, Session session, Delta delta) implements ToController {}
+
+  /** The answer to a {@link Survey}, for the regions that the node leads. */
+  @Tag(3)
+  record Loads(String node, List<RegionLoad> regions) implements ToController {}
+
+  /** One region's smoothed write rate and unflushed bytes. */
+  record RegionLoad(int region, long bytesPerSecond, long bufferBytes) {}
+
+  /** An operator's request, repeated until it is answered. The id is random. */
+  @Tag(4)
+  record Call(long id, AdminRequest request) implements ToController {}
+
+  /** Asks for a heartbeat now. */
+  @Tag(10)
+  record Probe(long epoch) implements ToNode {}
+
+  /**
+   * Offers a session to one process. Incarnations have no order, so the controller believes that a
+   * process is the current one only when a heartbeat echoes the latest offer.
+   */
+  @Tag(11)
+  record Offer(long incarnation, Session session) implements ToNode {}
+
+  /**
+   * Answers some heartbeats.
+   *
+   * @param received the version of the node's feed that the controller has
+   * @param released whether a leaving node has handed over all that it can
+   */
+  @Tag(12)
+  record Ack(
+      Session session,
+      long received,
+      boolean released,
+      List<Address> controllers,
+      Optional<GatewayIdentity> identity)
+      implements ToNode {}
+
+  /** Changes in a storage node's orders or a gateway's routes. */
+  @Tag(13)
+  record Update(Session session, Delta delta) implements ToNode {}
+
+  /** Asks a storage node for its {@link Loads}. */
+  @Tag(14)
+  record Survey(Session session) implements ToNode {}
+
+  /** Asks a storage node to get each region's entries into files, up to its sequence. */
+  @Tag(15)
+  record Flush(Session session, int[] regions, long[] sequences) implements ToNode {}
+
+  /** Asks a topic's leader to work toward these three voters. */
+  @Tag(16)
+  record Reconfigure(Session session, int topic, List<NodeInfo> voters) implements ToNode {}
+
+  /** Asks a topic's leader to hand leadership to another voter. */
+  @Tag(17)
+  record TransferLeader(Session session, int topic, String to) implements ToNode {}
+
+  /** The end of a {@link Call}. */
+  @Tag(18)
+  record Answer(long id, AdminReply reply) implements ToNode {}
+
+  /** A {@link Call} has been heard and is still being worked on. */
+  @Tag(19)
+  record Working(long id) implements ToNode {}
+}

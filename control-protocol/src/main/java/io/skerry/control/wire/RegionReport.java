@@ -1,0 +1,61 @@
+package io.skerry.control.wire;
+
+import io.skerry.base.codec.Tag;
+
+/**
+ * Where a storage node stands with one region.
+ *
+ * @param epoch as each {@link Phase} says; otherwise 0
+ * @param pauseMicros when leading after a move, the time from asking the old leader to step down
+ *     until taking writes
+ * @param cause why an order was declined
+ */
+@Tag(10)
+public record RegionReport(int region, Phase phase, long epoch, long pauseMicros, String cause)
+    implements Fact {
+
+  /** The steps that the controller can see. */
+  public enum Phase {
+    /** The node has nothing of the region. */
+    CLOSED,
+    /** Replaying before a claim, or before serving as a follower. */
+    CATCHING_UP,
+    /** A follower that has caught up once and serves reads. */
+    FOLLOWING,
+    /** Has won {@code epoch}, and is replaying up to its claim. */
+    OPENING,
+    /** Takes writes at {@code epoch}, or has stepped down and may yet claim the region back. */
+    LEADING,
+    /** Lost a claim or was fenced; {@code epoch} is the one that the log showed. */
+    DEPOSED,
+    /** Will not take over at {@code epoch}, the one in the order, as for lack of room. */
+    DECLINED
+  }
+
+  public static RegionReport of(int region, Phase phase, long epoch) {
+    return new RegionReport(region, phase, epoch, 0, "");
+  }
+
+  public static RegionReport leading(int region, long epoch, long pauseMicros) {
+    return new RegionReport(region, Phase.LEADING, epoch, pauseMicros, "");
+  }
+
+  public static RegionReport declined(int region, long epoch, String cause) {
+    return new RegionReport(region, Phase.DECLINED, epoch, 0, cause);
+  }
+
+  /** Whether the node believes that {@code epoch} is its own. */
+  public boolean holdsEpoch() {
+    return phase == Phase.OPENING || phase == Phase.LEADING;
+  }
+
+  @Override
+  public int key() {
+    return region;
+  }
+
+  @Override
+  public boolean blank() {
+    return phase == Phase.CLOSED;
+  }
+}

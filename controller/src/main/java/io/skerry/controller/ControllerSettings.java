@@ -1,0 +1,57 @@
+package io.skerry.controller;
+
+import java.time.Duration;
+
+/**
+ * How a controller behaves. No safety rule depends on any of it.
+ *
+ * @param followers how many followers each region should have
+ * @param balance whether to move regions to even out load
+ * @param failureTimeout how long a node may be silent before its regions are given to others
+ * @param replaceLogAfter how long a log node may be down before its replicas are rebuilt elsewhere
+ * @param moveCooldown how long the balancer leaves a region alone after it has moved
+ * @param snapshotEvery how many log entries to write between snapshots of the controller's state
+ */
+public record ControllerSettings(
+    int followers,
+    boolean balance,
+    Duration failureTimeout,
+    Duration replaceLogAfter,
+    Duration moveCooldown,
+    int snapshotEvery) {
+
+  public static ControllerSettings defaults() {
+    return new ControllerSettings(
+        0, true, Duration.ofSeconds(1), Duration.ofSeconds(30), Duration.ofSeconds(30), 2000);
+  }
+
+  public ControllerSettings withFollowers(int count) {
+    return new ControllerSettings(
+        count, balance, failureTimeout, replaceLogAfter, moveCooldown, snapshotEvery);
+  }
+
+  public ControllerSettings withBalance(boolean on) {
+    return new ControllerSettings(
+        followers, on, failureTimeout, replaceLogAfter, moveCooldown, snapshotEvery);
+  }
+
+  public ControllerSettings withFailureTimeout(Duration timeout) {
+    return new ControllerSettings(
+        followers, balance, timeout, replaceLogAfter, moveCooldown, snapshotEvery);
+  }
+
+  public ControllerSettings withReplaceLogAfter(Duration wait) {
+    return new ControllerSettings(
+        followers, balance, failureTimeout, wait, moveCooldown, snapshotEvery);
+  }
+
+  public ControllerSettings withMoveCooldown(Duration cooldown) {
+    return new ControllerSettings(
+        followers, balance, failureTimeout, replaceLogAfter, cooldown, snapshotEvery);
+  }
+
+  public ControllerSettings withSnapshotEvery(int entries) {
+    return new ControllerSettings(
+        followers, balance, failureTimeout, replaceLogAfter, moveCooldown, entries);
+  }
+}
