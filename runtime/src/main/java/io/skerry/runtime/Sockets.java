@@ -16,6 +16,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 
 /** The one place that picks Netty's transport: epoll on Linux, NIO elsewhere. */
 public final class Sockets {
@@ -30,6 +31,21 @@ public final class Sockets {
         threads,
         new DefaultThreadFactory(name, true),
         EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /**
+   * Has the kernel end a connection whose peer has acknowledged nothing for a while. Otherwise TCP
+   * backs off through a partition, and stays silent for about as long again after it heals.
+   */
+  public static void limitSilence(Channel channel, Duration limit) {
+    if (channel instanceof EpollSocketChannel epoll) {
+      epoll
+          .config()
+          .setTcpUserTimeout((int) limit.toMillis())
+          .setTcpKeepIdle(60)
+          .setTcpKeepIntvl(1);
+    }
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
   }
 
   /** The class of outgoing connections that suits {@link #newEventLoops}. */

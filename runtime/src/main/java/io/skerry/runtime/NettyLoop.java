@@ -1,0 +1,172 @@
+package io.skerry.runtime;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.skerry.base.env.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * A node's deciding thread. It is a Netty event loop that also carries the node's sockets, so a
+ * message goes from the kernel to its handler and back with no hand-off between threads.
+ */
+public final class NettyLoop implements Loop, AutoCloseable {
+  private final EventLoopGroup group = Sockets.newEventLoops("loop", 1);
+  private final SingleThreadEventLoop thread = (SingleThreadEventLoop) group.next();
+  private final RandomGenerator random;
+  private final Consumer<Throwable> onCrash;
+  private final List<ThreadPoolExecutor> pools;
+  private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
+  private final Runnable endTurn = this::endTurn;
+  private boolean turnEndArranged;
+
+  /**
+   * Starts a loop.
+   *
+   * @param onCrash told of anything that a callback throws; it should end the process at once
+   */
+  public NettyLoop(long seed, Consumer<Throwable> onCrash) {
+    this.random = new SplittableRandom(seed);
+    this.onCrash = onCrash;
+    this.pools = Arrays.stream(Pool.values()).map(NettyLoop::newPool).toList();
+  }
+
+  private static ThreadPoolExecutor newPool(Pool pool) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    int threads =
+        switch (pool) {
+          case JOURNAL -> 2;
+          case IO -> Math.clamp(4L * cores, 8, 16);
+          case FLUSH -> Math.clamp(cores, 4, 8);
+          case BACKGROUND -> Math.clamp(cores / 2, 2, 4);
+          case QUERY -> Math.clamp(cores, 2, 16);
+        };
+    // Callers bound their own jobs, as the Loop contract says.
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            30,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(pool.name().toLowerCase(Locale.ROOT), true),
+            new ThreadPoolExecutor.DiscardPolicy());
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+
+  /** The Netty side of this loop, for registering sockets. */
+  public EventLoop eventLoop() {
+    return thread;
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public Timer after(Duration delay, Runnable task) {
+    Future<?> scheduled = thread.schedule(() -> run(task), NANOSECONDS.convert(delay), NANOSECONDS);
+    return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public void post(Runnable task) {
+    thread.execute(() -> run(task));
+  }
+
+  @Override
+  public void atTurnEnd(Runnable task) {
+    turnEndTasks.add(task);
+    arrangeTurnEnd();
+  }
+
+  /** Runs a task after every {@link #atTurnEnd} task, so that one write carries all they sent. */
+  public void atFlush(Runnable task) {
+    flushes.add(task);
+    arrangeTurnEnd();
+  }
+
+  @Override
+  public <T> void offload(
+      Pool pool, Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
+    pools.get(pool.ordinal()).execute(() -> work(job, onDone, onFailure));
+  }
+
+  /** Runs a callback now. Netty would log what it throws and carry on with broken state. */
+  public void run(Runnable callback) {
+    try {
+      callback.run();
+    } catch (Throwable failure) {
+      onCrash.accept(failure);
+    }
+  }
+
+  /** Treats a failure as one that a callback threw. */
+  public void crash(Throwable failure) {
+    onCrash.accept(failure);
+  }
+
+  /** Stops the loop and closes its sockets, without waiting for offloaded jobs. */
+  @Override
+  public void close() {
+    pools.forEach(ThreadPoolExecutor::shutdown);
+    group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+
+  private <T> void work(Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
+    Runnable callback;
+    try {
+      T result = job.call();
+      callback = () -> onDone.accept(result);
+    } catch (Exception failure) {
+      callback = () -> onFailure.accept(failure);
+    } catch (Error fatal) {
+      callback = () -> onCrash.accept(fatal);
+    }
+    if (!thread.isShuttingDown()) {
+      post(callback);
+    }
+  }
+
+  private void arrangeTurnEnd() {
+    if (!turnEndArranged && !thread.isShuttingDown()) {
+      turnEndArranged = true;
+      thread.executeAfterEventLoopIteration(endTurn);
+    }
+  }
+
+  private void endTurn() {
+    while (!turnEndTasks.isEmpty() || !flushes.isEmpty()) {
+      run(turnEndTasks.isEmpty() ? flushes.remove() : turnEndTasks.remove());
+    }
+    turnEndArranged = false;
+  }
+}

@@ -1,0 +1,131 @@
+package io.skerry.runtime;
+
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.skerry.base.env.Metrics;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
+
+/** A process's instruments, and their text for {@code /metrics}. */
+public final class PrometheusMetrics implements Metrics {
+  public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  private static final double[] BUCKET_SECONDS = {
+    0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30
+  };
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Map<String, io.prometheus.metrics.core.metrics.Counter> counters =
+      new ConcurrentHashMap<>();
+  private final Map<String, io.prometheus.metrics.core.metrics.Gauge> gauges =
+      new ConcurrentHashMap<>();
+  private final Map<String, Histogram> histograms = new ConcurrentHashMap<>();
+
+  /** Starts with the figures that every process has. */
+  public PrometheusMetrics() {
+    CounterWithCallback.builder()
+        .name("process_cpu_seconds_total")
+        .help("User and system CPU time")
+        .callback(out -> out.call(cpuSeconds()))
+        .register(registry);
+    long startMillis = System.currentTimeMillis();
+    sample("process_start_time_seconds", "When the process started", () -> startMillis / 1e3);
+    Runtime jvm = Runtime.getRuntime();
+    sample(
+        "skerry_heap_used_bytes",
+        "Heap in use, garbage included",
+        () -> (double) (jvm.totalMemory() - jvm.freeMemory()));
+    sample("skerry_heap_limit_bytes", "The most heap allowed", () -> (double) jvm.maxMemory());
+  }
+
+  @Override
+  public Counter counter(String name, String help, String... labels) {
+    return counters
+            .computeIfAbsent(
+                name,
+                _ ->
+                    io.prometheus.metrics.core.metrics.Counter.builder()
+                        .name(name)
+                        .help(help)
+                        .labelNames(everyOther(labels, 0))
+                        .withoutExemplars()
+                        .register(registry))
+            .labelValues(everyOther(labels, 1))
+        ::inc;
+  }
+
+  @Override
+  public Gauge gauge(String name, String help, String... labels) {
+    return gauges
+            .computeIfAbsent(
+                name,
+                _ ->
+                    io.prometheus.metrics.core.metrics.Gauge.builder()
+                        .name(name)
+                        .help(help)
+                        .labelNames(everyOther(labels, 0))
+                        .withoutExemplars()
+                        .register(registry))
+            .labelValues(everyOther(labels, 1))
+        ::set;
+  }
+
+  @Override
+  public Durations durations(String name, String help, String... labels) {
+    DistributionDataPoint histogram =
+        histograms
+            .computeIfAbsent(
+                name,
+                _ ->
+                    Histogram.builder()
+                        .name(name)
+                        .help(help)
+                        .labelNames(everyOther(labels, 0))
+                        .classicOnly()
+                        .classicUpperBounds(BUCKET_SECONDS)
+                        .withoutExemplars()
+                        .register(registry))
+            .labelValues(everyOther(labels, 1));
+    return nanos -> histogram.observe(nanos / 1e9);
+  }
+
+  /** Adds a gauge that is read at each scrape, on the scraping thread. */
+  public void sample(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(out -> out.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  /** Everything, in the Prometheus text format. */
+  public byte[] scrape() {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, registry.scrape());
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return text.toByteArray();
+  }
+
+  private static double cpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+  }
+
+  private static String[] everyOther(String[] labels, int first) {
+    return IntStream.range(0, labels.length / 2)
+        .mapToObj(pair -> labels[2 * pair + first])
+        .toArray(String[]::new);
+  }
+}

@@ -1,0 +1,136 @@
+package io.skerry.runtime.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Network;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One socket: its handshake, then its incoming frames. A frame is a big-endian length and that many
+ * bytes, which go straight from the socket's buffer into an array that the receiver may keep.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Duration HANDSHAKE_TIME = Duration.ofSeconds(10);
+  private static final int MAX_HANDSHAKE_FRAME_BYTES = 1024;
+
+  private final TcpNetwork network;
+  private final Channel channel;
+  private final Handshake handshake;
+
+  /** Known from the start if this end dialled, and otherwise once the handshake is done. */
+  private @Nullable Peer peer;
+
+  private Handshake.@Nullable Hello hello;
+  private boolean established;
+  private int length;
+  private int lengthBytesRead;
+  private byte @Nullable [] frame;
+  private int frameBytesRead;
+
+  Connection(TcpNetwork network, Channel channel, @Nullable Peer dialled) {
+    this.network = network;
+    this.channel = channel;
+    this.peer = dialled;
+    this.handshake = new Handshake(network.identity(), dialled != null);
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  void close() {
+    var _ = channel.close();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    var _ =
+        context
+            .executor()
+            .schedule(
+                this::closeUnlessEstablished, HANDSHAKE_TIME.toMillis(), TimeUnit.MILLISECONDS);
+    writeHandshake(handshake.hello());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf in = (ByteBuf) message;
+    try {
+      while (in.isReadable() && channel.isOpen()) {
+        readSome(in);
+      }
+    } finally {
+      in.release();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof MalformedException || cause instanceof DecoderException) {
+      network.warnOfRefusal(channel, String.valueOf(cause.getMessage()));
+    } else if (!(cause instanceof IOException)) {
+      network.loop().crash(cause);
+    }
+    close();
+  }
+
+  private void readSome(ByteBuf in) {
+    if (frame == null) {
+      length = length << 8 | in.readUnsignedByte();
+      if (++lengthBytesRead < Integer.BYTES) {
+        return;
+      }
+      if (length < 0
+          || length > (established ? Network.MAX_MESSAGE_BYTES + 1 : MAX_HANDSHAKE_FRAME_BYTES)) {
+        throw new MalformedException("it is not a Skerry node, or only one end uses TLS");
+      }
+      frame = new byte[length];
+      frameBytesRead = 0;
+      lengthBytesRead = 0;
+    }
+    byte[] filling = frame;
+    int count = Math.min(in.readableBytes(), filling.length - frameBytesRead);
+    in.readBytes(filling, frameBytesRead, count);
+    frameBytesRead += count;
+    if (frameBytesRead == filling.length) {
+      frame = null;
+      onFrame(filling);
+    }
+  }
+
+  private void onFrame(byte[] bytes) {
+    if (established && peer != null) {
+      network.deliver(peer.address(), bytes);
+    } else if (hello == null) {
+      hello = handshake.readHello(bytes);
+      writeHandshake(handshake.proof(hello));
+    } else {
+      handshake.checkProof(hello, bytes);
+      established = true;
+      if (peer == null) {
+        peer = network.peer(hello.address());
+      }
+      peer.onEstablished(this, hello.incarnation());
+    }
+  }
+
+  private void writeHandshake(Slice bytes) {
+    ByteBuf out = channel.alloc().ioBuffer(Integer.BYTES + bytes.length());
+    out.writeInt(bytes.length()).writeBytes(bytes.array(), bytes.offset(), bytes.length());
+    var _ = channel.writeAndFlush(out);
+  }
+
+  private void closeUnlessEstablished() {
+    if (!established) {
+      close();
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.skerry.runtime.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What is queued for one address, and the connections to it. Messages go out on the newest
+ * connection, whichever end opened it. A peer is dialled only while there is something to send.
+ */
+final class Peer {
+  private static final int MIN_CHUNK_BYTES = 512;
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+  private static final long FIRST_REDIAL_MILLIS = 10;
+  private static final long LAST_REDIAL_MILLIS = 200;
+
+  private final TcpNetwork network;
+  private final Address address;
+  private final Runnable flush = this::flush;
+
+  /** Established, oldest first, and all to one incarnation. Two only if both ends dialled. */
+  private final List<Connection> connections = new ArrayList<>(2);
+
+  /** Frames not yet handed to a socket. */
+  private final List<ByteBuf> chunks = new ArrayList<>();
+
+  private long incarnation;
+  private int chunkBytes;
+
+  /** The chunks, and what the socket holds but the kernel has not taken. */
+  private long queuedBytes;
+
+  private boolean dialling;
+  private long redialMillis;
+
+  Peer(TcpNetwork network, Address address) {
+    this.network = network;
+    this.address = address;
+  }
+
+  Address address() {
+    return address;
+  }
+
+  long queuedBytes() {
+    return queuedBytes;
+  }
+
+  /** Copies in a whole frame, to leave at the end of this turn. */
+  void enqueue(Slice frame) {
+    if (chunks.isEmpty()) {
+      network.loop().atFlush(flush);
+    }
+    for (int done = 0; done < frame.length(); ) {
+      int left = frame.length() - done;
+      if (chunks.isEmpty() || !chunks.getLast().isWritable()) {
+        int size = Math.clamp(Math.max(left, chunkBytes), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        chunks.add(ByteBufAllocator.DEFAULT.directBuffer(size, size));
+      }
+      int count = Math.min(left, chunks.getLast().writableBytes());
+      chunks.getLast().writeBytes(frame.array(), frame.offset() + done, count);
+      done += count;
+    }
+    chunkBytes += frame.length();
+    account(frame.length());
+  }
+
+  void onEstablished(Connection connection, long peerIncarnation) {
+    boolean restarted = !connections.isEmpty() && peerIncarnation != incarnation;
+    if (restarted) {
+      // The old process died without closing its sockets, as in a power cut.
+      List<Connection> dead = List.copyOf(connections);
+      connections.clear();
+      dead.forEach(Connection::close);
+    }
+    incarnation = peerIncarnation;
+    redialMillis = 0;
+    connections.add(connection);
+    var _ = connection.channel().closeFuture().addListener(_ -> onClosed(connection));
+    network.loop().atFlush(flush);
+    if (restarted) {
+      network.hintDisconnect(address);
+    }
+  }
+
+  private void onClosed(Connection connection) {
+    if (connections.remove(connection)) {
+      network.loop().atTurnEnd(() -> network.hintDisconnect(address));
+    }
+  }
+
+  private void flush() {
+    if (chunks.isEmpty()) {
+      return;
+    }
+    if (connections.isEmpty()) {
+      dial();
+      return;
+    }
+    Channel channel = connections.getLast().channel();
+    for (ByteBuf chunk : chunks) {
+      int bytes = chunk.readableBytes();
+      var _ = channel.write(chunk).addListener(_ -> account(-bytes));
+    }
+    chunks.clear();
+    chunkBytes = 0;
+    channel.flush();
+  }
+
+  private void dial() {
+    if (!dialling) {
+      dialling = true;
+      network.loop().after(Duration.ofMillis(redialMillis), () -> network.dial(this));
+      redialMillis = Math.clamp(2 * redialMillis, FIRST_REDIAL_MILLIS, LAST_REDIAL_MILLIS);
+    }
+  }
+
+  /** The dialled socket has failed or closed, whether or not it was ever established. */
+  void onDialEnded() {
+    dialling = false;
+    if (!connections.isEmpty()) {
+      return;
+    }
+    if (redialMillis == 0) {
+      // It had worked, so what was queued since deserves an attempt of its own.
+      network.loop().atFlush(flush);
+      return;
+    }
+    chunks.forEach(ByteBuf::release);
+    chunks.clear();
+    account(-chunkBytes);
+    chunkBytes = 0;
+    network.loop().atTurnEnd(() -> network.hintDisconnect(address));
+  }
+
+  private void account(int bytes) {
+    queuedBytes += bytes;
+    network.account(bytes);
+  }
+}

@@ -1,0 +1,247 @@
+package io.skerry.runtime.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.NetUtil;
+import io.skerry.base.Invariant;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Metrics;
+import io.skerry.base.env.Network;
+import io.skerry.base.env.Protocol;
+import io.skerry.runtime.NettyLoop;
+import io.skerry.runtime.Sockets;
+import io.skerry.runtime.security.ClusterSecret;
+import io.skerry.runtime.security.Tls;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The real network. Every protocol shares one TCP connection to each peer, and all that a turn of
+ * the loop sends to a peer leaves in one write. Nothing is sent or scheduled while a node is quiet.
+ */
+public final class TcpNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
+  private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
+  private static final Duration SILENCE_LIMIT = Duration.ofSeconds(3);
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
+  private static final int MAX_READ_BYTES = 256 << 10;
+  private static final int MAX_KEPT_SCRATCH_BYTES = 8 << 20;
+
+  /** What a peer may queue even when the budget is spent, so stuck peers cannot mute the rest. */
+  private static final int PEER_RESERVE_BYTES = 64 << 10;
+
+  /**
+   * Who this process is to its peers.
+   *
+   * @param address where peers reach it
+   */
+  public record Identity(
+      String clusterId,
+      Address address,
+      long incarnation,
+      ClusterSecret secret,
+      @Nullable Tls tls) {}
+
+  private record Endpoint<M>(Protocol<M> protocol, Receiver<M> receiver) {}
+
+  private final NettyLoop loop;
+  private final Identity identity;
+  private final long queueBudgetBytes;
+  private final Map<Integer, Endpoint<?>> endpoints = new LinkedHashMap<>();
+  private final Map<Address, Peer> peers = new HashMap<>();
+  private final Metrics.Counter sentMessages;
+  private final Metrics.Counter sentBytes;
+  private final Metrics.Counter receivedBytes;
+  private final Metrics.Counter dropped;
+  private final Metrics.Counter refused;
+  private ByteWriter scratch = new ByteWriter();
+  private long queuedBytes;
+  private long nextWarningNanos = System.nanoTime();
+
+  /**
+   * Starts to listen. Called off the loop.
+   *
+   * @param queueBudgetBytes unsent bytes past which messages are dropped; a quarter for one peer
+   */
+  public TcpNetwork(
+      NettyLoop loop,
+      InetSocketAddress listen,
+      Identity identity,
+      long queueBudgetBytes,
+      Metrics metrics) {
+    this.loop = loop;
+    this.identity = identity;
+    this.queueBudgetBytes = queueBudgetBytes;
+    sentMessages = metrics.counter("skerry_network_sent_messages_total", "Messages sent to nodes");
+    sentBytes = metrics.counter("skerry_network_sent_bytes_total", "Bytes sent to nodes");
+    receivedBytes = metrics.counter("skerry_network_received_bytes_total", "Bytes from nodes");
+    dropped =
+        metrics.counter("skerry_network_dropped_messages_total", "Messages that met a full queue");
+    refused =
+        metrics.counter(
+            "skerry_network_refused_connections_total",
+            "Connections closed for a wrong cluster, secret, version or certificate");
+    Sockets.listen(
+        new ServerBootstrap().group(loop.eventLoop()).childHandler(initializer(null)), listen);
+  }
+
+  @Override
+  public <M> Channel<M> open(Protocol<M> protocol, Receiver<M> receiver) {
+    Invariant.check(
+        endpoints.put(protocol.id(), new Endpoint<>(protocol, receiver)) == null,
+        "a process opens each protocol once");
+    return (to, message) -> send(peer(to), protocol, message);
+  }
+
+  private <M> void send(Peer peer, Protocol<M> protocol, M message) {
+    long queued = peer.queuedBytes();
+    if (queued > queueBudgetBytes / 4
+        || (queuedBytes > queueBudgetBytes && queued > PEER_RESERVE_BYTES)) {
+      dropped.increment();
+      return;
+    }
+    scratch.reset();
+    scratch.writeInt(0);
+    scratch.writeByte(protocol.id());
+    protocol.codec().write(message, scratch);
+    int length = scratch.size() - Integer.BYTES;
+    Invariant.check(length - 1 <= MAX_MESSAGE_BYTES, "a message is over the size limit");
+    ByteBuffer.wrap(scratch.array()).putInt(0, length);
+    peer.enqueue(scratch.slice());
+    sentMessages.increment();
+    sentBytes.add(scratch.size());
+    if (scratch.size() > MAX_KEPT_SCRATCH_BYTES) {
+      scratch = new ByteWriter();
+    }
+  }
+
+  /** Hands over a frame: a protocol's number, then its message. */
+  void deliver(Address from, byte[] frame) {
+    if (frame.length == 0) {
+      throw new MalformedException("an empty frame");
+    }
+    receivedBytes.add(Integer.BYTES + frame.length);
+    Endpoint<?> endpoint = endpoints.get((int) frame[0]);
+    if (endpoint != null) {
+      deliver(endpoint, from, new Slice(frame, 1, frame.length - 1));
+    }
+  }
+
+  private <M> void deliver(Endpoint<M> endpoint, Address from, Slice bytes) {
+    M message = endpoint.protocol().codec().decode(bytes);
+    loop.run(() -> endpoint.receiver().onMessage(from, message));
+  }
+
+  void hintDisconnect(Address peer) {
+    for (Endpoint<?> endpoint : endpoints.values()) {
+      loop.run(() -> endpoint.receiver().onDisconnect(peer));
+    }
+  }
+
+  void dial(Peer peer) {
+    Address to = peer.address();
+    if (NetUtil.isValidIpV4Address(to.host())) {
+      connect(peer, new InetSocketAddress(to.host(), to.port()));
+      return;
+    }
+    // A name look-up blocks, and the worker pools may all be stuck behind a dead object store.
+    Thread.ofPlatform()
+        .daemon()
+        .name("resolve")
+        .start(
+            () -> {
+              InetSocketAddress resolved = new InetSocketAddress(to.host(), to.port());
+              loop.post(() -> connect(peer, resolved));
+            });
+  }
+
+  private void connect(Peer peer, InetSocketAddress to) {
+    if (to.isUnresolved()) {
+      peer.onDialEnded();
+      return;
+    }
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(loop.eventLoop())
+            .channel(Sockets.clientChannel())
+            .disableResolver()
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIME.toMillis())
+            .handler(initializer(peer))
+            .connect(to);
+    if (connecting.isDone() && !connecting.channel().isRegistered()) {
+      // There is no socket to wait on, as when the process is out of file descriptors.
+      peer.onDialEnded();
+      return;
+    }
+    var _ = connecting.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    var _ = connecting.channel().closeFuture().addListener(_ -> peer.onDialEnded());
+  }
+
+  private ChannelInitializer<SocketChannel> initializer(@Nullable Peer dialled) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(SocketChannel channel) {
+        Sockets.limitSilence(channel, SILENCE_LIMIT);
+        channel
+            .config()
+            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 16384, MAX_READ_BYTES));
+        Tls tls = identity.tls();
+        if (tls != null && dialled != null) {
+          Address to = dialled.address();
+          channel
+              .pipeline()
+              .addLast(tls.client().newHandler(channel.alloc(), to.host(), to.port()));
+        } else if (tls != null) {
+          channel.pipeline().addLast(tls.server().newHandler(channel.alloc()));
+        }
+        channel.pipeline().addLast(new Connection(TcpNetwork.this, channel, dialled));
+      }
+    };
+  }
+
+  void warnOfRefusal(io.netty.channel.Channel channel, String cause) {
+    refused.increment();
+    if (System.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();
+      LOG.warn("closed the connection with {}: {}", channel.remoteAddress(), cause);
+    }
+  }
+
+  Peer peer(Address address) {
+    Peer peer = peers.get(address);
+    if (peer == null) {
+      peer = new Peer(this, address);
+      peers.put(address, peer);
+    }
+    return peer;
+  }
+
+  void account(int bytes) {
+    queuedBytes += bytes;
+  }
+
+  NettyLoop loop() {
+    return loop;
+  }
+
+  Identity identity() {
+    return identity;
+  }
+}

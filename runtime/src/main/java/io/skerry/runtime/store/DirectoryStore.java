@@ -1,0 +1,190 @@
+package io.skerry.runtime.store;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.ObjectStore;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * An object store in a directory that several processes share. An object is written and synced
+ * under a temporary name, takes its key in one step, and then its directory is synced.
+ *
+ * <p>If the directory goes missing, as an unmounted volume does, every call fails: it never passes
+ * for an empty store.
+ */
+public final class DirectoryStore implements ObjectStore {
+  private static final String STAGING = ".staging";
+  private static final Duration ABANDONED_AFTER = Duration.ofHours(1);
+
+  private final Path root;
+  private final Path staging;
+
+  /** Another process may have made a directory and not yet synced it, so each checks for itself. */
+  private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
+
+  /** Opens an existing directory, and clears away uploads that a crash left behind. */
+  public DirectoryStore(Path root) throws IOException {
+    this.root = root.toRealPath();
+    this.staging = this.root.resolve(STAGING);
+    durableDirectories.add(this.root);
+    ensureDirectory(staging);
+    long cutoffMillis = Instant.now().minus(ABANDONED_AFTER).toEpochMilli();
+    try (Stream<Path> uploads = Files.list(staging)) {
+      for (Path upload : uploads.toList()) {
+        if (upload.toFile().lastModified() < cutoffMillis) {
+          Files.deleteIfExists(upload);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void put(String key, Slice content) throws IOException {
+    store(key, content, true);
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, Slice content) throws IOException {
+    return store(key, content, false);
+  }
+
+  private boolean store(String key, Slice content, boolean replace) throws IOException {
+    Path target = resolve(key);
+    Path upload = staging.resolve(UUID.randomUUID().toString());
+    boolean stored = true;
+    try {
+      try (LocalFile file = new LocalFile(upload, CREATE_NEW, WRITE)) {
+        file.write(0, content.array(), content.offset(), content.length());
+        file.sync();
+      }
+      ensureDirectory(parent(target));
+      if (replace) {
+        Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        stored = link(upload, target);
+      }
+    } finally {
+      Files.deleteIfExists(upload);
+    }
+    LocalFile.syncDirectory(parent(target));
+    return stored;
+  }
+
+  private static boolean link(Path upload, Path target) throws IOException {
+    try {
+      Files.createLink(target, upload);
+      return true;
+    } catch (FileAlreadyExistsException taken) {
+      return false;
+    }
+  }
+
+  @Override
+  public Optional<byte[]> get(String key) throws IOException {
+    Path path = resolve(key);
+    try (LocalFile file = new LocalFile(path, READ)) {
+      byte[] content = new byte[Math.toIntExact(file.size())];
+      file.read(0, content, 0, content.length);
+      return Optional.of(content);
+    } catch (NoSuchFileException missing) {
+      checkPresent();
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public byte[] getRange(String key, long offset, int length) throws IOException {
+    try (LocalFile file = new LocalFile(resolve(key), READ)) {
+      byte[] content = new byte[length];
+      file.read(offset, content, 0, length);
+      return content;
+    }
+  }
+
+  @Override
+  public List<String> list(String prefix) throws IOException {
+    List<String> keys = new ArrayList<>();
+    Files.walkFileTree(
+        resolve(prefix),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            keys.add(root.relativize(file).toString());
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException cause) throws IOException {
+            if (cause instanceof NoSuchFileException) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw cause;
+          }
+        });
+    checkPresent();
+    keys.sort(null);
+    return keys;
+  }
+
+  @Override
+  public void delete(String key) throws IOException {
+    Path target = resolve(key);
+    if (Files.deleteIfExists(target)) {
+      LocalFile.syncDirectory(parent(target));
+    } else {
+      checkPresent();
+    }
+  }
+
+  private void checkPresent() throws IOException {
+    if (!Files.isDirectory(staging)) {
+      throw new IOException("the object store at " + root + " is gone");
+    }
+  }
+
+  private void ensureDirectory(Path directory) throws IOException {
+    if (durableDirectories.contains(directory)) {
+      return;
+    }
+    ensureDirectory(parent(directory));
+    try {
+      Files.createDirectory(directory);
+    } catch (FileAlreadyExistsException made) {
+      // It still needs the sync below.
+    }
+    LocalFile.syncDirectory(parent(directory));
+    durableDirectories.add(directory);
+  }
+
+  private Path resolve(String key) {
+    if (key.isEmpty() || key.startsWith("/") || key.startsWith(".") || key.contains("/.")) {
+      throw new IllegalArgumentException("not an object key: " + key);
+    }
+    return root.resolve(key);
+  }
+
+  private static Path parent(Path path) {
+    return Objects.requireNonNull(path.getParent());
+  }
+}

@@ -1,0 +1,70 @@
+package io.skerry.runtime.store;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.skerry.base.env.Disk;
+import io.skerry.base.env.DiskFile;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A directory on the real disk. */
+public final class LocalDisk implements Disk {
+  private final Path directory;
+  private final FileStore volume;
+
+  /** Opens the directory, creating it durably if needed. */
+  public LocalDisk(Path directory) throws IOException {
+    this.directory = directory;
+    createDurably(directory);
+    this.volume = Files.getFileStore(directory);
+  }
+
+  /** Creates a directory and its missing parents, so that a power cut cannot undo them. */
+  public static void createDurably(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurably(parent);
+      Files.createDirectories(directory);
+      LocalFile.syncDirectory(parent);
+    }
+  }
+
+  @Override
+  public DiskFile open(String name) throws IOException {
+    return new LocalFile(directory.resolve(name), CREATE, READ, WRITE);
+  }
+
+  @Override
+  public List<String> list() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.map(file -> String.valueOf(file.getFileName())).sorted().toList();
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(directory.resolve(from), directory.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    LocalFile.syncDirectory(directory);
+  }
+
+  @Override
+  public long freeBytes() throws IOException {
+    return volume.getUsableSpace();
+  }
+}

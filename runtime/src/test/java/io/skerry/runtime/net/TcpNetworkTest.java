@@ -1,0 +1,199 @@
+package io.skerry.runtime.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
+import io.skerry.base.env.Protocol;
+import io.skerry.runtime.NettyLoop;
+import io.skerry.runtime.PrometheusMetrics;
+import io.skerry.runtime.security.ClusterSecret;
+import io.skerry.runtime.security.Tls;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class TcpNetworkTest {
+  public record Note(Slice bytes) {}
+
+  private record Heard(Address from, Note note) {}
+
+  private record Lost(Address peer) {}
+
+  private static final ClusterSecret SECRET = ClusterSecret.parse("test", "s".repeat(16));
+  private static final Note HELLO = new Note(Slice.of("hello".getBytes(UTF_8)));
+
+  private final List<End> ends = new ArrayList<>();
+  private final List<Throwable> crashes = new CopyOnWriteArrayList<>();
+
+  private final class End implements Network.Receiver<Note> {
+    final NettyLoop loop = new NettyLoop(1, crashes::add);
+    final PrometheusMetrics metrics = new PrometheusMetrics();
+    final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    final Address address;
+    Network.Channel<Note> channel;
+
+    End(Address address, String cluster, ClusterSecret secret, Tls tls) {
+      this.address = address;
+      ends.add(this);
+      TcpNetwork network =
+          new TcpNetwork(
+              loop,
+              new InetSocketAddress(address.host(), address.port()),
+              new TcpNetwork.Identity(cluster, address, ends.size(), secret, tls),
+              64 << 20,
+              metrics);
+      loop.post(() -> channel = network.open(Protocol.of(9, Note.class), this));
+    }
+
+    End(Address address) {
+      this(address, "c", SECRET, null);
+    }
+
+    void send(Address to, Note note) {
+      loop.post(() -> channel.send(to, note));
+    }
+
+    Object next() throws InterruptedException {
+      return events.poll(20, SECONDS);
+    }
+
+    @Override
+    public void onMessage(Address from, Note note) {
+      events.add(new Heard(from, note));
+    }
+
+    @Override
+    public void onDisconnect(Address peer) {
+      events.add(new Lost(peer));
+    }
+  }
+
+  private static Address free() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Address("localhost", socket.getLocalPort());
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    ends.forEach(end -> end.loop.close());
+    assertThat(crashes).isEmpty();
+  }
+
+  @Test
+  void carriesMessagesOfEverySizeInOrderAndBack() throws Exception {
+    End first = new End(free());
+    End second = new End(free());
+    Random random = new Random(1);
+    List<Note> notes = new ArrayList<>();
+    for (int count = 0; count < 200; count++) {
+      byte[] bytes = new byte[random.nextInt(1 << random.nextInt(21))];
+      random.nextBytes(bytes);
+      notes.add(new Note(Slice.of(bytes)));
+      first.send(second.address, notes.getLast());
+    }
+    for (Note note : notes) {
+      assertThat(second.next()).isEqualTo(new Heard(first.address, note));
+    }
+    second.send(first.address, HELLO);
+    assertThat(first.next()).isEqualTo(new Heard(second.address, HELLO));
+  }
+
+  @Test
+  void hintsAtADeadPeerAndReachesItsSuccessor() throws Exception {
+    End first = new End(free());
+    Address other = free();
+    first.send(other, HELLO);
+    assertThat(first.next()).isEqualTo(new Lost(other));
+    for (int life = 0; life < 3; life++) {
+      End second = new End(other);
+      first.send(other, HELLO);
+      assertThat(second.next()).isEqualTo(new Heard(first.address, HELLO));
+      second.loop.close();
+      assertThat(first.next()).isEqualTo(new Lost(other));
+    }
+  }
+
+  @Test
+  void strangersAreTurnedAway() throws Exception {
+    End member = new End(free());
+    for (End stranger :
+        List.of(
+            new End(free(), "other", SECRET, null),
+            new End(free(), "c", ClusterSecret.NONE, null),
+            new End(free(), "c", ClusterSecret.parse("test", "t".repeat(16)), null))) {
+      stranger.send(member.address, HELLO);
+      assertThat(stranger.next()).isEqualTo(new Lost(member.address));
+    }
+    try (Socket browser = new Socket(member.address.host(), member.address.port())) {
+      browser.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      browser.getInputStream().readAllBytes();
+    }
+    assertThat(member.events).isEmpty();
+  }
+
+  @Test
+  void dropsWhatASilentPeerLeavesQueued() throws Exception {
+    End sender = new End(free());
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Note large = new Note(Slice.of(new byte[1 << 20]));
+      for (int count = 0; count < 100; count++) {
+        sender.send(new Address("localhost", silent.getLocalPort()), large);
+      }
+      End healthy = new End(free());
+      sender.send(healthy.address, large);
+      assertThat(healthy.next()).isEqualTo(new Heard(sender.address, large));
+      assertThat(new String(sender.metrics.scrape(), UTF_8))
+          .contains("skerry_network_dropped_messages_total 84.0");
+    }
+  }
+
+  @Test
+  void tlsNeedsATrustedCertificateForTheDialledHost(@TempDir Path directory) throws Exception {
+    Tls trusted = selfSigned(directory, "localhost");
+    End first = new End(free(), "c", SECRET, trusted);
+    End second = new End(free(), "c", SECRET, trusted);
+    first.send(second.address, HELLO);
+    assertThat(second.next()).isEqualTo(new Heard(first.address, HELLO));
+
+    Tls misnamed = selfSigned(directory, "elsewhere");
+    End impostor = new End(free(), "c", SECRET, misnamed);
+    End plain = new End(free());
+    for (End caller : List.of(first, plain, new End(free(), "c", SECRET, misnamed))) {
+      caller.send(impostor.address, HELLO);
+      assertThat(caller.next()).isEqualTo(new Lost(impostor.address));
+    }
+    assertThat(impostor.events).isEmpty();
+  }
+
+  private static Tls selfSigned(Path directory, String host) throws Exception {
+    String command =
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=H -addext subjectAltName=DNS:H"
+            + " -keyout H.key -out H.pem";
+    Process openssl =
+        new ProcessBuilder(command.replaceAll("\\bH\\b", host).split(" "))
+            .directory(directory.toFile())
+            .start();
+    assertThat(openssl.waitFor()).isZero();
+    Path certificate = directory.resolve(host + ".pem");
+    return Tls.load(certificate, directory.resolve(host + ".key"), certificate);
+  }
+}

@@ -1,0 +1,99 @@
+package io.skerry.runtime.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.skerry.base.env.ObjectStore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+
+/** Runs against a real MinIO process, if {@code minio} is on the path. */
+class S3StoreTest extends ObjectStoreContract {
+  private static final String KEY = "skerry-test";
+
+  private static Process minio;
+  private static URI endpoint;
+
+  @BeforeAll
+  static void startMinio(@TempDir Path directory) throws Exception {
+    assumeTrue(
+        Stream.of(System.getenv("PATH").split(":"))
+            .anyMatch(folder -> Files.isExecutable(Path.of(folder, "minio"))),
+        "minio is not installed");
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      endpoint = URI.create("http://127.0.0.1:" + socket.getLocalPort());
+    }
+    Files.createDirectories(directory.resolve("data/bucket"));
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                "minio",
+                "server",
+                "--certs-dir",
+                "certs",
+                "--address",
+                endpoint.getAuthority(),
+                "data")
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("log").toFile());
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "MINIO_ROOT_USER", KEY,
+                "MINIO_ROOT_PASSWORD", KEY,
+                "MINIO_UPDATE", "off",
+                "MINIO_BROWSER", "off",
+                "MINIO_CALLHOME_ENABLE", "off"));
+    minio = builder.start();
+    ObjectStore probe = open("s3://bucket");
+    for (int attempt = 0; ; attempt++) {
+      try {
+        probe.list("probe/");
+        return;
+      } catch (IOException starting) {
+        assertThat(attempt).as("MinIO starts: %s", starting).isLessThan(100);
+        Thread.sleep(200);
+      }
+    }
+  }
+
+  @AfterAll
+  static void stopMinio() throws InterruptedException {
+    if (minio != null) {
+      minio.destroyForcibly().waitFor();
+    }
+  }
+
+  private static ObjectStore open(String location) {
+    return new S3Store(
+        location,
+        endpoint,
+        "us-east-1",
+        StaticCredentialsProvider.create(AwsBasicCredentials.create(KEY, KEY)));
+  }
+
+  @Override
+  ObjectStore emptyStore() {
+    return open("s3://bucket/" + UUID.randomUUID() + "/");
+  }
+
+  @Test
+  void aMissingBucketNeverPassesForAnEmptyStore() {
+    assertThatIOException().isThrownBy(() -> open("s3://absent/prefix").get("a/key"));
+  }
+}
