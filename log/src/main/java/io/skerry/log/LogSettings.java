@@ -1,0 +1,59 @@
+package io.skerry.log;
+
+import java.time.Duration;
+
+/**
+ * A log node's limits.
+ *
+ * @param topicBudgetBytes the disk a topic may hold before its regions are asked to flush
+ * @param diskReserveBytes free space kept for claims and checkpoints. Appends stop when less is
+ *     free, and new writes are refused from twice as much.
+ * @param tailBytes the memory in which a topic keeps entries for a lagging replica; also the most
+ *     that it has uncommitted
+ * @param syncInterval the least time between two group commits
+ */
+public record LogSettings(
+    long topicBudgetBytes, long diskReserveBytes, int tailBytes, Duration syncInterval) {
+  private static final int MIB = 1 << 20;
+
+  public LogSettings {
+    if (topicBudgetBytes < 1024 || tailBytes < 1024) {
+      throw new IllegalArgumentException("a topic's budget and tail must be at least 1 KiB each");
+    }
+  }
+
+  public static LogSettings defaults() {
+    return new LogSettings(1024L * MIB, 256L * MIB, 32 * MIB, Duration.ofMillis(4));
+  }
+
+  /** Limits so small that a few writes roll segments, trim them and outrun the tail. */
+  public static LogSettings tiny() {
+    return new LogSettings(32 << 10, 32 << 10, 16 << 10, Duration.ofMillis(4));
+  }
+
+  public LogSettings withTopicBudgetBytes(long bytes) {
+    return new LogSettings(bytes, diskReserveBytes, tailBytes, syncInterval);
+  }
+
+  public LogSettings withDiskReserveBytes(long bytes) {
+    return new LogSettings(topicBudgetBytes, bytes, tailBytes, syncInterval);
+  }
+
+  public LogSettings withTailBytes(int bytes) {
+    return new LogSettings(topicBudgetBytes, diskReserveBytes, bytes, syncInterval);
+  }
+
+  public LogSettings withSyncInterval(Duration interval) {
+    return new LogSettings(topicBudgetBytes, diskReserveBytes, tailBytes, interval);
+  }
+
+  /** The size at which a journal segment is closed, and so the unit in which space is freed. */
+  public int segmentBytes() {
+    return (int) Math.min(64 * MIB, topicBudgetBytes / 8);
+  }
+
+  /** About how much one message carries between replicas. */
+  public int pageBytes() {
+    return tailBytes / 8;
+  }
+}
