@@ -27,6 +27,16 @@ public final class ByteKeyTable {
     return size;
   }
 
+  public long heapBytes() {
+    return 8L * slots.length + 4L * starts.length + arena.length;
+  }
+
+  /** Forgets every key, and keeps the memory. */
+  public void clear() {
+    Arrays.fill(slots, 0);
+    size = 0;
+  }
+
   /** The array that holds every key, until the next one is added. */
   public byte[] arena() {
     return arena;
@@ -90,8 +100,9 @@ public final class ByteKeyTable {
     }
   }
 
-  private static int hash(byte[] bytes, int from, int to) {
-    long hash = to - from;
+  /** The hash that the table uses. */
+  public static int hash(byte[] bytes, int from, int to) {
+    long hash = (long) to - from;
     int position = from;
     for (; position + Long.BYTES <= to; position += Long.BYTES) {
       hash = mix(hash ^ (long) LONGS.get(bytes, position));

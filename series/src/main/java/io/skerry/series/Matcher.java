@@ -34,6 +34,8 @@ public final class Matcher {
   private final ValuePattern pattern;
 
   /**
+   * Compiles a matcher.
+   *
    * @throws IllegalArgumentException if a regular expression is malformed or too large
    */
   public Matcher(Type type, String name, String value) {

@@ -15,6 +15,8 @@ public final class Regexes {
   private Regexes() {}
 
   /**
+   * Compiles a pattern.
+   *
    * @throws IllegalArgumentException if the pattern is malformed or too large
    */
   public static Pattern compile(String regex) {
