@@ -5,14 +5,22 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metric names of a row's values, in order, with no name twice. Equal bytes mean equal names,
  * but one name may appear in any number of schemas.
- *
- * @param bytes the form in a batch
  */
-public record Schema(Slice bytes) {
+public final class Schema {
+  private final Slice bytes;
+  private final int hash;
+
+  /** Wraps the form that a schema has in a batch. */
+  public Schema(Slice bytes) {
+    this.bytes = bytes;
+    this.hash = (int) Partitioner.hash(bytes.array(), bytes.offset(), bytes.length());
+  }
+
   public static Schema of(String... names) {
     return of("", List.of(names));
   }
@@ -24,6 +32,10 @@ public record Schema(Slice bytes) {
     out.writeString(prefix);
     suffixes.forEach(out::writeString);
     return new Schema(Slice.of(out.toArray()));
+  }
+
+  public Slice bytes() {
+    return bytes;
   }
 
   public int size() {
@@ -40,5 +52,21 @@ public record Schema(Slice bytes) {
       names.add(prefix + in.readString());
     }
     return names;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof Schema that && hash == that.hash && bytes.equals(that.bytes));
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return names().toString();
   }
 }

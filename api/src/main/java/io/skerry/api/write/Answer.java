@@ -1,0 +1,75 @@
+package io.skerry.api.write;
+
+import io.skerry.gateway.WriteListener;
+import io.skerry.gateway.WriteResult;
+import io.skerry.ingest.Parsed;
+import io.skerry.runtime.http.HttpExchange;
+import java.util.List;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Turns a write's result into its status. A refusal or doubt outranks bad lines, since the sender
+ * must try the good ones again.
+ *
+ * @param countsSamples whether the sender reads remote write's {@code -Written} headers
+ */
+record Answer(
+    HttpExchange exchange, int points, int rejected, List<String> causes, boolean countsSamples)
+    implements WriteListener {
+
+  /** InfluxDB's clients read {@code error} (version 1), or {@code code} and {@code message}. */
+  private record Problem(String error, int stored, String code, String message) {}
+
+  Answer(HttpExchange exchange, Parsed parsed, boolean countsSamples) {
+    this(exchange, parsed.rows().points(), parsed.rejected(), parsed.causes(), countsSamples);
+  }
+
+  /** Answers for a request of which nothing was stored. */
+  static void fail(HttpExchange exchange, int status, String cause) {
+    fail(exchange, status, cause, 0);
+  }
+
+  @Override
+  public void onResult(WriteResult result) {
+    switch (result) {
+      case WriteResult.Stored _ -> stored();
+      case WriteResult.Refused refused ->
+          fail(exchange, 503, "nothing was stored, try again: " + refused.cause());
+      case WriteResult.InDoubt doubt ->
+          exchange.fail(504, "the outcome is unknown, and it is safe to resend: " + doubt.cause());
+    }
+  }
+
+  @Override
+  public boolean hasLeft() {
+    return exchange.clientLeft();
+  }
+
+  private void stored() {
+    if (countsSamples) {
+      exchange
+          .setHeader("X-Prometheus-Remote-Write-Samples-Written", Integer.toString(points))
+          .setHeader("X-Prometheus-Remote-Write-Histograms-Written", "0")
+          .setHeader("X-Prometheus-Remote-Write-Exemplars-Written", "0");
+    }
+    if (rejected == 0) {
+      exchange.respond(204);
+      return;
+    }
+    // These opening words tell Telegraf that sending the batch again is pointless.
+    String more = rejected > causes.size() ? "; and " + (rejected - causes.size()) + " more" : "";
+    fail(exchange, 400, "partial write: " + String.join("; ", causes) + more, points);
+  }
+
+  private static void fail(HttpExchange exchange, int status, String cause, int stored) {
+    String code =
+        switch (status) {
+          case 413 -> "request too large";
+          case 415 -> "unsupported media type";
+          case 503 -> "unavailable";
+          default -> "invalid";
+        };
+    byte[] body = JsonMapper.shared().writeValueAsBytes(new Problem(cause, stored, code, cause));
+    exchange.respond(status, HttpExchange.JSON, body);
+  }
+}

@@ -1,0 +1,56 @@
+package io.skerry.api.write;
+
+import io.skerry.base.env.Loop;
+import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.WriteListener;
+import io.skerry.gateway.WriteResult;
+import io.skerry.rows.RoutedRows;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Hands writes from the HTTP threads to the gateway's loop, waking it once a tick. */
+final class Mailbox {
+  private record Letter(RoutedRows rows, WriteListener listener) {}
+
+  private final Loop loop;
+  private final GatewayNode gateway;
+  private final long maxBytes;
+  private List<Letter> letters = new ArrayList<>();
+  private long bytes;
+
+  Mailbox(Loop loop, GatewayNode gateway) {
+    this.loop = loop;
+    this.gateway = gateway;
+    maxBytes = gateway.settings().memoryBytes() / 4;
+  }
+
+  void post(RoutedRows rows, WriteListener listener) {
+    int ahead = add(new Letter(rows, listener));
+    if (ahead == 0) {
+      loop.post(() -> gateway.beforeNextTick(this::deliver));
+    } else if (ahead < 0) {
+      listener.onResult(new WriteResult.Refused("the gateway is overloaded"));
+    }
+  }
+
+  /** Returns how many letters are ahead of this one, or -1 if there is no room. */
+  private synchronized int add(Letter letter) {
+    if (bytes >= maxBytes) {
+      return -1;
+    }
+    bytes += letter.rows.bodies().length;
+    letters.add(letter);
+    return letters.size() - 1;
+  }
+
+  private synchronized List<Letter> takeAll() {
+    List<Letter> taken = letters;
+    letters = new ArrayList<>();
+    bytes = 0;
+    return taken;
+  }
+
+  private void deliver() {
+    takeAll().forEach(letter -> gateway.write(letter.rows, letter.listener));
+  }
+}

@@ -1,0 +1,92 @@
+package io.skerry.gateway;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Metrics;
+import io.skerry.base.env.Network;
+import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.write.PartRecords;
+import io.skerry.write.WriteMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Packs parts into one frame for each storage node. */
+final class Frames {
+  /** A frame this large goes at once, which bounds the buffers kept for each node. */
+  private static final int FULL_FRAME_BYTES = 1 << 20;
+
+  private final Network.Channel<WriteMessage> channel;
+  private final GatewayIdentity identity;
+  private final Cutter cutter;
+  private final List<Peer> begun = new ArrayList<>();
+  private final Metrics.Counter framesSent;
+  private final Metrics.Counter partsSent;
+  private final Metrics.Counter bytesSent;
+  private int parts;
+
+  Frames(
+      Network.Channel<WriteMessage> channel,
+      GatewayIdentity identity,
+      Cutter cutter,
+      Metrics metrics) {
+    this.channel = channel;
+    this.identity = identity;
+    this.cutter = cutter;
+    framesSent = metrics.counter("skerry_gateway_frames_total", "Frames sent to storage nodes");
+    partsSent = metrics.counter("skerry_gateway_parts_total", "Parts sent, resends included");
+    bytesSent = metrics.counter("skerry_gateway_sent_bytes_total", "Bytes of parts sent");
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void add(Peer peer, Part part) {
+    if (peer.frame.size() == 0) {
+      begun.add(peer);
+    }
+    ByteWriter batch = cutter.encode(part);
+    PartRecords.write(
+        peer.frame,
+        part.lane.region,
+        part == part.lane.oldest,
+        identity.slot(),
+        identity.generation(),
+        part.sequence,
+        batch.array(),
+        0,
+        batch.size());
+    parts++;
+    if (peer.frame.size() >= FULL_FRAME_BYTES) {
+      sendFrame(peer);
+    }
+  }
+
+  /** Sends every frame that is begun, and returns how many nodes that was. */
+  int flush() {
+    int nodes = begun.size();
+    begun.forEach(this::sendFrame);
+    begun.clear();
+    partsSent.add(parts);
+    parts = 0;
+    return nodes;
+  }
+
+  void probe(Peer peer) {
+    send(peer, Slice.EMPTY);
+  }
+
+  private void sendFrame(Peer peer) {
+    if (peer.frame.size() > 0) {
+      send(peer, peer.frame.slice());
+      peer.frame.reset();
+      if (peer.frame.array().length > 2 * FULL_FRAME_BYTES) {
+        peer.frame = new ByteWriter();
+      }
+    }
+  }
+
+  private void send(Peer peer, Slice packed) {
+    channel.send(
+        peer.address, new WriteMessage.Parts(identity.slot(), identity.generation(), packed));
+    framesSent.increment();
+    bytesSent.add(packed.length());
+  }
+}

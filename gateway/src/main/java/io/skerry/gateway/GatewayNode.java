@@ -1,0 +1,290 @@
+package io.skerry.gateway;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.Node;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Network;
+import io.skerry.control.GatewayLink;
+import io.skerry.control.RouteTable;
+import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.rows.Partitioner;
+import io.skerry.rows.RoutedRows;
+import io.skerry.write.DoneRecords;
+import io.skerry.write.WriteMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A gateway's deciding half: it takes parsed writes and answers each exactly once. */
+public final class GatewayNode implements Node {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
+
+  /** How often deadlines are checked and nodes probed, while any write is unanswered. */
+  private static final Duration SWEEP = Duration.ofMillis(100);
+
+  private static final String SUPERSEDED = "a newer process has taken this gateway's id";
+  private static final WriteResult STORED = new WriteResult.Stored();
+
+  /** What exists once the controller has given this process its identity. */
+  private record Sender(GatewayIdentity identity, Frames frames, Courier courier) {}
+
+  private final NodeContext context;
+  private final Loop loop;
+  private final GatewaySettings settings;
+  private final Partitioner partitioner;
+  private final Lanes lanes;
+  private final Cutter cutter;
+  private final Admission admission;
+  private final Pacer pacer;
+  private final WriteMeters meters;
+  private final GatewayLink link;
+  private final Network.Channel<WriteMessage> channel;
+  private final DoneRecords done = new DoneRecords();
+  private final List<Runnable> beforeTick = new ArrayList<>();
+  private @Nullable Sender sender;
+  private boolean superseded;
+  private boolean sweeping;
+  private boolean gathering;
+  private long writesBegun;
+  private long writesOpen;
+
+  /** During a stop: how many of the writes numbered up to the mark are still open. */
+  private long openBeforeStop;
+
+  private long stopMark = -1;
+  private Runnable onStopped = () -> {};
+
+  public GatewayNode(NodeContext context, GatewaySettings settings) {
+    this.context = context;
+    this.settings = settings;
+    loop = context.loop();
+    partitioner = new Partitioner(context.cluster());
+    lanes = new Lanes(context.cluster().regions());
+    cutter = new Cutter(lanes);
+    meters = new WriteMeters(context.metrics());
+    admission =
+        new Admission(settings, lanes, (write, why) -> end(write, new WriteResult.Refused(why)));
+    pacer = new Pacer(loop, settings.coalesce(), this::tick);
+    channel = context.network().open(WriteMessage.PROTOCOL, new Replies());
+    link = new GatewayLink(context, this::identified);
+    link.routes().onChange(this::rerouted);
+  }
+
+  public RouteTable routes() {
+    return link.routes();
+  }
+
+  public GatewayLink controlLink() {
+    return link;
+  }
+
+  /** Safe to use from any thread. */
+  public Partitioner partitioner() {
+    return partitioner;
+  }
+
+  /** Safe to use from any thread. */
+  public GatewaySettings settings() {
+    return settings;
+  }
+
+  /** Writes a batch whose rows may be for any regions. */
+  public void write(Slice batch, WriteListener listener) {
+    write(RoutedRows.of(batch, partitioner), listener);
+  }
+
+  /** Writes rows that were routed with {@link #partitioner}. */
+  public void write(RoutedRows rows, WriteListener listener) {
+    Write write = new Write(writesBegun++, rows, listener, loop.nowNanos());
+    writesOpen++;
+    if (rows.count() == 0 || superseded) {
+      WriteResult result = superseded ? new WriteResult.Refused(SUPERSEDED) : STORED;
+      loop.post(() -> end(write, result));
+      return;
+    }
+    admission.add(write);
+    if (!gathering) {
+      pacer.request();
+    }
+    sweepSoon();
+  }
+
+  /**
+   * Runs a task just before writes are next sent. Other threads can gather writes until then, and
+   * so wake the loop once a tick rather than once a write.
+   */
+  public void beforeNextTick(Runnable task) {
+    beforeTick.add(task);
+    pacer.request();
+  }
+
+  @Override
+  public boolean ready() {
+    return sender != null && routes().complete() && !superseded && stopMark < 0;
+  }
+
+  /**
+   * Waits for the writes in hand. Later ones are still served, for as long as the process lives.
+   */
+  @Override
+  public void prepareToStop(Runnable whenDone) {
+    stopMark = writesBegun;
+    openBeforeStop = writesOpen;
+    onStopped = whenDone;
+    link.setReady(false);
+    if (writesOpen == 0) {
+      loop.post(whenDone);
+    }
+  }
+
+  private void tick() {
+    gathering = true;
+    beforeTick.forEach(Runnable::run);
+    beforeTick.clear();
+    gathering = false;
+    long nowNanos = loop.nowNanos();
+    Sender current = sender;
+    List<Write> admitted = admission.admit(nowNanos, current != null && !superseded);
+    if (current != null && !admitted.isEmpty()) {
+      List<Part> parts = cutter.cut(admitted, nowNanos);
+      pacer.sent(nowNanos, current.courier.send(parts), parts.size());
+    }
+  }
+
+  private void sweepSoon() {
+    if (!sweeping) {
+      sweeping = true;
+      loop.after(SWEEP, this::sweep);
+    }
+  }
+
+  private void sweep() {
+    sweeping = false;
+    Sender current = sender;
+    if (current != null) {
+      current.courier.sweep(loop.nowNanos());
+      for (Peer peer : lanes.peers()) {
+        if (peer.wanted || (!peer.reachable && peer.heldBytes > 0)) {
+          peer.wanted = false;
+          current.frames.probe(peer);
+        }
+      }
+    }
+    retryWaiting();
+    meters.show(admission);
+    if (writesOpen > 0) {
+      sweepSoon();
+    }
+  }
+
+  private void retryWaiting() {
+    if (admission.waitingWrites() > 0) {
+      pacer.request();
+    }
+  }
+
+  private void endAdmitted(Write write) {
+    admission.release(write);
+    end(write, write.doubt == null ? STORED : new WriteResult.InDoubt(write.doubt));
+  }
+
+  private void end(Write write, WriteResult result) {
+    writesOpen--;
+    meters.ended(write, result, loop.nowNanos());
+    write.listener.onResult(result);
+    if (write.number < stopMark && --openBeforeStop == 0) {
+      loop.post(onStopped);
+    }
+  }
+
+  private void identified(GatewayIdentity identity) {
+    Frames frames = new Frames(channel, identity, cutter, context.metrics());
+    sender =
+        new Sender(identity, frames, new Courier(context, settings, frames, this::endAdmitted));
+    link.setReady(ready());
+    retryWaiting();
+  }
+
+  private void rerouted(int region) {
+    Lane lane = lanes.route(region, Objects.requireNonNull(routes().leader(region)));
+    if (sender != null) {
+      sender.courier.resendSoon(lane);
+    }
+    link.setReady(ready());
+    retryWaiting();
+  }
+
+  private void onReply(Address from, WriteMessage.Reply reply, Courier courier) {
+    Peer peer = lanes.peer(from);
+    if (peer != null) {
+      if (!peer.reachable) {
+        courier.reconnected(peer);
+      }
+      peer.heard(reply.room());
+    }
+    long nowNanos = loop.nowNanos();
+    done.reset(reply.done());
+    while (done.next()) {
+      courier.acknowledge(lanes.of(done.region()), done.sequence(), nowNanos);
+    }
+    reply.notices().forEach(notice -> onNotice(from, notice, courier));
+    retryWaiting();
+  }
+
+  private void onNotice(Address from, WriteMessage.Notice notice, Courier courier) {
+    int region = notice.region();
+    Lane lane = lanes.of(region);
+    // A node that is no longer the route may still be answering what it was sent before.
+    boolean fromLeader = from.equals(routes().leader(region));
+    switch (notice) {
+      case WriteMessage.Wait _ -> {
+        if (fromLeader) {
+          courier.pause(lane);
+        }
+      }
+      case WriteMessage.Leader leader -> {
+        if (!routes().hint(region, leader.epoch(), leader.address())
+            && fromLeader
+            && !from.equals(leader.address())) {
+          courier.pause(lane);
+        }
+      }
+      case WriteMessage.Superseded _ -> {
+        if (!superseded) {
+          LOG.error("refusing all writes: {}", SUPERSEDED);
+          superseded = true;
+          link.setReady(false);
+        }
+        courier.abandon(lane, loop.nowNanos(), SUPERSEDED);
+      }
+    }
+  }
+
+  private final class Replies implements Network.Receiver<WriteMessage> {
+    @Override
+    public void onMessage(Address from, WriteMessage message) {
+      Sender current = sender;
+      if (current != null
+          && message instanceof WriteMessage.Reply reply
+          && reply.slot() == current.identity.slot()
+          && reply.generation() == current.identity.generation()) {
+        onReply(from, reply, current.courier);
+      }
+    }
+
+    @Override
+    public void onDisconnect(Address address) {
+      Peer peer = lanes.peer(address);
+      if (peer != null && peer.reachable && sender != null) {
+        peer.disconnected();
+        sender.frames.probe(peer);
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.skerry.gateway;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.env.Address;
+import io.skerry.write.Room;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** What the gateway knows of one storage node, and the frame that it is filling for it. */
+final class Peer {
+  static final int NO_LIMIT = Integer.MAX_VALUE;
+
+  final Address address;
+  ByteWriter frame = new ByteWriter();
+
+  /** The bytes of the unacknowledged parts of the regions that it is believed to lead. */
+  long heldBytes;
+
+  /** False from a broken connection until the next reply. */
+  boolean reachable = true;
+
+  /** Whether a write waits for news from this node. */
+  boolean wanted;
+
+  private Room room = Room.INITIAL;
+  private int[] limitedRegions = {};
+  private int[] limits = {};
+
+  Peer(Address address) {
+    this.address = address;
+  }
+
+  long creditBytes() {
+    return room.creditBytes();
+  }
+
+  /** The most that one write may have for a region. */
+  int limitOf(int region) {
+    int index = limits.length == 0 ? -1 : Arrays.binarySearch(limitedRegions, region);
+    return index < 0 ? NO_LIMIT : limits[index];
+  }
+
+  void heard(Room latest) {
+    reachable = true;
+    if (latest.replaces(room)) {
+      setRoom(latest);
+    }
+  }
+
+  void disconnected() {
+    reachable = false;
+    setRoom(Room.INITIAL);
+  }
+
+  private void setRoom(Room latest) {
+    if (!latest.limits().equals(room.limits())) {
+      List<Room.Limit> sorted =
+          latest.limits().stream().sorted(Comparator.comparingInt(Room.Limit::region)).toList();
+      limitedRegions = sorted.stream().mapToInt(Room.Limit::region).toArray();
+      limits = sorted.stream().mapToInt(Room.Limit::maxBatchBytes).toArray();
+    }
+    room = latest;
+  }
+}

@@ -1,0 +1,13 @@
+package io.skerry.gateway;
+
+/** Whoever waits for a write. Called on the loop. */
+@FunctionalInterface
+public interface WriteListener {
+  /** Called exactly once, and never inside the call that began the write. */
+  void onResult(WriteResult result);
+
+  /** Whether the sender has given up. Its write is then refused, unless it is already admitted. */
+  default boolean hasLeft() {
+    return false;
+  }
+}

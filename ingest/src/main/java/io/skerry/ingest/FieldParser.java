@@ -1,0 +1,218 @@
+package io.skerry.ingest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import io.skerry.base.bytes.Bytes;
+import io.skerry.rows.Rows;
+import io.skerry.rows.Values;
+import java.util.Arrays;
+
+/** Reads the values and timestamps of line protocol. A method that fails returns {@link #BAD}. */
+final class FieldParser {
+  static final int BAD = -1;
+  static final String VALUES_TOO_LARGE =
+      "the field values are over " + Rows.MAX_VALUES_BYTES + " bytes in all";
+
+  static final String NOT_A_VALUE = "the value is not a number, boolean or quoted string";
+  private static final int MAX_NUMBER_LENGTH = 1100;
+
+  /** Any this many digits are under {@link Values#MANTISSA_LIMIT}. */
+  private static final int EXACT_DIGITS = 15;
+
+  private static final long[] POWERS_OF_TEN = {
+    1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
+  };
+  private static final byte[][] TRUE = spellings("t", "T", "true", "True", "TRUE");
+  private static final byte[][] FALSE = spellings("f", "F", "false", "False", "FALSE");
+
+  /** After a value is read: where the next one goes. */
+  int written;
+
+  /** After {@link #readDigits}: what they spell, as an unsigned number, unless it overflowed. */
+  private long number;
+
+  private boolean overflowed;
+
+  /** After a timestamp is read. */
+  long timestamp;
+
+  /** After a failure. */
+  String cause = "";
+
+  /**
+   * Converts the value at a position and returns the position after it, which the caller checks.
+   * Short decimals and integers take the first path, with no branch on their lengths.
+   *
+   * @param outLimit where a string must end by
+   */
+  int readValue(byte[] text, int position, int end, byte[] out, int at, int outLimit) {
+    int negative = (((text[position] & 0xFF) ^ '-') - 1) >>> 31;
+    int next = position + negative;
+    long word = Bytes.getLong(text, next);
+    int digits = Words.countDigits(word);
+    if (digits > 0) {
+      long mantissa = Words.parseDigits(word, digits);
+      next += digits;
+      int after = text[next];
+      if (after == '.') {
+        word = Bytes.getLong(text, next + 1);
+        int scale = Words.countDigits(word);
+        next += 1 + scale;
+        mantissa = mantissa * POWERS_OF_TEN[scale] + Words.parseDigits(word, scale);
+        // Negative zero is no decimal, hence the last test.
+        if (scale > 0 && scale < Long.BYTES && text[next] <= ',' && mantissa >= negative) {
+          written = Values.putDecimal(out, at, (mantissa ^ -negative) + negative, scale);
+          return next;
+        }
+      } else if (after == 'i') {
+        written = Values.putInteger(out, at, (mantissa ^ -negative) + negative);
+        return next + 1;
+      } else if (after <= ',' && mantissa >= negative) {
+        written = Values.putDecimal(out, at, (mantissa ^ -negative) + negative, 0);
+        return next;
+      }
+    }
+    return text[position] == '"'
+        ? readString(text, position + 1, end, out, at, outLimit)
+        : readOther(text, position, out, at);
+  }
+
+  int readTimestamp(byte[] text, int position, long unitNanos) {
+    boolean negative = text[position] == '-';
+    int from = negative ? position + 1 : position;
+    int next = readDigits(text, from, 0);
+    if (next == from || !LineText.endsValue(text[next])) {
+      return fail("the timestamp is not a whole number");
+    }
+    long nanos = number * unitNanos;
+    if (overflowed
+        || Math.multiplyHigh(number, unitNanos) != 0
+        || nanos < 0
+        || nanos == Limits.TIMESTAMP) {
+      return fail(Output.TIME_OUT_OF_RANGE);
+    }
+    timestamp = negative ? -nanos : nanos;
+    return next;
+  }
+
+  private int readDigits(byte[] text, int position, long sum) {
+    boolean over = false;
+    int count;
+    do {
+      long word = Bytes.getLong(text, position);
+      count = Words.countDigits(word);
+      if (count == 0) {
+        break;
+      }
+      long shifted = sum * POWERS_OF_TEN[count];
+      over |= Math.unsignedMultiplyHigh(sum, POWERS_OF_TEN[count]) != 0;
+      sum = shifted + Words.parseDigits(word, count);
+      over |= Long.compareUnsigned(sum, shifted) < 0;
+      position += count;
+    } while (count == Long.BYTES);
+    number = sum;
+    overflowed = over;
+    return position;
+  }
+
+  private int readOther(byte[] text, int position, byte[] out, int at) {
+    boolean negative = text[position] == '-';
+    int from = negative || text[position] == '+' ? position + 1 : position;
+    int next = readDigits(text, from, 0);
+    int digits = next - from;
+    if (digits > 0 && (text[next] == 'i' || text[next] == 'u')) {
+      return putInteger(negative, text[next] == 'u', out, at) ? next + 1 : BAD;
+    }
+    int scale = 0;
+    if (text[next] == '.') {
+      int fraction = next + 1;
+      next = readDigits(text, fraction, number);
+      scale = next - fraction;
+      digits += scale;
+    }
+    if (digits == 0) {
+      return readBoolean(text, position, out, at);
+    }
+    if (text[next] == 'e' || text[next] == 'E') {
+      int exponent = text[next + 1] == '-' || text[next + 1] == '+' ? next + 2 : next + 1;
+      next = readDigits(text, exponent, 0);
+      if (next == exponent) {
+        return fail(NOT_A_VALUE);
+      }
+    } else if (digits <= EXACT_DIGITS && (number != 0 || !negative)) {
+      written = Values.putDecimal(out, at, negative ? -number : number, scale);
+      return next;
+    }
+    if (next - position > MAX_NUMBER_LENGTH) {
+      return fail("the number is over " + MAX_NUMBER_LENGTH + " characters");
+    }
+    double value = JavaDoubleParser.parseDouble(text, position, next - position);
+    if (Double.isInfinite(value)) {
+      return fail("the number is too large for a 64-bit float");
+    }
+    written = Values.putDouble(out, at, value);
+    return next;
+  }
+
+  private boolean putInteger(boolean negative, boolean unsigned, byte[] out, int at) {
+    long largest = unsigned ? (negative ? 0 : -1) : (negative ? Long.MIN_VALUE : Long.MAX_VALUE);
+    if (overflowed || Long.compareUnsigned(number, largest) > 0) {
+      cause = "the integer is outside the 64-bit range of its type";
+      return false;
+    }
+    written =
+        unsigned
+            ? Values.putUnsigned(out, at, number)
+            : Values.putInteger(out, at, negative ? -number : number);
+    return true;
+  }
+
+  private int readBoolean(byte[] text, int position, byte[] out, int at) {
+    int next = position;
+    while (!LineText.endsValue(text[next])) {
+      next++;
+    }
+    boolean value = (text[position] | ' ') == 't';
+    for (byte[] spelling : value ? TRUE : FALSE) {
+      if (Arrays.equals(spelling, 0, spelling.length, text, position, next)) {
+        written = Values.putInteger(out, at, value ? 1 : 0);
+        return next;
+      }
+    }
+    return fail(next == position ? "the field has no value" : NOT_A_VALUE);
+  }
+
+  private int readString(byte[] text, int from, int end, byte[] out, int at, int outLimit) {
+    int to = LineText.closingQuote(text, from, end);
+    if (to < 0) {
+      return fail("the string has no closing quote, or an unescaped quote inside");
+    }
+    int length = 0;
+    for (int index = from; index < to; index += LineText.isStringEscape(text, index) ? 2 : 1) {
+      length++;
+    }
+    if (length > outLimit - at) {
+      return fail(VALUES_TOO_LARGE);
+    }
+    if (!Words.isUtf8(text, from, to)) {
+      return fail(Output.NOT_UTF8);
+    }
+    at = Values.putStringHead(out, at, length);
+    while (from < to) {
+      from += LineText.isStringEscape(text, from) ? 1 : 0;
+      out[at++] = text[from++];
+    }
+    written = at;
+    return to + 1;
+  }
+
+  private int fail(String why) {
+    cause = why;
+    return BAD;
+  }
+
+  private static byte[][] spellings(String... words) {
+    return Arrays.stream(words).map(word -> word.getBytes(ISO_8859_1)).toArray(byte[][]::new);
+  }
+}

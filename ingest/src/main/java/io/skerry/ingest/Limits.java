@@ -1,0 +1,24 @@
+package io.skerry.ingest;
+
+/** The sizes past which input is refused. */
+public final class Limits {
+  /** A body, both as sent and after decompression. */
+  public static final int BODY_BYTES = 32 << 20;
+
+  /** A request's rows, with labels and names spelled out in each. */
+  public static final int ROWS_BYTES = 48 << 20;
+
+  /** A measurement, field, label or metric name, and the database name. */
+  public static final int NAME_BYTES = 1024;
+
+  public static final int LABELS = 256;
+  public static final int FIELDS = 10_000;
+
+  /** Entries in the symbol table of a remote write 2.0 request. */
+  public static final int SYMBOLS = 1 << 21;
+
+  /** Timestamps are strictly between this and its negative, in nanoseconds. */
+  static final long TIMESTAMP = Long.MAX_VALUE;
+
+  private Limits() {}
+}

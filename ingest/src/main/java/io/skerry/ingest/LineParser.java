@@ -1,0 +1,358 @@
+package io.skerry.ingest;
+
+import static io.skerry.ingest.FieldParser.BAD;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Rows;
+import io.skerry.rows.Schema;
+import io.skerry.rows.ValueReader;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * InfluxDB line protocol. Names are not scanned but compared with the {@link Token} that came next
+ * last time. A measurement's token includes the comma or space after it; a tag's or field's
+ * includes the equals sign, and the first field's a space before it.
+ *
+ * <p>Failures are return values, since a body may hold millions of bad lines.
+ */
+final class LineParser {
+  private static final int BYTE_ORDER_MARK = 0xBFBBEF;
+  private static final int EXCERPT_BYTES = 40;
+  private static final String NO_NAME = "a tag or field has no name";
+
+  private final Input input;
+  private final Output output;
+  private final TokenTree tokens = new TokenTree();
+  private final FieldParser fields = new FieldParser();
+  private final ValueReader values = new ValueReader();
+  private final int[] tagOffsets = new int[Limits.LABELS + 1];
+  private final int[] tagLengths = new int[Limits.LABELS + 1];
+  private byte[] text = Slice.EMPTY.array();
+  private long unitNanos;
+  private long defaultNanos;
+
+  private String cause = "";
+  private int failedAt;
+
+  /** Lines are counted only when one is bad: this is the number of the line at that offset. */
+  private int countedLine;
+
+  private int countedTo;
+
+  LineParser(Input input, Output output) {
+    this.input = input;
+    this.output = output;
+  }
+
+  void parse(Precision precision, long nowNanos) {
+    text = input.array();
+    unitNanos = precision.nanos();
+    defaultNanos = nowNanos;
+    countedLine = 1;
+    countedTo = 0;
+    checkIsText();
+    int end = input.end();
+    for (int position = 0; position < end; ) {
+      int first = text[position];
+      if (first > '#' || startsPoint(position)) {
+        int next = readLine(position);
+        position = (next == BAD ? rejectLine(position) : next) + 1;
+      } else if (first == '#') {
+        position = LineText.lineEnd(text, position);
+      } else {
+        position += first < 0 ? 3 : 1;
+      }
+    }
+  }
+
+  private boolean startsPoint(int position) {
+    int first = text[position];
+    return first != '#'
+        && first != ' '
+        && first != '\t'
+        && !LineText.isLineEnd(first)
+        && (Bytes.getInt(text, position) & 0xFFFFFF) != BYTE_ORDER_MARK;
+  }
+
+  private void checkIsText() {
+    switch (Bytes.getInt(text, 0) & 0xFFFF) {
+      case 0x8B1F -> throw BodyException.undecodable("a gzip body needs Content-Encoding: gzip");
+      case 0xFEFF, 0xFFFE -> throw BodyException.undecodable("the body is UTF-16; send UTF-8");
+      default -> {}
+    }
+  }
+
+  /** Adds a row and returns the offset of the line's end. */
+  private int readLine(int position) {
+    byte[] text = this.text;
+    Token measurement = next(tokens.root(), position, false);
+    if (measurement == null) {
+      return BAD;
+    }
+    position += measurement.length;
+    Token token = measurement;
+    int tags = 0;
+    for (; text[position - 1] == ','; tags++) {
+      if (tags == Limits.LABELS || text[position] == ' ') {
+        return fail(tags == Limits.LABELS ? Output.TOO_MANY_LABELS : NO_NAME, position);
+      }
+      token = next(token, position, false);
+      if (token == null) {
+        return BAD;
+      }
+      position = readTagValue(tags, position + token.length);
+      if (position == BAD) {
+        return BAD;
+      }
+    }
+    byte[] out = output.reserveRow();
+    int valuesOffset = writeKey(token, tags, out, position);
+    if (valuesOffset == BAD) {
+      return BAD;
+    }
+    // Starting at the space keeps a first field apart from a tag of the same name.
+    return readFields(measurement, token, position - 1, out, valuesOffset);
+  }
+
+  private int readFields(Token measurement, Token token, int position, byte[] out, int from) {
+    byte[] text = this.text;
+    int at = from;
+    int count = 0;
+    while (true) {
+      Token field = next(token, position, count == 0);
+      if (field == null) {
+        return BAD;
+      }
+      token = field;
+      int value = position + field.length;
+      int next = fields.readValue(text, value, input.end(), out, at, from + Rows.MAX_VALUES_BYTES);
+      if (next == BAD) {
+        return fail(fields.cause, position);
+      }
+      at = fields.written;
+      if (++count > Limits.FIELDS) {
+        return fail("there are over " + Limits.FIELDS + " fields", position);
+      }
+      if (text[next] != ',') {
+        if (!LineText.endsValue(text[next])) {
+          return fail(FieldParser.NOT_A_VALUE, position);
+        }
+        position = next;
+        break;
+      }
+      position = next + 1;
+    }
+    if (at - from > Rows.MAX_VALUES_BYTES) {
+      return fail(FieldParser.VALUES_TOO_LARGE, position);
+    }
+    position = readTimestamp(position);
+    if (position != BAD) {
+      addRow(measurement, token, count, out, from, at);
+    }
+    return position;
+  }
+
+  private int readTimestamp(int position) {
+    position = LineText.skipBlanks(text, position);
+    if (LineText.isLineEnd(text[position])) {
+      fields.timestamp = defaultNanos;
+      return position;
+    }
+    int next = fields.readTimestamp(text, position, unitNanos);
+    if (next == BAD) {
+      return fail(fields.cause, position);
+    }
+    next = LineText.skipBlanks(text, next);
+    return LineText.isLineEnd(text[next]) ? next : fail("text follows the timestamp", next);
+  }
+
+  private void addRow(Token measurement, Token last, int count, byte[] out, int from, int to) {
+    Schema schema = last.schema == null ? makeSchema(measurement, last, count) : last.schema;
+    if (last.replaced != null) {
+      to = dropReplaced(last.replaced, out, from);
+      count = schema.size();
+    }
+    int body = output.end();
+    Rows.putHeader(out, body, from - Rows.keyOffset(body), to - from, fields.timestamp);
+    output.addRow(schema, count);
+  }
+
+  /** Notes where a tag's value is, and returns the offset past the comma or space after it. */
+  private int readTagValue(int tag, int from) {
+    int to = from;
+    long marks;
+    do {
+      long word = Bytes.getLong(text, to);
+      marks =
+          Words.markBelow(word, ',' + 1)
+              | Words.markEqual(word, '=')
+              | Words.markEqual(word, '\\')
+              | (word & Words.HIGH_BITS);
+      to += Words.firstMarked(marks);
+    } while (marks == 0);
+    tagOffsets[tag] = from;
+    tagLengths[tag] = to - from;
+    return (text[to] == ',' || text[to] == ' ') && to > from
+        ? to + 1
+        : readUnusualTagValue(tag, from);
+  }
+
+  private int readUnusualTagValue(int tag, int from) {
+    int to = LineText.nameEnd(text, from, true);
+    if (to == from) {
+      return fail("a tag has no value", from);
+    } else if (text[to] == '=') {
+      return fail("a tag value has an equals sign that is not escaped", from);
+    } else if (LineText.isLineEnd(text[to])) {
+      return fail("the line has no fields", to);
+    } else if (!Words.isUtf8(text, from, to)) {
+      return fail(Output.NOT_UTF8, from);
+    }
+    tagLengths[tag] = LineText.unescapeName(text, from, to, text, from) - from;
+    return to + 1;
+  }
+
+  /** Writes the row's key and returns its end. */
+  private int writeKey(Token last, int tags, byte[] out, int position) {
+    boolean withDatabase = input.databaseLength() > 0;
+    KeyPlan plan = last.keyPlan;
+    if (plan == null || plan.withDatabase() != withDatabase) {
+      plan = KeyPlan.of(last.lastNames(tags), withDatabase);
+      last.keyPlan = plan;
+      tokens.charge(plan.heapBytes());
+    }
+    if (plan.flaw() != null) {
+      return fail(plan.flaw(), position);
+    }
+    int own = plan.databaseTag();
+    if (own >= 0 && !input.isDatabase(tagOffsets[own], tagLengths[own])) {
+      return fail(Output.OTHER_DATABASE, position);
+    }
+    tagOffsets[tags] = input.databaseOffset();
+    tagLengths[tags] = input.databaseLength();
+    int at = Rows.keyOffset(output.end());
+    int limit = at + Rows.MAX_KEY_BYTES;
+    int name = 0;
+    for (int index = 0; index < plan.tags().length; index++) {
+      int nameEnd = plan.nameEnds()[index];
+      int tag = plan.tags()[index];
+      at = Words.copy(plan.names(), name, nameEnd - name, out, at);
+      if (tagLengths[tag] + Bytes.varLongSize(tagLengths[tag]) > limit - at) {
+        return fail(Output.KEY_TOO_LARGE, position);
+      }
+      at = Words.copySized(text, tagOffsets[tag], tagLengths[tag], out, at);
+      name = nameEnd;
+    }
+    return at;
+  }
+
+  private @Nullable Token next(Token previous, int position, boolean afterBlanks) {
+    Token likely = previous.likelyNext;
+    return likely != null && likely.isAt(text, position)
+        ? likely
+        : lookUp(previous, position, afterBlanks);
+  }
+
+  private @Nullable Token lookUp(Token previous, int position, boolean afterBlanks) {
+    Token token = previous.otherNext;
+    if (token == null || !token.isAt(text, position)) {
+      token = scan(previous, position, afterBlanks);
+    }
+    if (token != null) {
+      previous.expect(token);
+    }
+    return token;
+  }
+
+  private @Nullable Token scan(Token previous, int position, boolean afterBlanks) {
+    boolean measurement = previous.depth == 0;
+    int from = afterBlanks ? LineText.skipBlanks(text, position) : position;
+    int to = LineText.nameEnd(text, from, !measurement);
+    String flaw = flawOfName(from, to, measurement);
+    if (flaw != null) {
+      fail(flaw, position);
+      return null;
+    }
+    Token known = tokens.find(previous, text, position, to + 1);
+    if (known != null) {
+      return known;
+    }
+    if (!Words.isUtf8(text, from, to)) {
+      fail(Output.NOT_UTF8, position);
+      return null;
+    }
+    byte[] name = new byte[to - from];
+    int length = LineText.unescapeName(text, from, to, name, 0);
+    return tokens.add(previous, text, position, to + 1, new String(name, 0, length, UTF_8));
+  }
+
+  private @Nullable String flawOfName(int from, int to, boolean measurement) {
+    if (LineText.isLineEnd(text[to]) && (measurement || from == to)) {
+      return measurement ? "the line has no fields" : "the line ends where a name should be";
+    } else if (from == to) {
+      return measurement ? "the line has no measurement" : NO_NAME;
+    } else if (!measurement && text[to] != '=') {
+      return "expected name=value";
+    }
+    return to - from > Limits.NAME_BYTES ? Output.NAME_TOO_LONG : null;
+  }
+
+  private Schema makeSchema(Token measurement, Token last, int count) {
+    List<String> names = last.lastNames(count);
+    SequencedSet<String> kept = new LinkedHashSet<>();
+    boolean[] replaced = new boolean[count];
+    for (int index = count - 1; index >= 0; index--) {
+      replaced[index] = !kept.add(names.get(index));
+    }
+    Schema schema = Schema.of(measurement.name + "_", List.copyOf(kept.reversed()));
+    last.schema = schema;
+    last.replaced = kept.size() < count ? replaced : null;
+    tokens.charge(schema.bytes().length() + count);
+    return schema;
+  }
+
+  /** Keeps the last value of a field that is given twice, and returns the new end. */
+  private int dropReplaced(boolean[] replaced, byte[] out, int at) {
+    values.reset(out, at);
+    for (boolean drop : replaced) {
+      int from = values.position();
+      values.next();
+      if (!drop) {
+        System.arraycopy(out, from, out, at, values.position() - from);
+        at += values.position() - from;
+      }
+    }
+    return at;
+  }
+
+  private int fail(String why, int position) {
+    cause = why;
+    failedAt = position;
+    return BAD;
+  }
+
+  /** Reports the line that starts at an offset, and returns its end. */
+  private int rejectLine(int start) {
+    if (output.reject()) {
+      for (; countedTo < start; countedTo++) {
+        if (text[countedTo] == '\n' || (text[countedTo] == '\r' && text[countedTo + 1] != '\n')) {
+          countedLine++;
+        }
+      }
+      int length = Math.min(EXCERPT_BYTES, LineText.lineEnd(text, failedAt) - failedAt);
+      String excerpt = new String(text, failedAt, length, UTF_8).strip();
+      output.explain(
+          "line "
+              + countedLine
+              + ": "
+              + cause
+              + (excerpt.isEmpty() ? "" : ", at '" + excerpt + "'"));
+    }
+    return LineText.skipBadLine(text, failedAt, input.end());
+  }
+}

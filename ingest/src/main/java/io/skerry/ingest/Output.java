@@ -1,0 +1,70 @@
+package io.skerry.ingest;
+
+import io.skerry.rows.Partitioner;
+import io.skerry.rows.RoutedRows;
+import io.skerry.rows.Rows;
+import io.skerry.rows.Schema;
+import io.skerry.rows.Values;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a parser has made of a request so far: its rows and its rejections. */
+final class Output {
+  static final String KEY_TOO_LARGE = "the labels are over " + Rows.MAX_KEY_BYTES + " bytes in all";
+  static final String TOO_MANY_LABELS = "there are over " + Limits.LABELS + " labels";
+  static final String NAME_TOO_LONG = "a name is over " + Limits.NAME_BYTES + " bytes";
+  static final String NOT_UTF8 = "text is not valid UTF-8";
+  static final String OTHER_DATABASE = "the label db contradicts the request's db or bucket";
+  static final String TIME_OUT_OF_RANGE =
+      "the timestamp is outside the years 1678 to 2262; check the precision";
+
+  /** Enough for a row that is found to be too large only once it is written. */
+  private static final int ROW_ROOM_BYTES =
+      2 * Rows.MAX_KEY_BYTES + Rows.MAX_VALUES_BYTES + Limits.FIELDS * Values.MAX_NUMBER_BYTES;
+
+  private static final int CAUSES_KEPT = 100;
+
+  private final RoutedRows.Builder rows;
+  private final List<String> causes = new ArrayList<>();
+  private int rejected;
+
+  Output(Partitioner partitioner) {
+    rows = new RoutedRows.Builder(partitioner);
+  }
+
+  /** The array in which to write the next body, at {@link #end}. */
+  byte[] reserveRow() {
+    return rows.reserve(ROW_ROOM_BYTES);
+  }
+
+  int end() {
+    return rows.end();
+  }
+
+  void addRow(Schema schema, int values) {
+    rows.add(schema, values);
+    if (rows.batchBytes() > Limits.ROWS_BYTES) {
+      throw BodyException.overLimit(
+          "the request, with each row's labels and names spelled out,", Limits.ROWS_BYTES, "bytes");
+    }
+  }
+
+  /** Counts a rejection, and says whether {@link #explain} should follow. */
+  boolean reject() {
+    return ++rejected <= CAUSES_KEPT;
+  }
+
+  void explain(String cause) {
+    causes.add(cause);
+  }
+
+  Parsed build() {
+    return new Parsed(rows.build(), rejected, List.copyOf(causes));
+  }
+
+  void reset() {
+    rows.reset();
+    causes.clear();
+    rejected = 0;
+  }
+}

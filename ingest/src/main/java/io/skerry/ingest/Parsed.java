@@ -1,0 +1,12 @@
+package io.skerry.ingest;
+
+import io.skerry.rows.RoutedRows;
+import java.util.List;
+
+/**
+ * The good rows of a request, and what was left out.
+ *
+ * @param rejected how many lines or series were left out, in whole or in part
+ * @param causes where and why, for the first few
+ */
+public record Parsed(RoutedRows rows, int rejected, List<String> causes) {}

@@ -1,0 +1,89 @@
+package io.skerry.ingest;
+
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
+
+/**
+ * A cursor over protocol buffer fields in an {@link Input}. A number may be read from the slack
+ * past a message's end; {@link #hasField} then notices.
+ */
+final class Protobuf {
+  static final int VARINT = 0;
+  static final int FIXED_64 = 1;
+  static final int SIZED = 2;
+  private static final int FIXED_32 = 5;
+
+  private byte[] array = Slice.EMPTY.array();
+  int position;
+
+  void reset(byte[] source) {
+    array = source;
+    position = 0;
+  }
+
+  /** Whether another field starts before a message's end. */
+  boolean hasField(int end) {
+    if (position > end) {
+      throw malformed();
+    }
+    return position < end;
+  }
+
+  /** The field number times eight, plus the wire type. */
+  int readTag() {
+    long tag = readVarint();
+    if (tag < 8 || tag > Integer.MAX_VALUE) {
+      throw malformed();
+    }
+    return (int) tag;
+  }
+
+  long readVarint() {
+    int first = array[position];
+    if (first >= 0) {
+      position++;
+      return first;
+    }
+    return readLongVarint();
+  }
+
+  long readFixed64() {
+    position += Long.BYTES;
+    return Bytes.getLong(array, position - Long.BYTES);
+  }
+
+  /** Reads a length and returns where that many bytes end, which must be within the parent. */
+  int readEnd(int parentEnd) {
+    long length = readVarint();
+    if (length < 0 || length > parentEnd - position) {
+      throw malformed();
+    }
+    return position + (int) length;
+  }
+
+  void skip(int tag, int parentEnd) {
+    switch (tag & 7) {
+      case VARINT -> readVarint();
+      case FIXED_64 -> position += Long.BYTES;
+      case SIZED -> position = readEnd(parentEnd);
+      case FIXED_32 -> position += Integer.BYTES;
+      default -> throw malformed();
+    }
+  }
+
+  private long readLongVarint() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = array[position++];
+      value |= (long) (next & 0x7F) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw malformed();
+  }
+
+  private BodyException malformed() {
+    return BodyException.undecodable("the protobuf message is broken near byte " + position);
+  }
+}

@@ -1,0 +1,189 @@
+package io.skerry.ingest;
+
+import static io.skerry.ingest.Protobuf.FIXED_64;
+import static io.skerry.ingest.Protobuf.SIZED;
+import static io.skerry.ingest.Protobuf.VARINT;
+
+import java.util.Arrays;
+
+/**
+ * Prometheus remote write 1.0 and 2.0. Fields may come in any order, so a series is walked once for
+ * its labels and again from its first sample. Exemplars and metadata are skipped.
+ */
+final class RemoteWriteParser {
+  private static final int SERIES_1 = 1 << 3 | SIZED;
+  private static final int SYMBOL_2 = 4 << 3 | SIZED;
+  private static final int SERIES_2 = 5 << 3 | SIZED;
+
+  private static final int LABELS = 1 << 3 | SIZED;
+  private static final int UNPACKED_REFERENCE_2 = 1 << 3 | VARINT;
+  private static final int SAMPLE = 2 << 3 | SIZED;
+  private static final int HISTOGRAM_1 = 4 << 3 | SIZED;
+  private static final int HISTOGRAM_2 = 3 << 3 | SIZED;
+
+  private static final int LABEL_NAME = 1 << 3 | SIZED;
+  private static final int LABEL_VALUE = 2 << 3 | SIZED;
+  private static final int SAMPLE_VALUE = 1 << 3 | FIXED_64;
+  private static final int SAMPLE_TIME = 2 << 3 | VARINT;
+
+  private static final int NONE = -1;
+
+  private final Input input;
+  private final SeriesWriter series;
+  private final Protobuf in = new Protobuf();
+
+  /** Each symbol's offset and length. */
+  private int[] symbols = new int[64];
+
+  private int symbolCount;
+
+  /** The symbol of a label name that waits for its value. */
+  private int pendingName;
+
+  RemoteWriteParser(Input input, Output output) {
+    this.input = input;
+    this.series = new SeriesWriter(input, output);
+  }
+
+  void parse(boolean version2) {
+    int end = input.end();
+    if (version2) {
+      readSymbols(end);
+    }
+    in.reset(input.array());
+    series.beginRequest();
+    int number = 0;
+    while (in.hasField(end)) {
+      int tag = in.readTag();
+      if (tag == (version2 ? SERIES_2 : SERIES_1)) {
+        readSeries(in.readEnd(end), version2);
+        series.endSeries(++number);
+      } else if (tag == (version2 ? SERIES_1 : SERIES_2)) {
+        // Skipping these would acknowledge a request of which nothing is stored.
+        throw BodyException.undecodable(
+            "the body is remote write %s, but its Content-Type says otherwise"
+                .formatted(version2 ? "1.0" : "2.0"));
+      } else {
+        in.skip(tag, end);
+      }
+    }
+    series.closeRow();
+  }
+
+  private void readSymbols(int end) {
+    in.reset(input.array());
+    symbolCount = 0;
+    while (in.hasField(end)) {
+      int tag = in.readTag();
+      if (tag != SYMBOL_2) {
+        in.skip(tag, end);
+        continue;
+      }
+      if (symbolCount == Limits.SYMBOLS) {
+        throw BodyException.overLimit("the symbol table", Limits.SYMBOLS, "symbols");
+      }
+      if (2 * symbolCount == symbols.length) {
+        symbols = Arrays.copyOf(symbols, 2 * symbols.length);
+      }
+      int symbolEnd = in.readEnd(end);
+      symbols[2 * symbolCount] = in.position;
+      symbols[2 * symbolCount++ + 1] = symbolEnd - in.position;
+      in.position = symbolEnd;
+    }
+  }
+
+  private void readSeries(int end, boolean version2) {
+    series.beginSeries();
+    pendingName = NONE;
+    int firstSample = end;
+    boolean histograms = false;
+    while (in.hasField(end)) {
+      int field = in.position;
+      int tag = in.readTag();
+      if (tag == LABELS && !version2) {
+        readLabel(in.readEnd(end));
+      } else if (tag == LABELS) {
+        for (int referencesEnd = in.readEnd(end); in.hasField(referencesEnd); ) {
+          readReference();
+        }
+      } else if (tag == UNPACKED_REFERENCE_2 && version2) {
+        readReference();
+      } else {
+        firstSample = tag == SAMPLE ? Math.min(firstSample, field) : firstSample;
+        histograms |= tag == (version2 ? HISTOGRAM_2 : HISTOGRAM_1);
+        in.skip(tag, end);
+      }
+    }
+    if (pendingName != NONE) {
+      series.reject("the label references are odd in number");
+    }
+    if (series.endLabels()) {
+      in.position = firstSample;
+      readSamples(end);
+      if (histograms) {
+        series.reject("native histograms are not stored");
+      }
+    }
+  }
+
+  private void readLabel(int end) {
+    int name = 0;
+    int nameEnd = 0;
+    int value = 0;
+    int valueEnd = 0;
+    while (in.hasField(end)) {
+      int tag = in.readTag();
+      if (tag == LABEL_NAME) {
+        nameEnd = in.readEnd(end);
+        name = in.position;
+        in.position = nameEnd;
+      } else if (tag == LABEL_VALUE) {
+        valueEnd = in.readEnd(end);
+        value = in.position;
+        in.position = valueEnd;
+      } else {
+        in.skip(tag, end);
+      }
+    }
+    series.addLabel(name, nameEnd - name, value, valueEnd - value);
+  }
+
+  private void readReference() {
+    long reference = in.readVarint();
+    if (reference < 0 || reference >= symbolCount) {
+      series.reject("a label refers to a symbol that the request lacks");
+    } else if (pendingName == NONE) {
+      pendingName = 2 * (int) reference;
+    } else {
+      int value = 2 * (int) reference;
+      series.addLabel(
+          symbols[pendingName], symbols[pendingName + 1], symbols[value], symbols[value + 1]);
+      pendingName = NONE;
+    }
+  }
+
+  private void readSamples(int seriesEnd) {
+    while (in.hasField(seriesEnd)) {
+      int tag = in.readTag();
+      if (tag == SAMPLE) {
+        readSample(in.readEnd(seriesEnd));
+      } else {
+        in.skip(tag, seriesEnd);
+      }
+    }
+  }
+
+  private void readSample(int end) {
+    long valueBits = 0;
+    long timestampMillis = 0;
+    while (in.hasField(end)) {
+      int tag = in.readTag();
+      switch (tag) {
+        case SAMPLE_VALUE -> valueBits = in.readFixed64();
+        case SAMPLE_TIME -> timestampMillis = in.readVarint();
+        default -> in.skip(tag, end);
+      }
+    }
+    series.addSample(valueBits, timestampMillis);
+  }
+}
