@@ -21,5 +21,10 @@
       <groupId>io.skerry</groupId>
       <artifactId>skerry-bench</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.influxdb</groupId>
+      <artifactId>influxdb-client-java</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -97,7 +97,12 @@ public final class Bench {
 
   /** Reads everything back and compares each point with what the store answered. */
   public Verdict check() throws IOException, InterruptedException {
-    return new Checker(client, options.kind, ledger).check(options.checkThreads);
+    return check(client);
+  }
+
+  /** Checks through other URLs than were written to, as when an agent stands in between. */
+  public Verdict check(StoreClient reader) throws IOException, InterruptedException {
+    return new Checker(reader, options.kind, ledger).check(options.checkThreads);
   }
 
   /** Returns the live counts of the current phase. */

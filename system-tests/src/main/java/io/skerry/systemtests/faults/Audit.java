@@ -1,0 +1,64 @@
+package io.skerry.systemtests.faults;
+
+import io.skerry.bench.Bench;
+import io.skerry.bench.Report;
+import io.skerry.bench.check.Verdict;
+import io.skerry.systemtests.harness.Background;
+import io.skerry.systemtests.history.Event;
+import io.skerry.systemtests.history.Findings;
+import io.skerry.systemtests.history.History;
+import io.skerry.systemtests.history.HistoryChecker;
+import io.skerry.systemtests.history.Recorder;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+
+/**
+ * The clients of a promise check: the recorder, and beside it a bulk load with moves that makes the
+ * cluster flush, trim and compact. Neither retries, so that every refusal can be checked.
+ */
+final class Audit {
+  private final Bench bench;
+  private final Future<Report> load;
+  private final Recorder recorder;
+
+  Audit(List<URI> urls, String loadOptions, long seed) throws IOException {
+    String options =
+        "--url %s --seed %d --duration 24h --no-retry --no-flush %s"
+            .formatted(
+                urls.stream().map(URI::toString).collect(Collectors.joining(",")),
+                seed,
+                loadOptions);
+    this.bench = Bench.of(options.split("\\s+", -1));
+    this.load = Background.call(bench::write);
+    this.recorder = new Recorder(urls, System.getenv("SKERRY_TOKEN"), seed);
+  }
+
+  Recorder recorder() {
+    return recorder;
+  }
+
+  /** Stops the clients, checks everything, prints the findings and returns whether all is well. */
+  boolean finish(Path historyFile) throws IOException, InterruptedException, ExecutionException {
+    bench.stop();
+    History history;
+    try {
+      history = recorder.finish();
+    } finally {
+      recorder.history().save(historyFile);
+    }
+    System.out.println(load.get().text());
+    Verdict verdict = bench.check();
+    System.out.println(verdict.text());
+    HistoryChecker checker = new HistoryChecker(history);
+    System.out.println(
+        checker.describe(new Event.Fault("whole run", 0, history.now(), 0, true, true)));
+    Findings findings = checker.check();
+    System.out.println(findings.text());
+    return verdict.passed() && verdict.points() > 0 && findings.broken().isEmpty();
+  }
+}

@@ -1,0 +1,169 @@
+package io.skerry.systemtests.faults;
+
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.Programs;
+import io.skerry.systemtests.history.Event;
+import io.skerry.systemtests.history.History;
+import io.skerry.systemtests.history.HistoryChecker;
+import io.skerry.systemtests.history.Recorder;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command behind {@code system-tests/promise-check}. */
+@Command(
+    name = "promise-check",
+    description =
+        "Break a cluster under load, and check what its clients saw against each promise.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false)
+public final class PromiseCheck implements Callable<Integer> {
+  @Option(names = "--only", description = "Run the scenarios whose names match this expression.")
+  private String only = ".*";
+
+  @Option(names = "--rounds", description = "Run the scenarios this many times.")
+  private int rounds = 1;
+
+  @Option(names = "--seed", description = "Decides the load, the victims and the timing of moves.")
+  private long seed = 1;
+
+  @Option(
+      names = "--partitions",
+      description = "Include partitions. Needs root and a private network.")
+  private boolean partitions;
+
+  @Option(names = "--up", description = "Options of `skerry up`.")
+  private String up =
+      "--log 3 --storage 4 --gateways 2 --controllers 2 --regions 32 --topics 2 --followers 1"
+          + " --write-buffer 32MiB";
+
+  @Option(
+      names = "--load",
+      description = "Options of `skerry bench`, for the load beside the recorder.")
+  private String load = "--series 100k --rate 200k --batch 200 --shuffled --moves-per-second 3";
+
+  @Option(
+      names = "--url",
+      split = ",",
+      description = "Only record and check, on a cluster that someone else breaks.")
+  private List<URI> urls = new ArrayList<>();
+
+  @Option(names = "--seconds", description = "How long to record with --url.")
+  private int seconds = 60;
+
+  public static void main(String[] arguments) {
+    System.exit(execute(arguments));
+  }
+
+  /** Runs the command, and returns its exit code. */
+  public static int execute(String... arguments) {
+    return new CommandLine(new PromiseCheck()).execute(arguments);
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    Path dir = Files.createTempDirectory("skerry-promises-");
+    System.out.println("working in " + dir);
+    boolean passed = urls.isEmpty() ? breakOwnCluster(dir) : watchOtherCluster(dir);
+    if (passed) {
+      Programs.run("rm", "-rf", dir.toString());
+    }
+    System.out.println(passed ? "PASSED" : "FAILED: the history and the logs are in " + dir);
+    return passed ? 0 : 1;
+  }
+
+  private boolean watchOtherCluster(Path dir) throws Exception {
+    Audit audit = new Audit(urls, load, seed);
+    Thread.sleep(Duration.ofSeconds(seconds));
+    audit
+        .recorder()
+        .history()
+        .add(new Event.Fault("outside faults", 0, Long.MAX_VALUE, 0, true, false));
+    audit.recorder().awaitWrites();
+    return audit.finish(dir.resolve("history.jsonl"));
+  }
+
+  private boolean breakOwnCluster(Path dir) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(dir, up)) {
+      List<Scenario> scenarios = scenarios(cluster);
+      cluster.awaitHealthy();
+      Await.until("writes are taken", () -> cluster.write("started n=1").statusCode() == 204);
+      Audit audit = new Audit(cluster.client().urls(), load, seed);
+      // A limit on pauses is for a running cluster, not for JVMs that are still loading classes.
+      Thread.sleep(Duration.ofSeconds(3));
+      audit.recorder().awaitWrites();
+      boolean completed = true;
+      try {
+        for (int round = 0; round < rounds; round++) {
+          for (Scenario scenario : scenarios) {
+            completed &= run(scenario, cluster, audit.recorder());
+          }
+        }
+      } catch (AssertionError stuck) {
+        System.out.println("  THE CLUSTER DID NOT RECOVER: " + stuck + ", " + stuck.getCause());
+        completed = false;
+      }
+      return audit.finish(dir.resolve("history.jsonl")) && completed;
+    }
+  }
+
+  private List<Scenario> scenarios(LocalCluster cluster) throws IOException, InterruptedException {
+    Random random = new Random(seed);
+    NodeScenarios nodes = new NodeScenarios(cluster, random);
+    List<Scenario> all = new ArrayList<>(new MoveScenarios(cluster, random).all());
+    all.addAll(nodes.ofProcesses());
+    if (partitions) {
+      all.addAll(nodes.ofNetwork(new Partitions(cluster)));
+    } else {
+      System.out.println("partitions are left out");
+    }
+    all.removeIf(scenario -> !scenario.name().matches(only));
+    if (all.isEmpty()) {
+      throw new IllegalArgumentException("no scenario matches " + only);
+    }
+    return all;
+  }
+
+  /** Runs a scenario and waits for recovery. Returns false if the scenario itself failed. */
+  private static boolean run(Scenario scenario, LocalCluster cluster, Recorder recorder)
+      throws Exception {
+    History history = recorder.history();
+    Scenario.Expectation expected = scenario.expectation();
+    long start = history.now();
+    boolean completed = true;
+    try {
+      scenario.action().run();
+    } catch (IOException | AssertionError e) {
+      System.out.println("  " + scenario.name() + " FAILED: " + e);
+      completed = false;
+    }
+    try {
+      cluster.awaitHealthy();
+      recorder.awaitWrites();
+    } finally {
+      Event.Fault fault =
+          new Event.Fault(
+              scenario.name(),
+              start,
+              history.now(),
+              expected.pauseLimitMillis,
+              expected.errorsAllowed,
+              expected == Scenario.Expectation.FROZEN_GATEWAY);
+      history.add(fault);
+      System.out.printf(
+          "%tT %s%n", System.currentTimeMillis(), new HistoryChecker(history).describe(fault));
+    }
+    return completed;
+  }
+}

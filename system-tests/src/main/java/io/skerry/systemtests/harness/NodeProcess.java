@@ -1,0 +1,143 @@
+package io.skerry.systemtests.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.bench.store.ClusterFile;
+import io.skerry.bench.store.StoreClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One node of a {@link LocalCluster}, across its restarts. */
+public final class NodeProcess {
+  private final ClusterFile.Node node;
+  private final Path log;
+  private final StoreClient client;
+  private volatile ProcessHandle process;
+  private volatile List<String> launcher = List.of();
+
+  NodeProcess(ClusterFile.Node node, Path log) {
+    this.node = node;
+    this.log = log;
+    this.client = new StoreClient(List.of(node.url()), null);
+    this.process = ProcessHandle.of(node.pid()).orElseThrow();
+    Programs.own(process);
+  }
+
+  public String id() {
+    return node.id();
+  }
+
+  public String role() {
+    return node.role();
+  }
+
+  public URI url() {
+    return node.url();
+  }
+
+  public Path dir() {
+    return Path.of(node.dir());
+  }
+
+  public long pid() {
+    return process.pid();
+  }
+
+  public boolean isAlive() {
+    return process.isAlive();
+  }
+
+  /** Sends SIGKILL, and waits until the process is gone. */
+  public void kill() throws InterruptedException {
+    process.destroyForcibly();
+    awaitExit();
+  }
+
+  /** Sends SIGTERM, and waits until the process is gone. */
+  public void terminate() throws InterruptedException {
+    process.destroy();
+    awaitExit();
+  }
+
+  /** Sends SIGKILL without waiting, so that several nodes can die at one instant. */
+  public void sendKill() {
+    process.destroyForcibly();
+  }
+
+  private void awaitExit() throws InterruptedException {
+    Await.until(id() + " has exited", () -> !process.isAlive());
+  }
+
+  public void freeze() throws IOException, InterruptedException {
+    Programs.run("sh", "-c", "kill -STOP " + pid());
+  }
+
+  public void thaw() throws IOException, InterruptedException {
+    Programs.run("sh", "-c", "kill -CONT " + pid());
+  }
+
+  /** Puts a command that ends by executing its arguments in front of later starts. */
+  public void launchThrough(List<String> launcher) {
+    this.launcher = List.copyOf(launcher);
+  }
+
+  /** Starts the stopped node again, with any further options, and returns at once. */
+  public void start(String... options) throws IOException {
+    List<String> command =
+        Stream.of(launcher, node.command(), List.of(options)).flatMap(List::stream).toList();
+    process = Programs.start(log, command).process().toHandle();
+  }
+
+  public void awaitReady() throws InterruptedException {
+    Await.until(
+        id() + " is ready",
+        () -> {
+          if (!isAlive()) {
+            throw new AssertionError(id() + " has exited by itself: see the logs near " + log);
+          }
+          client.open("GET", "/ready").close();
+          return true;
+        });
+  }
+
+  /** Deletes the stopped node's directory. */
+  public void wipe() throws IOException, InterruptedException {
+    Programs.run("rm", "-rf", node.dir());
+  }
+
+  /** Copies the directory as it is at one instant, for {@link #rollBack}. */
+  public void snapshot() throws IOException, InterruptedException {
+    freeze();
+    try {
+      Programs.run("cp", "-a", node.dir(), node.dir() + ".old");
+    } finally {
+      thaw();
+    }
+  }
+
+  /** Replaces the stopped node's directory with the last {@link #snapshot}. */
+  public void rollBack() throws IOException, InterruptedException {
+    wipe();
+    Programs.run("mv", node.dir() + ".old", node.dir());
+  }
+
+  /** Returns the sum of the samples on {@code /metrics} whose lines start with {@code prefix}. */
+  public double metric(String prefix) throws IOException {
+    try (InputStream body = client.open("GET", "/metrics")) {
+      return new String(body.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith(prefix))
+          .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+          .sum();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return role() + " " + id();
+  }
+}

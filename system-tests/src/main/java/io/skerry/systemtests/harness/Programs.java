@@ -1,0 +1,92 @@
+package io.skerry.systemtests.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Finds and runs programs. None that it started outlives this JVM's orderly exit. */
+public final class Programs {
+  private static final Set<ProcessHandle> OWNED = ConcurrentHashMap.newKeySet();
+
+  static {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> OWNED.forEach(Programs::destroyTree)));
+  }
+
+  /** A program in the background, which closing kills. */
+  public record Running(Process process) implements AutoCloseable {
+    @Override
+    public void close() {
+      destroyTree(process.toHandle());
+      process.onExit().join();
+    }
+  }
+
+  private Programs() {}
+
+  /** Returns the checkout's {@code bin/skerry}, or the one named by {@code -Dskerry.bin}. */
+  public static String skerry() {
+    String chosen = System.getProperty("skerry.bin");
+    if (chosen != null) {
+      return chosen;
+    }
+    for (Path dir = Path.of("").toAbsolutePath(); dir != null; dir = dir.getParent()) {
+      if (Files.isExecutable(dir.resolve("bin/skerry"))) {
+        return dir.resolve("bin/skerry").toString();
+      }
+    }
+    throw new IllegalStateException("bin/skerry not found: run inside a checkout");
+  }
+
+  public static boolean isInstalled(String program) {
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
+        .anyMatch(dir -> Files.isExecutable(Path.of(dir, program)));
+  }
+
+  public static int freePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  /** Starts a program, appending all its output to {@code log}. */
+  public static Running start(Path log, List<String> command) throws IOException {
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+            .start();
+    own(process.toHandle());
+    return new Running(process);
+  }
+
+  /** Runs a program to its end and returns its output. A non-zero exit is an exception. */
+  public static String run(String... command) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.waitFor() != 0) {
+      throw new IOException(String.join(" ", command) + " failed: " + output);
+    }
+    return output;
+  }
+
+  static void own(ProcessHandle process) {
+    OWNED.add(process);
+  }
+
+  private static void destroyTree(ProcessHandle process) {
+    if (process.isAlive()) {
+      List<ProcessHandle> descendants = process.descendants().toList();
+      process.destroyForcibly();
+      descendants.forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.skerry.systemtests.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Something that a client did or saw. Times are microseconds on the recorder's one clock.
+ *
+ * <p>Each writer sends numbered requests one after the other, and never repeats one. Request n
+ * gives each of the writer's devices one batch of three lines: an <em>entry</em> and an
+ * <em>echo</em>, both with value n at a timestamp of their own, and a <em>register</em>, with value
+ * n at a timestamp that every request overwrites. So a lost, torn, doubled or revived batch all
+ * show.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  long start();
+
+  /** A request. The status is HTTP's, or one of the two constants. */
+  record Write(int writer, int number, long start, long end, int status) implements Event {
+    static final int UNREACHABLE = -1;
+    static final int NO_ANSWER = -2;
+
+    boolean acknowledged() {
+      return status == 204;
+    }
+
+    boolean refused() {
+      return status == 503 || status == UNREACHABLE;
+    }
+  }
+
+  /** A complete export of a writer's devices, from request {@code from} onwards. */
+  record Read(int writer, boolean follower, int from, long start, long end, List<View> devices)
+      implements Event {}
+
+  /**
+   * What a read showed of one device.
+   *
+   * @param entries the words of a bit set, in which bit i stands for request {@code from + i}
+   * @param register the register's value, or 0 if it was absent
+   */
+  record View(long[] entries, long[] echoes, int register) {
+    BitSet entrySet() {
+      return BitSet.valueOf(entries);
+    }
+  }
+
+  /** A PromQL count of all a writer's entries, divided by its number of devices. */
+  record Count(int writer, long start, long end, double perDevice) implements Event {}
+
+  /** An answer that is wrong whatever else happened. */
+  record Oddity(long start, Promise promise, String what) implements Event {}
+
+  /**
+   * A span in which the cluster was disturbed.
+   *
+   * @param pauseLimitMillis how long any writer may go without an acknowledgement, or 0 for any
+   *     time
+   * @param errorsAllowed whether a write may get anything but 204
+   * @param gatewayFrozen whether a gateway could not answer, so that its 30 s do not apply
+   */
+  record Fault(
+      String name,
+      long start,
+      long end,
+      long pauseLimitMillis,
+      boolean errorsAllowed,
+      boolean gatewayFrozen)
+      implements Event {
+
+    boolean overlaps(long from, long to) {
+      return from <= end && to >= start;
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.skerry.systemtests.history;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.skerry.systemtests.history.Event.Count;
+import io.skerry.systemtests.history.Event.Fault;
+import io.skerry.systemtests.history.Event.Oddity;
+import io.skerry.systemtests.history.Event.Read;
+import io.skerry.systemtests.history.Event.Write;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Holds a finished history against every {@link Promise}. */
+public final class HistoryChecker {
+  private static final long ANSWER_LIMIT_MICROS = 30_000_000;
+
+  private final History history;
+  private final List<Fault> faults;
+  private final List<Write> writes;
+  private final Map<Integer, List<Write>> writesByWriter;
+
+  public HistoryChecker(History history) {
+    this.history = history;
+    this.faults = history.all(Fault.class);
+    this.writes = history.all(Write.class);
+    this.writesByWriter =
+        writes.stream().collect(groupingBy(Write::writer, TreeMap::new, toList()));
+  }
+
+  public Findings check() {
+    Findings findings = new Findings(faults);
+    for (Oddity oddity : history.all(Oddity.class)) {
+      findings.test(oddity.promise(), false, oddity.start(), oddity::what);
+    }
+    List<Read> reads = history.all(Read.class);
+    List<Count> counts = history.all(Count.class);
+    writesByWriter.forEach(
+        (writer, own) -> {
+          List<Read> ownReads = reads.stream().filter(read -> read.writer() == writer).toList();
+          ReadChecker checker = new ReadChecker(own, ownReads, findings);
+          checker.checkReads();
+          counts.stream().filter(count -> count.writer() == writer).forEach(checker::check);
+        });
+    writes.forEach(write -> checkAnswer(write, findings));
+    for (Fault fault : faults) {
+      long pause = longestPauseMillis(fault);
+      if (fault.pauseLimitMillis() > 0) {
+        findings.test(
+            Promise.SHORT_PAUSE,
+            pause <= fault.pauseLimitMillis(),
+            fault.start(),
+            () -> "writes paused for %d ms, over %d".formatted(pause, fault.pauseLimitMillis()));
+      }
+    }
+    return findings;
+  }
+
+  private void checkAnswer(Write write, Findings findings) {
+    List<Fault> during =
+        faults.stream().filter(f -> f.overlaps(write.start(), write.end())).toList();
+    if (during.stream().noneMatch(Fault::gatewayFrozen)) {
+      boolean inTime = write.end() - write.start() <= ANSWER_LIMIT_MICROS;
+      findings.test(Promise.ANSWERED_IN_TIME, inTime, write.start(), write::toString);
+    }
+    if (during.stream().noneMatch(Fault::errorsAllowed)) {
+      findings.test(Promise.RIGHT_STATUS, write.acknowledged(), write.start(), write::toString);
+    }
+  }
+
+  /** Returns the longest that a writer tried without an acknowledgement, during a fault. */
+  public long longestPauseMillis(Fault fault) {
+    long longest = 0;
+    for (List<Write> own : writesByWriter.values()) {
+      long tryingSince = Long.MAX_VALUE;
+      for (Write write : own) {
+        tryingSince = Math.min(tryingSince, write.start());
+        if (fault.overlaps(tryingSince, write.end())) {
+          longest = Math.max(longest, write.end() - tryingSince);
+        }
+        if (write.acknowledged()) {
+          tryingSince = Long.MAX_VALUE;
+        }
+      }
+    }
+    return longest / 1000;
+  }
+
+  /**
+   * Says what the clients got during a fault, so that a run with few answers cannot pass unseen.
+   */
+  public String describe(Fault fault) {
+    Map<Integer, Long> statuses =
+        writes.stream()
+            .filter(write -> fault.overlaps(write.start(), write.end()))
+            .collect(groupingBy(Write::status, TreeMap::new, counting()));
+    List<Read> reads =
+        history.all(Read.class).stream().filter(r -> fault.overlaps(r.start(), r.end())).toList();
+    long followers = reads.stream().filter(Read::follower).count();
+    long counts =
+        history.all(Count.class).stream().filter(c -> fault.overlaps(c.start(), c.end())).count();
+    return "%-32s %5.1f s  pause %5d ms  reads %d leader, %d follower, %d PromQL  writes %s"
+        .formatted(
+            fault.name(),
+            (fault.end() - fault.start()) / 1e6,
+            longestPauseMillis(fault),
+            reads.size() - followers,
+            followers,
+            counts,
+            statuses);
+  }
+}

@@ -1,0 +1,174 @@
+package io.skerry.systemtests.history;
+
+import io.skerry.bench.check.ExportReader;
+import io.skerry.bench.store.StoreClient;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The requests of one writer and of its readers, each of which it adds to the history. */
+final class Probe {
+  static final int DEVICES = 16;
+
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(35);
+
+  /** Entries are a millisecond apart, from this long ago. The register lies after them all. */
+  private static final Duration AGE = Duration.ofHours(2);
+
+  private static final int REGISTER_OFFSET_MILLIS = 3_600_000;
+
+  private final StoreClient client;
+  private final @Nullable String token;
+  private final History history;
+  private final int writer;
+  private final String run;
+  private final long originMillis = System.currentTimeMillis() - AGE.toMillis();
+  private final HttpClient http =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(Duration.ofSeconds(2))
+          .build();
+  private volatile int sent;
+
+  Probe(List<URI> urls, @Nullable String token, History history, String run, int writer) {
+    this.client = new StoreClient(urls, token);
+    this.token = token;
+    this.history = history;
+    this.run = run;
+    this.writer = writer;
+  }
+
+  int sent() {
+    return sent;
+  }
+
+  /** Sends the next request. Only one thread may call this. */
+  Event.Write write(URI gateway) throws InterruptedException {
+    int number = sent + 1;
+    sent = number;
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(gateway.resolve("/write?precision=ms"))
+            .timeout(WRITE_TIMEOUT)
+            .POST(HttpRequest.BodyPublishers.ofString(body(number)));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    long start = history.now();
+    int status;
+    try {
+      var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      status = response.statusCode();
+      boolean retryAfter = response.headers().firstValue("Retry-After").isPresent();
+      if (status != 204 && status != 504 && !(status == 503 && retryAfter)) {
+        odd(Promise.RIGHT_STATUS, "got " + status + " " + response.body());
+      }
+    } catch (ConnectException | HttpConnectTimeoutException e) {
+      status = Event.Write.UNREACHABLE;
+    } catch (IOException e) {
+      status = Event.Write.NO_ANSWER;
+    }
+    Event.Write write = new Event.Write(writer, number, start, history.now(), status);
+    history.add(write);
+    return write;
+  }
+
+  /**
+   * A device's three lines lie far apart in the body, so nothing but the store keeps them whole.
+   */
+  private String body(int number) {
+    StringBuilder lines = new StringBuilder();
+    for (String measurement : List.of("entry", "register", "echo")) {
+      long time = originMillis + (measurement.equals("register") ? REGISTER_OFFSET_MILLIS : number);
+      for (int device = 0; device < DEVICES; device++) {
+        lines.append(measurement).append(",probe=").append(run).append(",writer=").append(writer);
+        lines.append(",device=").append(device).append(" n=").append(number);
+        lines.append("i ").append(time).append('\n');
+      }
+    }
+    return lines.toString();
+  }
+
+  /** Exports everything from request {@code from} on. A read that fails leaves no event. */
+  void read(boolean follower, int from) throws IOException {
+    long millis = originMillis + from;
+    String path =
+        "/api/v1/export?match%%5B%%5D=%s&start=%d.%03d%s"
+            .formatted(
+                StoreClient.escape(selector()),
+                millis / 1000,
+                millis % 1000,
+                follower ? "&read_from=follower" : "");
+    List<BitSet> entries = Stream.generate(BitSet::new).limit(DEVICES).toList();
+    List<BitSet> echoes = Stream.generate(BitSet::new).limit(DEVICES).toList();
+    int[] registers = new int[DEVICES];
+    long start = history.now();
+    try (ExportReader export = new ExportReader(client.open("GET", path))) {
+      while (export.next()) {
+        int device = Integer.parseInt(export.labels().getOrDefault("device", ""));
+        switch (export.labels().getOrDefault("__name__", "")) {
+          case "entry_n" -> collect(export, from, entries.get(device));
+          case "echo_n" -> collect(export, from, echoes.get(device));
+          default -> registers[device] = register(export, registers[device]);
+        }
+      }
+    }
+    List<Event.View> views = new ArrayList<>();
+    for (int device = 0; device < DEVICES; device++) {
+      long[] entryWords = entries.get(device).toLongArray();
+      views.add(new Event.View(entryWords, echoes.get(device).toLongArray(), registers[device]));
+    }
+    history.add(new Event.Read(writer, follower, from, start, history.now(), views));
+  }
+
+  private void collect(ExportReader export, int from, BitSet seen) {
+    for (int index = 0; index < export.size(); index++) {
+      long number = export.timestamp(index) - originMillis;
+      if (number < from || number > sent || export.value(index) != (double) number) {
+        odd(
+            Promise.EXACTLY_ONCE,
+            export.labels() + " has " + export.value(index) + " at " + number);
+      } else if (seen.get((int) number - from)) {
+        odd(Promise.EXACTLY_ONCE, export.labels() + " shows request " + number + " twice");
+      } else {
+        seen.set((int) number - from);
+      }
+    }
+  }
+
+  private int register(ExportReader export, int earlier) {
+    if (earlier != 0
+        || export.size() != 1
+        || export.timestamp(0) != originMillis + REGISTER_OFFSET_MILLIS) {
+      odd(Promise.EXACTLY_ONCE, export.labels() + " is not one point at the register's time");
+    }
+    return (int) export.value(0);
+  }
+
+  /** Counts the entries with an aggregation, which the storage nodes compute in parts. */
+  void count() throws IOException {
+    String query = "sum(count_over_time(entry_n" + selector() + "[12h]))";
+    long start = history.now();
+    JsonNode result = client.get("/api/v1/query?query=" + StoreClient.escape(query));
+    double total = Double.parseDouble(result.at("/data/result/0/value/1").asString("0"));
+    history.add(new Event.Count(writer, start, history.now(), total / DEVICES));
+  }
+
+  private String selector() {
+    return "{probe=\"%s\",writer=\"%d\"}".formatted(run, writer);
+  }
+
+  private void odd(Promise promise, String what) {
+    history.add(new Event.Oddity(history.now(), promise, "writer " + writer + ": " + what));
+  }
+}

@@ -1,0 +1,26 @@
+package io.skerry.systemtests.history;
+
+/** What clients are promised, in the forms that they can see broken. */
+public enum Promise {
+  DURABLE("P1, P6: an acknowledged write is there at the end"),
+  EXACTLY_ONCE("P1: a point shows once, with the value that was written"),
+  LAST_WRITE_WINS("P1, P2: an overwritten value never comes back"),
+  NO_PHANTOM("P2, P6: what any read showed is never taken back"),
+  FRESH_READS("P3: a leader's read has every write acknowledged before it began"),
+  WHOLE_BATCHES("P3: no read shows part of a batch"),
+  NO_GAP("P3: a follower shows a prefix of the writes"),
+  REFUSED_LEAVES_NO_TRACE("P4: nothing of a refused write is ever read"),
+  ANSWERED_IN_TIME("P4: every write gets its answer within 30 s"),
+  SHORT_PAUSE("P5: writes resume within the limit of each move or fault"),
+  RIGHT_STATUS("Good data gets 204, 504, or 503 with Retry-After; and only 204 during moves");
+
+  private final String text;
+
+  Promise(String text) {
+    this.text = text;
+  }
+
+  public String text() {
+    return text;
+  }
+}

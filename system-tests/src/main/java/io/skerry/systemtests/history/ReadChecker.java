@@ -1,0 +1,187 @@
+package io.skerry.systemtests.history;
+
+import io.skerry.systemtests.history.Event.Count;
+import io.skerry.systemtests.history.Event.Read;
+import io.skerry.systemtests.history.Event.View;
+import io.skerry.systemtests.history.Event.Write;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Holds every read of one writer's devices against that writer's requests.
+ *
+ * <p>A request in doubt may take effect at any later time, separately on each device. But it does
+ * so only once, so after any read has shown it, it must behave like an acknowledged one.
+ */
+final class ReadChecker {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final List<Write> writes;
+  private final List<Read> reads;
+  private final Findings findings;
+  private final BitSet acknowledged = new BitSet();
+  private final BitSet refused = new BitSet();
+  private final BitSet doubted = new BitSet();
+  private final NavigableMap<Long, Integer> byStart = new TreeMap<>();
+  private final NavigableMap<Long, Integer> byEnd = new TreeMap<>();
+
+  /** Takes the requests in order of number, and the reads in order of start. */
+  ReadChecker(List<Write> writes, List<Read> reads, Findings findings) {
+    this.writes = writes;
+    this.reads = reads;
+    this.findings = findings;
+    byStart.put(Long.MIN_VALUE, 0);
+    byEnd.put(Long.MIN_VALUE, 0);
+    for (Write write : writes) {
+      (write.acknowledged() ? acknowledged : write.refused() ? refused : doubted)
+          .set(write.number());
+      byStart.put(write.start(), write.number());
+      byEnd.put(write.end(), write.number());
+    }
+  }
+
+  void checkReads() {
+    for (int device = 0; device < reads.getLast().devices().size(); device++) {
+      long[] firstShown = firstShown(device);
+      for (Read read : reads) {
+        new Sight(read, device, firstShown).check();
+      }
+    }
+  }
+
+  void check(Count count) {
+    int least = acknowledged.get(0, lastBefore(byEnd, count.start()) + 1).cardinality();
+    int sent = lastBefore(byStart, count.end());
+    int most = sent - refused.get(0, sent + 1).cardinality();
+    String what = "writer %d: PromQL counted %s a device, not %d to %d";
+    findings.test(
+        Promise.FRESH_READS,
+        count.perDevice() >= least,
+        count.start(),
+        () -> what.formatted(count.writer(), count.perDevice(), least, most));
+    findings.test(
+        Promise.EXACTLY_ONCE,
+        count.perDevice() <= most,
+        count.start(),
+        () -> what.formatted(count.writer(), count.perDevice(), least, most));
+  }
+
+  /** Returns, for each request, when the earliest read that showed it ended. */
+  private long[] firstShown(int device) {
+    long[] times = new long[writes.size() + 1];
+    Arrays.fill(times, NEVER);
+    for (Read read : reads) {
+      read.devices().get(device).entrySet().stream()
+          .map(bit -> bit + read.from())
+          .forEach(number -> times[number] = Math.min(times[number], read.end()));
+    }
+    return times;
+  }
+
+  private static int lastBefore(NavigableMap<Long, Integer> numbers, long time) {
+    return numbers.headMap(time, false).lastEntry().getValue();
+  }
+
+  /** What one read showed of one device. Its bit sets are offset as the read's are. */
+  private final class Sight {
+    private final Read read;
+    private final int device;
+    private final long[] firstShown;
+    private final View view;
+    private final BitSet shown;
+
+    Sight(Read read, int device, long[] firstShown) {
+      this.read = read;
+      this.device = device;
+      this.firstShown = firstShown;
+      this.view = read.devices().get(device);
+      this.shown = view.entrySet();
+    }
+
+    void check() {
+      BitSet torn = BitSet.valueOf(view.echoes());
+      torn.xor(shown);
+      expectNone(Promise.WHOLE_BATCHES, torn, "has only one of the entry and the echo of");
+
+      BitSet traces = upTo(refused, writes.size());
+      traces.and(shown);
+      expectNone(Promise.REFUSED_LEAVES_NO_TRACE, traces, "shows the refused");
+
+      if (read.follower()) {
+        int newest = read.from() + shown.length() - 1;
+        expectNone(Promise.NO_GAP, absent(upTo(acknowledged, newest)), "skips the acknowledged");
+      } else {
+        checkFreshness();
+      }
+      checkRegister();
+    }
+
+    private void checkFreshness() {
+      Promise promise = read.equals(reads.getLast()) ? Promise.DURABLE : Promise.FRESH_READS;
+      BitSet due = upTo(acknowledged, lastBefore(byEnd, read.start()));
+      expectNone(promise, absent(due), "lacks the acknowledged");
+
+      BitSet takenBack = new BitSet();
+      for (int number = read.from(); number < firstShown.length; number++) {
+        if (firstShown[number] < read.start() && !due.get(number - read.from())) {
+          takenBack.set(number - read.from());
+        }
+      }
+      expectNone(Promise.NO_PHANTOM, absent(takenBack), "lacks what an earlier read showed of");
+    }
+
+    private void checkRegister() {
+      int value = view.register();
+      boolean sent = value >= 0 && value <= lastBefore(byStart, read.end());
+      expect(Promise.EXACTLY_ONCE, sent, "has a register that was never written");
+      if (!sent) {
+        return;
+      }
+      expect(Promise.REFUSED_LEAVES_NO_TRACE, !refused.get(value), "has a refused register");
+      boolean whole = value < read.from() || shown.get(value - read.from());
+      expect(Promise.WHOLE_BATCHES, whole, "has a register without its entry");
+
+      int newest = shown.isEmpty() ? 0 : read.from() + shown.length() - 1;
+      boolean mayHaveLandedLast =
+          newest <= value
+              || (doubted.get(value) && firstShown[value] > writes.get(newest - 1).start());
+      expect(Promise.LAST_WRITE_WINS, mayHaveLandedLast, "shows request " + newest + " over it");
+    }
+
+    private BitSet upTo(BitSet numbers, int last) {
+      return numbers.get(read.from(), Math.max(read.from(), last + 1));
+    }
+
+    private BitSet absent(BitSet expected) {
+      BitSet absent = (BitSet) expected.clone();
+      absent.andNot(shown);
+      return absent;
+    }
+
+    private void expectNone(Promise promise, BitSet wrong, String what) {
+      int first = read.from() + wrong.nextSetBit(0);
+      findings.test(
+          promise,
+          wrong.isEmpty(),
+          read.start(),
+          () -> "%s %s request %d (%d in all)".formatted(this, what, first, wrong.cardinality()));
+    }
+
+    private void expect(Promise promise, boolean kept, String what) {
+      findings.test(
+          promise,
+          kept,
+          read.start(),
+          () -> "%s, with register %d, %s".formatted(this, view.register(), what));
+    }
+
+    @Override
+    public String toString() {
+      return "a %s read of writer %d, device %d"
+          .formatted(read.follower() ? "follower" : "leader", read.writer(), device);
+    }
+  }
+}

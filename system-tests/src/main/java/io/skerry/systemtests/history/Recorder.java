@@ -1,0 +1,125 @@
+package io.skerry.systemtests.history;
+
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.Background;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writers and readers that keep going through whatever happens, and record all of it. */
+public final class Recorder {
+  private static final int WRITERS = 8;
+  private static final Duration WRITE_GAP = Duration.ofMillis(15);
+  private static final Duration READ_GAP = Duration.ofMillis(120);
+  private static final int RECENT_REQUESTS = 200;
+  private static final int ONE_FULL_READ_IN = 40;
+  private static final int ONE_COUNT_IN = 8;
+
+  private final History history = new History();
+  private final List<URI> urls;
+  private final List<Probe> probes = new ArrayList<>();
+  private final List<Future<Void>> clients = new ArrayList<>();
+  private final AtomicLongArray lastAcknowledgedStart = new AtomicLongArray(WRITERS);
+  private volatile boolean finishing;
+
+  private interface Step {
+    void run(Random random) throws IOException, InterruptedException;
+  }
+
+  /** Starts the clients. */
+  public Recorder(List<URI> urls, @Nullable String token, long seed) {
+    this.urls = List.copyOf(urls);
+    String run = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    Random seeds = new Random(seed);
+    for (int writer = 0; writer < WRITERS; writer++) {
+      Probe probe = new Probe(urls, token, history, run, writer);
+      Semaphore acknowledged = new Semaphore(0);
+      probes.add(probe);
+      repeat(seeds.nextLong(), WRITE_GAP, random -> write(probe, acknowledged, random));
+      repeat(seeds.nextLong(), READ_GAP, random -> readLeader(probe, acknowledged, random));
+      repeat(seeds.nextLong(), READ_GAP, random -> probe.read(true, from(probe, random)));
+    }
+  }
+
+  public History history() {
+    return history;
+  }
+
+  private void repeat(long seed, Duration gap, Step step) {
+    Callable<Void> loop =
+        () -> {
+          Random random = new Random(seed);
+          while (!finishing) {
+            try {
+              step.run(random);
+            } catch (IOException failedRead) {
+              // A fault may cost an answer. It is only answers that can be wrong.
+            }
+            Thread.sleep(gap);
+          }
+          return null;
+        };
+    clients.add(Background.call(loop));
+  }
+
+  private void write(Probe probe, Semaphore acknowledged, Random random)
+      throws InterruptedException {
+    Event.Write write = probe.write(urls.get(random.nextInt(urls.size())));
+    if (write.acknowledged()) {
+      lastAcknowledgedStart.set(write.writer(), write.start());
+      acknowledged.release();
+    }
+  }
+
+  /** Reads at the instant after an acknowledgement, when a stale answer is most likely. */
+  private static void readLeader(Probe probe, Semaphore acknowledged, Random random)
+      throws IOException, InterruptedException {
+    acknowledged.drainPermits();
+    var _ = acknowledged.tryAcquire(READ_GAP.toMillis(), TimeUnit.MILLISECONDS);
+    if (random.nextInt(ONE_COUNT_IN) == 0) {
+      probe.count();
+    } else {
+      probe.read(false, from(probe, random));
+    }
+  }
+
+  private static int from(Probe probe, Random random) {
+    return random.nextInt(ONE_FULL_READ_IN) == 0 ? 1 : Math.max(1, probe.sent() - RECENT_REQUESTS);
+  }
+
+  /** Waits until every writer has had a request acknowledged that began after this call. */
+  public void awaitWrites() throws InterruptedException {
+    long since = history.now();
+    Await.until(
+        "every writer is acknowledged again",
+        () -> IntStream.range(0, WRITERS).allMatch(w -> lastAcknowledgedStart.get(w) > since));
+  }
+
+  /** Stops the clients and reads everything once more, which must in the end succeed. */
+  public History finish() throws InterruptedException, ExecutionException {
+    finishing = true;
+    for (Future<Void> client : clients) {
+      client.get();
+    }
+    for (Probe probe : probes) {
+      Await.until(
+          "the last read succeeds",
+          () -> {
+            probe.read(false, 1);
+            return true;
+          });
+    }
+    return history;
+  }
+}

@@ -1,0 +1,90 @@
+package io.skerry.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.bench.Bench;
+import io.skerry.bench.Report;
+import io.skerry.bench.check.Verdict;
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.Background;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.NodeProcess;
+import io.skerry.systemtests.harness.Scale;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The main job: ingest while regions move and nodes die, and then while everything dies. */
+class DurableIngestTest {
+  private static final String CLUSTER =
+      Scale.pick(
+          "--log 3 --storage 3 --regions 12 --topics 3 --write-buffer 16MiB",
+          "--log 3 --storage 6 --regions 600 --topics 3 --write-buffer 64MiB");
+  private static final String LOAD =
+      Scale.pick("--series 20k --rate 30k --batch 200", "--series 1M --rate 500k")
+          + " --shuffled --moves-per-second 2";
+
+  /** The run has two halves: one with moves alone, and one with kills as well. */
+  private static final Duration HALF = Scale.pick(Duration.ofSeconds(6), Duration.ofSeconds(150));
+
+  private static final int LEAST_MOVES = Scale.pick(6, 300);
+
+  @Test
+  void everyAcknowledgedPointSurvives(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
+      Bench bench = cluster.bench(LOAD + " --no-flush --duration " + HALF.toSeconds() + "s");
+      Report calm = print("moves alone", bench.write());
+      assertThat(calm.clientErrors()).as("errors during moves").isZero();
+      assertThat(calm.moves().failed()).as("failed moves").isZero();
+      cluster.client().open("POST", "/admin/flush").close();
+
+      Future<Report> writing = Background.call(bench::write);
+      Thread.sleep(HALF.dividedBy(3));
+      NodeProcess storage = cluster.nodes("storage").getFirst();
+      storage.kill();
+      Thread.sleep(HALF.dividedBy(3));
+      NodeProcess log = cluster.topicLeader(0);
+      log.kill();
+      Report faulty = print("with " + storage + " and " + log + " killed", writing.get());
+      assertThat(calm.moves().completed() + faulty.moves().completed())
+          .isGreaterThanOrEqualTo(LEAST_MOVES);
+      System.out.printf("the log retains %,d bytes%n", retainedBytes(cluster));
+      assertIntact(bench);
+
+      killEverythingMidWrite(cluster, bench);
+      assertIntact(bench);
+    }
+  }
+
+  private static void killEverythingMidWrite(LocalCluster cluster, Bench bench) throws Exception {
+    var earlier = bench.tally();
+    Future<Report> writing = Background.call(bench::write);
+    Await.until("writes flow", () -> !bench.tally().equals(earlier) && bench.tally().points() > 0);
+    cluster.killAll();
+    cluster.reopen();
+    bench.stop();
+    print("with every process killed", writing.get());
+  }
+
+  private static long retainedBytes(LocalCluster cluster) throws IOException {
+    var topics = cluster.client().get("/admin/topics");
+    return topics.valueStream().mapToLong(topic -> topic.path("retained_bytes").asLong()).sum();
+  }
+
+  private static void assertIntact(Bench bench) throws Exception {
+    Verdict verdict = bench.check();
+    System.out.println(verdict.text());
+    assertThat(verdict.passed()).as(verdict.text()).isTrue();
+    assertThat(verdict.points()).isPositive();
+  }
+
+  private static Report print(String title, Report report) {
+    System.out.println("== " + title + "\n" + report.text());
+    return report;
+  }
+}

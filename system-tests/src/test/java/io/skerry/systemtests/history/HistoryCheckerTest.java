@@ -1,0 +1,152 @@
+package io.skerry.systemtests.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Each rule of the checker can fail, and none fails a history that the promises allow. */
+class HistoryCheckerTest {
+  private static final long SECOND = 1_000_000;
+
+  private final History history = new History();
+  private long clock;
+  private int requests;
+
+  @Test
+  void allowsALaggingFollowerAndADoubtThatLandsLate() {
+    write(204, 504, 503, 204);
+    follower(1, 1);
+    leader(4, 1, 4);
+    leader(2, 1, 2, 4);
+    count(3);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void catchesALostWrite() {
+    write(204, 204);
+    leader(2, 2);
+    assertThat(broken()).containsExactly(Promise.DURABLE);
+  }
+
+  @Test
+  void catchesAStaleRead() {
+    write(204, 204);
+    leader(1, 1);
+    leader(2, 1, 2);
+    assertThat(broken()).containsExactly(Promise.FRESH_READS);
+  }
+
+  @Test
+  void catchesARevivedValue() {
+    write(204, 204);
+    leader(1, 1, 2);
+    assertThat(broken()).containsExactly(Promise.LAST_WRITE_WINS);
+  }
+
+  @Test
+  void catchesADoubtThatLandsTwice() {
+    write(504);
+    leader(1, 1);
+    write(204);
+    leader(1, 1, 2);
+    assertThat(broken()).containsExactly(Promise.LAST_WRITE_WINS);
+  }
+
+  @Test
+  void catchesAWriteThatShowsAndVanishes() {
+    write(204, 504);
+    follower(2, 1, 2);
+    leader(1, 1);
+    assertThat(broken()).containsExactly(Promise.NO_PHANTOM);
+  }
+
+  @Test
+  void catchesAFollowersGap() {
+    write(204, 204);
+    follower(2, 2);
+    leader(2, 1, 2);
+    assertThat(broken()).containsExactly(Promise.NO_GAP);
+  }
+
+  @Test
+  void catchesHalfABatch() {
+    write(204, 504);
+    read(false, new Event.View(bits(1, 2), bits(1), 2));
+    assertThat(broken()).containsExactly(Promise.WHOLE_BATCHES);
+  }
+
+  @Test
+  void catchesATraceOfARefusal() {
+    write(503, 204);
+    leader(2, 1, 2);
+    assertThat(broken()).containsExactly(Promise.REFUSED_LEAVES_NO_TRACE);
+  }
+
+  @Test
+  void catchesCountsThatAreTooLowAndTooHigh() {
+    write(204, 204);
+    count(1.5);
+    count(2.5);
+    leader(2, 1, 2);
+    assertThat(broken()).containsExactly(Promise.EXACTLY_ONCE, Promise.FRESH_READS);
+  }
+
+  @Test
+  void catchesALateAnswer() {
+    history.add(new Event.Write(0, 1, 0, clock += 31 * SECOND, 204));
+    leader(1, 1);
+    assertThat(broken()).containsExactly(Promise.ANSWERED_IN_TIME);
+  }
+
+  @Test
+  void addsRefusalsUpToOnePauseAndAllowsNoneDuringMoves() {
+    write(503, 503, 204);
+    leader(3, 3);
+    history.add(new Event.Fault("moves", 0, clock, 2000, false, false));
+    assertThat(new HistoryChecker(history).check().broken())
+        .containsExactly(Promise.SHORT_PAUSE, Promise.RIGHT_STATUS);
+  }
+
+  private Set<Promise> broken() {
+    history.add(new Event.Fault("anything", 0, clock, 0, true, false));
+    return new HistoryChecker(history).check().broken();
+  }
+
+  private void write(int... statuses) {
+    for (int status : statuses) {
+      history.add(new Event.Write(0, ++requests, tick(), tick(), status));
+    }
+  }
+
+  private void leader(int register, int... entries) {
+    read(false, new Event.View(bits(entries), bits(entries), register));
+  }
+
+  private void follower(int register, int... entries) {
+    read(true, new Event.View(bits(entries), bits(entries), register));
+  }
+
+  private void read(boolean follower, Event.View view) {
+    history.add(new Event.Read(0, follower, 1, tick(), tick(), List.of(view)));
+  }
+
+  private void count(double perDevice) {
+    history.add(new Event.Count(0, tick(), tick(), perDevice));
+  }
+
+  private long tick() {
+    return clock += SECOND;
+  }
+
+  private static long[] bits(int... numbers) {
+    BitSet bits = new BitSet();
+    for (int number : numbers) {
+      bits.set(number - 1);
+    }
+    return bits.toLongArray();
+  }
+}
