@@ -119,7 +119,7 @@ public abstract class ControlLink {
     return session;
   }
 
-  protected final void send(Address to, ControlMessage message) {
+  public final void send(Address to, ControlMessage message) {
     channel.send(to, message);
   }
 
@@ -209,8 +209,9 @@ public abstract class ControlLink {
         context.self(), context.incarnation(), session, received, ready, leaving, status);
   }
 
+  /** Controllers need no search: the log tells them which one is active. */
   private void search() {
-    if (searching) {
+    if (searching || context.self().role() == Role.CONTROLLER) {
       return;
     }
     searching = true;

@@ -22,7 +22,7 @@ final class LoadMeter {
   }
 
   private Map<Integer, Rate> rates = new HashMap<>();
-  private NodeStatus.Storage total = new NodeStatus.Storage(0, 0, 0);
+  private NodeStatus.Storage total = new NodeStatus.Storage(0, 0, 0, 0);
   private long sampledAtNanos;
 
   void sample(Usage usage, long nowNanos) {
@@ -31,6 +31,7 @@ final class LoadMeter {
     sampledAtNanos = nowNanos;
     Map<Integer, Rate> next = HashMap.newHashMap(usage.regions().size());
     long sum = 0;
+    long largest = 0;
     for (RegionUsage region : usage.regions()) {
       Rate before = rates.get(region.region());
       long count = region.writtenBytes();
@@ -43,9 +44,10 @@ final class LoadMeter {
                   before.seconds * kept + elapsed);
       next.put(region.region(), rate);
       sum += rate.perSecond();
+      largest = Math.max(largest, region.bufferBytes());
     }
     rates = next;
-    total = new NodeStatus.Storage(sum, usage.bufferBytes(), usage.bufferLimit());
+    total = new NodeStatus.Storage(sum, usage.bufferBytes(), usage.bufferLimit(), largest);
   }
 
   NodeStatus.Storage total() {

@@ -2,18 +2,144 @@ package io.skerry.controller;
 
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Metrics;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.controller.state.ControlState;
+import io.skerry.logclient.Log;
+import io.skerry.logclient.LogClient;
+import io.skerry.logclient.RegionState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A controller process. */
+/**
+ * A controller process. It stands by until the active controller falls silent, and is active for as
+ * long as it holds the epoch of the control region.
+ */
 public final class ControllerNode implements Node {
-  public ControllerNode(NodeContext context, ControllerSettings settings) {}
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
 
-  @Override
-  public boolean ready() {
-    return false;
+  /** What the process is doing. */
+  sealed interface Duty permits Standby, ActiveController {
+    void tick();
+
+    void onDisconnect(Address peer);
+
+    void stop();
+  }
+
+  private final Surroundings around;
+  private final ControlState state = new ControlState();
+  private final Metrics.Gauge activeGauge;
+  private Duty duty;
+
+  public ControllerNode(NodeContext context, ControllerSettings settings) {
+    Ticks ticks = new Ticks();
+    around =
+        new Surroundings(
+            context,
+            settings,
+            new LogClient(context),
+            new ControllerLink(context, new Inbox()),
+            ticks,
+            new Liveness(ticks, settings.failureTimeout()));
+    activeGauge =
+        context.metrics().gauge("skerry_controller_active", "1 on the active controller, else 0");
+    duty = new Standby(around, state, false, new StreamEvents(), this::activate);
+    context.loop().every(Ticks.PERIOD, this::tick);
+  }
+
+  /** Whether this process is the active controller, as far as it knows. */
+  public boolean active() {
+    return duty instanceof ActiveController;
   }
 
   @Override
+  public boolean ready() {
+    return switch (duty) {
+      case ActiveController _ -> true;
+      case Standby standby -> standby.caughtUp() && around.link().connected();
+    };
+  }
+
+  /** There is nothing to hand over: a standby takes over as soon as the connection closes. */
+  @Override
   public void prepareToStop(Runnable done) {
-    done.run();
+    around.loop().post(done);
+  }
+
+  private void tick() {
+    around.ticks().advance();
+    around.liveness().tick();
+    duty.tick();
+    around.link().setReady(ready());
+  }
+
+  private void activate(Log.ClaimResult.Won claim) {
+    LOG.info("now the active controller, at epoch {}", claim.state().epoch());
+    duty.stop();
+    duty = new ActiveController(around, state, claim);
+    activeGauge.set(1);
+  }
+
+  private void sawEpoch(long epoch) {
+    if (duty instanceof ActiveController controller && epoch > controller.epoch()) {
+      LOG.warn("standing by: another controller has claimed epoch {}", epoch);
+      duty.stop();
+      duty = new Standby(around, state, true, new StreamEvents(), this::activate);
+      activeGauge.set(0);
+    }
+  }
+
+  private final class StreamEvents implements Log.WriterListener {
+    @Override
+    public void onCommitted(long sequence) {
+      if (duty instanceof ActiveController controller) {
+        controller.writer().onCommitted(sequence);
+      }
+    }
+
+    @Override
+    public void onFenced(RegionState newer) {
+      sawEpoch(newer.epoch());
+    }
+
+    @Override
+    public void onFlushWanted() {
+      if (duty instanceof ActiveController controller) {
+        controller.writer().snapshot();
+      }
+    }
+  }
+
+  private final class Inbox implements ControllerLink.Listener {
+    @Override
+    public void onMessage(Address from, ControlMessage.ToController message) {
+      if (message instanceof ControlMessage.Heartbeat heartbeat) {
+        sawEpoch(heartbeat.session().epoch());
+        around.liveness().heard(heartbeat.node());
+      }
+      if (duty instanceof ActiveController controller) {
+        controller.onMessage(from, message);
+      }
+    }
+
+    @Override
+    public void onActiveHeard(long epoch) {
+      sawEpoch(epoch);
+      if (duty instanceof Standby standby) {
+        standby.onActiveHeard(epoch);
+      }
+    }
+
+    @Override
+    public void onDisconnect(Address peer) {
+      around
+          .liveness()
+          .disconnected(peer)
+          .filter(node -> around.liveness().alive(node.id()))
+          .ifPresent(_ -> around.link().send(peer, new ControlMessage.Probe()));
+      duty.onDisconnect(peer);
+    }
   }
 }

@@ -56,7 +56,7 @@ public sealed interface ControlMessage {
 
   /** Asks for a heartbeat now. */
   @Tag(10)
-  record Probe(long epoch) implements ToNode {}
+  record Probe() implements ToNode {}
 
   /**
    * Offers a session to one process. Incarnations have no order, so the controller believes that a

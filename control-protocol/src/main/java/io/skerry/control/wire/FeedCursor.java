@@ -8,6 +8,7 @@ public final class FeedCursor {
 
   private final Feed feed;
   private long sent;
+  private long highestSent;
   private long received;
   private long sentAtLastBeat;
   private int stalledBeats;
@@ -24,6 +25,7 @@ public final class FeedCursor {
     }
     Delta delta = feed.since(sent);
     sent = delta.version();
+    highestSent = sent;
     return Optional.of(delta);
   }
 
@@ -33,6 +35,15 @@ public final class FeedCursor {
       stalledBeats = 0;
       patience = 1;
     }
+  }
+
+  public boolean hasNext() {
+    return sent != feed.version();
+  }
+
+  /** Whether something was sent and is not acknowledged. */
+  public boolean waiting() {
+    return received < highestSent;
   }
 
   public long received() {

@@ -13,7 +13,8 @@ public sealed interface NodeStatus {
    * A storage node's totals, over the regions it leads for the rate and over all for the buffer.
    */
   @Tag(2)
-  record Storage(long bytesPerSecond, long bufferBytes, long bufferLimit) implements NodeStatus {}
+  record Storage(long bytesPerSecond, long bufferBytes, long bufferLimit, long largestRegionBytes)
+      implements NodeStatus {}
 
   /** Every replica on a log node. */
   @Tag(3)

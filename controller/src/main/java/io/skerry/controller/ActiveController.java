@@ -1,0 +1,266 @@
+package io.skerry.controller;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Metrics;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.ControlMessage.Heartbeat;
+import io.skerry.control.wire.Feed;
+import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.control.wire.NodeStatus;
+import io.skerry.control.wire.TopicStatus;
+import io.skerry.controller.state.ControlState;
+import io.skerry.controller.state.StateWriter;
+import io.skerry.logclient.Log;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller while it holds the control region's epoch. It hands each message to the part that
+ * deals with it, and at the end of the turn lets the parts act on what has changed.
+ */
+final class ActiveController implements ControllerNode.Duty {
+  /** After this long without a commit, standbys get no answers, so one that can commit steps in. */
+  private static final int STUCK_TICKS = 3 * Ticks.PER_SECOND;
+
+  private final Surroundings around;
+  private final StateWriter writer;
+  private final Roster roster;
+  private final Dispatcher dispatcher;
+  private final RegionMap regions;
+  private final Moves moves;
+  private final RegionKeeper regionKeeper;
+  private final Drainer drainer;
+  private final Surveys surveys;
+  private final Balancer balancer;
+  private final TopicKeeper topicKeeper;
+  private final Views views;
+  private final Admin admin;
+  private final Metrics.Counter messages;
+  private final Metrics.Counter regionVisits;
+  private @Nullable Placer placer;
+  private long oldestUncommitted;
+  private long lastCommitAt;
+  private boolean actScheduled;
+  private boolean stopped;
+
+  ActiveController(Surroundings around, ControlState state, Log.ClaimResult.Won claim) {
+    this.around = around;
+    Feed routes = new Feed();
+    writer = new StateWriter(around.context(), state, claim, around.settings().snapshotEvery());
+    roster = new Roster(around, state, writer, routes, this::onChange);
+    dispatcher = new Dispatcher(around, roster, routes);
+    regions = new RegionMap(around.cluster(), state, roster, writer, dispatcher, this::actSoon);
+    moves = new Moves(around, roster, regions);
+    regionKeeper = new RegionKeeper(around, roster, regions, moves);
+    drainer = new Drainer(around.ticks(), roster, regions, moves);
+    surveys = new Surveys(around, regions);
+    balancer = new Balancer(around, roster, regions, moves, surveys);
+    topicKeeper = new TopicKeeper(around, roster);
+    views = new Views(around, roster, regions);
+    admin = new Admin(around, roster, regions, moves, surveys, views);
+    Metrics metrics = around.metrics();
+    messages = metrics.counter("skerry_controller_messages_total", "Messages taken while active");
+    regionVisits =
+        metrics.counter("skerry_controller_region_visits_total", "Times a region was looked at");
+    lastCommitAt = around.ticks().now();
+  }
+
+  long epoch() {
+    return writer.epoch();
+  }
+
+  StateWriter writer() {
+    return writer;
+  }
+
+  void onMessage(Address from, ControlMessage.ToController message) {
+    messages.increment();
+    switch (message) {
+      case Heartbeat heartbeat -> onHeartbeat(heartbeat);
+      case ControlMessage.Reports reports -> onReports(reports);
+      case ControlMessage.Call call -> admin.onCall(from, call);
+      case ControlMessage.Loads loads -> {
+        Member node = roster.find(loads.node());
+        if (node != null) {
+          surveys.onLoads(node, loads.regions());
+        }
+      }
+    }
+  }
+
+  @Override
+  public void tick() {
+    Ticks ticks = around.ticks();
+    if (writer.oldestUncommitted() == 0 || writer.oldestUncommitted() != oldestUncommitted) {
+      oldestUncommitted = writer.oldestUncommitted();
+      lastCommitAt = ticks.now();
+    }
+    placer = null;
+    roster.review();
+    if (regionKeeper.review()) {
+      balancer.onFirstPlacement();
+    }
+    moves.tick();
+    surveys.finishRounds();
+    admin.tick();
+    if (regionKeeper.steady() && !drainer.working()) {
+      balancer.welcomeFounders(this::placer);
+      if (ticks.every(Ticks.PER_SECOND)) {
+        balancer.everySecond(this::placer);
+      }
+    }
+    if (ticks.every(Ticks.PER_SECOND)) {
+      Topics topics = views.topics();
+      views.publishMetrics(topics, true);
+      topicKeeper.review(topics);
+    }
+    act();
+  }
+
+  @Override
+  public void onDisconnect(Address peer) {
+    for (Member node : roster.all()) {
+      if (node.up() && node.address().equals(peer)) {
+        roster.review(node);
+      }
+    }
+  }
+
+  @Override
+  public void stop() {
+    stopped = true;
+    writer.close();
+    admin.stop();
+    views.publishMetrics(views.topics(), false);
+  }
+
+  private void onHeartbeat(Heartbeat heartbeat) {
+    Member node = roster.onHeartbeat(heartbeat);
+    Member.Incarnation process = node == null ? null : node.process;
+    if (node == null || process == null) {
+      return;
+    }
+    switch (heartbeat.status()) {
+      case NodeStatus.Storage storage -> {
+        node.storage = storage;
+        node.bytesPerSecond = storage.bytesPerSecond();
+      }
+      case NodeStatus.Topics(List<TopicStatus> replicas) -> process.replicas = replicas;
+      case NodeStatus.Gateway(boolean needsIdentity) when needsIdentity -> identify(node, process);
+      case NodeStatus.Gateway _, NodeStatus.None _ -> {}
+    }
+    process.orders.forgetBlanksThrough(process.cursor.received());
+    process.cursor.beat();
+    if (process.cursor.hasNext() && (process.reported() || node.role() == Role.GATEWAY)) {
+      dispatcher.sendSoon(node);
+      actSoon();
+    }
+    boolean due =
+        node.role() == Role.CONTROLLER
+            ? around.ticks().since(lastCommitAt) < STUCK_TICKS
+            : !(heartbeat.status() instanceof NodeStatus.None)
+                || process.leaving
+                || process.acknowledgedVersion != process.reportsVersion;
+    if (due) {
+      acknowledge(node, process);
+    }
+  }
+
+  /** An identity is given only once it is durable, so that no two processes can share one. */
+  private void identify(Member gateway, Member.Incarnation process) {
+    if (process.identifying) {
+      return;
+    }
+    process.identifying = true;
+    if (gateway.record.incarnation() != process.id) {
+      gateway.record = gateway.record.nextGeneration(process.id);
+    }
+    var identity = new GatewayIdentity(gateway.record.number(), gateway.record.generation());
+    writer.write(
+        gateway.record,
+        () -> {
+          process.identity = Optional.of(identity);
+          acknowledge(gateway, process);
+        });
+  }
+
+  private void acknowledge(Member node, Member.Incarnation process) {
+    process.acknowledgedVersion = process.reportsVersion;
+    List<Address> controllers =
+        roster.withRole(Role.CONTROLLER).stream().filter(Member::up).map(Member::address).toList();
+    boolean released = process.leaving && drainer.released(node);
+    around
+        .link()
+        .send(
+            node.address(),
+            new ControlMessage.Ack(
+                process.session, process.reportsVersion, released, controllers, process.identity));
+  }
+
+  private void onReports(ControlMessage.Reports reports) {
+    Member node = roster.find(reports.node());
+    Member.Incarnation process = node == null ? null : node.process;
+    if (node == null
+        || process == null
+        || !process.session.equals(reports.session())
+        || !reports.delta().follows(process.reportsVersion)) {
+      return;
+    }
+    boolean first = !process.reported();
+    regions.onReports(node, process, reports.delta());
+    if (first) {
+      dispatcher.sendSoon(node);
+      onChange(node);
+    }
+  }
+
+  private void onChange(Member node) {
+    if (node.role() != Role.STORAGE) {
+      return;
+    }
+    placer = null;
+    regions.touchAll(node.involved);
+    drainer.onChange(node);
+    if (node.usable()) {
+      regionKeeper.retryWanting();
+    }
+    actSoon();
+  }
+
+  private void actSoon() {
+    if (!actScheduled) {
+      actScheduled = true;
+      around.loop().atTurnEnd(this::act);
+    }
+  }
+
+  private void act() {
+    actScheduled = false;
+    if (stopped) {
+      return;
+    }
+    for (Region region : regions.takeDirty()) {
+      regionVisits.increment();
+      if (region.uncommitted == 0) {
+        moves.advance(region);
+      }
+      if (region.uncommitted == 0 && !region.moving()) {
+        regionKeeper.keep(region, placer());
+      }
+      dispatcher.refresh(region);
+      views.onChange(region);
+    }
+    drainer.pump(this::placer);
+    balancer.pump();
+    dispatcher.flush();
+  }
+
+  private Placer placer() {
+    if (placer == null) {
+      placer = new Placer(roster, around.ticks(), regions.all().size());
+    }
+    return placer;
+  }
+}

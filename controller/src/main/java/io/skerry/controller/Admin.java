@@ -1,0 +1,242 @@
+package io.skerry.controller;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminReply.Failed;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.controller.state.Change;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.IntStream;
+
+/** Carries out operators' requests, each once however often the gateway repeats it. */
+final class Admin {
+  private static final int MAX_WAITING = 8192;
+  private static final int MAX_FLUSHES = 64;
+  private static final int REMEMBERED_ANSWERS = 8192;
+  private static final int TIMEOUT_SECONDS = 600;
+
+  private record Waiting(Address gateway, long startedAt) {}
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final RegionMap regions;
+  private final Moves moves;
+  private final Surveys surveys;
+  private final Views views;
+  private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
+  private final SequencedMap<Long, AdminReply> answered = new LinkedHashMap<>();
+  private final Map<Long, Member> drains = new LinkedHashMap<>();
+  private final Map<Long, FlushAll> flushes = new LinkedHashMap<>();
+  private final List<Long> regionListings = new ArrayList<>();
+  private boolean surveying;
+
+  Admin(
+      Surroundings around,
+      Roster roster,
+      RegionMap regions,
+      Moves moves,
+      Surveys surveys,
+      Views views) {
+    this.around = around;
+    this.roster = roster;
+    this.regions = regions;
+    this.moves = moves;
+    this.surveys = surveys;
+    this.views = views;
+  }
+
+  static AdminReply conflict(String cause) {
+    return new Failed(Failed.Kind.CONFLICT, cause);
+  }
+
+  void onCall(Address gateway, ControlMessage.Call call) {
+    long id = call.id();
+    AdminReply earlier = answered.get(id);
+    if (earlier != null) {
+      around.link().send(gateway, new ControlMessage.Answer(id, earlier));
+    } else if (waiting.containsKey(id)) {
+      around.link().send(gateway, new ControlMessage.Working(id));
+    } else if (waiting.size() >= MAX_WAITING) {
+      around.link().send(gateway, new ControlMessage.Answer(id, busy(MAX_WAITING + " requests")));
+    } else {
+      waiting.put(id, new Waiting(gateway, around.ticks().now()));
+      begin(id, call.request());
+    }
+  }
+
+  void tick() {
+    List.copyOf(flushes.values()).forEach(FlushAll::tick);
+    if (!drains.isEmpty()) {
+      Topics topics = views.topics();
+      new LinkedHashMap<>(drains).forEach((id, node) -> checkDrain(id, node, topics));
+    }
+    while (!waiting.isEmpty()) {
+      Map.Entry<Long, Waiting> oldest = waiting.entrySet().iterator().next();
+      if (around.ticks().since(oldest.getValue().startedAt) < TIMEOUT_SECONDS * Ticks.PER_SECOND) {
+        break;
+      }
+      FlushAll flush = flushes.get(oldest.getKey());
+      String detail = flush == null ? "it goes on" : "regions such as " + flush.laggards() + " lag";
+      answer(
+          oldest.getKey(),
+          new Failed(Failed.Kind.TIMED_OUT, "not done after " + TIMEOUT_SECONDS + " s; " + detail));
+    }
+  }
+
+  /** The gateways will ask the next controller. */
+  void stop() {
+    flushes.values().forEach(FlushAll::cancel);
+  }
+
+  private void begin(long id, AdminRequest request) {
+    switch (request) {
+      case AdminRequest.ListNodes() -> answer(id, views.listNodes());
+      case AdminRequest.ListTopics() -> answer(id, views.listTopics());
+      case AdminRequest.ListMoves() -> answer(id, new AdminReply.Moves(moves.views()));
+      case AdminRequest.ListRegions() -> {
+        regionListings.add(id);
+        listRegions();
+      }
+      case AdminRequest.Move(int region, String to) -> move(id, region, to);
+      case AdminRequest.Drain(String node) -> setDrained(id, node, true);
+      case AdminRequest.Undrain(String node) -> setDrained(id, node, false);
+      case AdminRequest.FlushAll() -> {
+        if (flushes.size() >= MAX_FLUSHES) {
+          answer(id, busy(MAX_FLUSHES + " flushes"));
+        } else {
+          flushes.put(id, new FlushAll(around, regions, () -> answer(id, new AdminReply.Done())));
+        }
+      }
+    }
+  }
+
+  /** Requests that come during a survey share the next one, so each sees figures from after it. */
+  private void listRegions() {
+    if (surveying || regionListings.isEmpty()) {
+      return;
+    }
+    surveying = true;
+    List<Long> ids = List.copyOf(regionListings);
+    regionListings.clear();
+    surveys.ask(
+        roster.withRole(Role.STORAGE),
+        () -> {
+          surveying = false;
+          AdminReply listing = views.listRegions();
+          ids.forEach(id -> answer(id, listing));
+          listRegions();
+        });
+  }
+
+  private void move(long id, int regionId, String to) {
+    if (regionId < 0 || regionId >= regions.all().size()) {
+      int last = regions.all().size() - 1;
+      answer(id, unknown("there is no region " + regionId + "; regions run from 0 to " + last));
+      return;
+    }
+    Region region = regions.get(regionId);
+    Member target = roster.find(to);
+    Change.Move running = region.placement.move().orElse(null);
+    if (running != null && running.callId() == id) {
+      moves.await(region, reply -> answer(id, reply));
+    } else if (running != null) {
+      answer(id, conflict("region " + regionId + " is already moving to " + running.target()));
+    } else if (target == null || target.role() != Role.STORAGE) {
+      answer(id, conflict("there is no storage node " + to));
+    } else if (undecided(target) || (!region.atRest() && undecided(region))) {
+      // This controller has only just taken over. The gateway will ask again.
+      waiting.remove(id);
+    } else if (!target.usable()) {
+      answer(
+          id,
+          conflict(to + " is not up: it is " + (target.down() ? "down" : "drained or stopping")));
+    } else if (!region.atRest()) {
+      answer(id, conflict("region " + regionId + " has no leader to move it from yet"));
+    } else if (target.equals(region.holder)) {
+      answer(id, new AdminReply.Moved(region.epoch, 0));
+    } else {
+      moves.start(region, target, Change.Reason.OPERATOR, id);
+      moves.await(region, reply -> answer(id, reply));
+    }
+  }
+
+  private boolean undecided(Region region) {
+    Member leader = roster.find(region.placement.leader());
+    return leader != null && undecided(leader);
+  }
+
+  private static boolean undecided(Member node) {
+    return !node.down()
+        && (node.process == null || (node.role() == Role.STORAGE && !node.process.reported()));
+  }
+
+  private void setDrained(long id, String name, boolean drained) {
+    Member node = roster.find(name);
+    if (node == null) {
+      answer(id, unknown("there is no node " + name));
+    } else if (node.role() != Role.STORAGE && node.role() != Role.LOG) {
+      answer(id, conflict(name + " is a " + node.role().label() + " and holds nothing to drain"));
+    } else if (!drained) {
+      roster.setDrained(node, false, () -> answer(id, new AdminReply.Done()));
+    } else {
+      int needed = node.role() == Role.LOG ? ClusterSpec.REPLICAS : 1;
+      long others =
+          roster.withRole(node.role()).stream()
+              .filter(other -> !other.equals(node) && !other.down() && !other.evacuating())
+              .count();
+      if (others < needed && !Views.empty(node, views.topics())) {
+        String cause = "draining %s needs %d other %s node(s) up and not drained, and there are %d";
+        answer(id, conflict(cause.formatted(name, needed, node.role().label(), others)));
+      } else {
+        roster.setDrained(node, true, () -> drains.put(id, node));
+      }
+    }
+  }
+
+  private void checkDrain(long id, Member node, Topics topics) {
+    boolean known =
+        node.role() != Role.LOG
+            || IntStream.range(0, topics.count()).allMatch(topic -> topics.leader(topic) != null);
+    if (!node.record.drained()) {
+      answer(id, conflict(node.id() + " was undrained before it was empty"));
+    } else if (known && Views.empty(node, topics)) {
+      answer(id, new AdminReply.Done());
+    }
+  }
+
+  private void answer(long id, AdminReply reply) {
+    drains.remove(id);
+    FlushAll flush = flushes.remove(id);
+    if (flush != null) {
+      flush.cancel();
+    }
+    Waiting call = waiting.remove(id);
+    if (call == null) {
+      return;
+    }
+    around.link().send(call.gateway, new ControlMessage.Answer(id, reply));
+    if (reply instanceof AdminReply.Done
+        || reply instanceof AdminReply.Moved
+        || reply instanceof Failed) {
+      answered.put(id, reply);
+      if (answered.size() > REMEMBERED_ANSWERS) {
+        answered.pollFirstEntry();
+      }
+    }
+  }
+
+  private static AdminReply unknown(String cause) {
+    return new Failed(Failed.Kind.UNKNOWN, cause);
+  }
+
+  private static AdminReply busy(String what) {
+    return new Failed(Failed.Kind.UNAVAILABLE, "the controller is already working on " + what);
+  }
+}

@@ -1,0 +1,58 @@
+package io.skerry.controller;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.control.ControlLink;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.NodeStatus;
+
+/** A controller's end of the protocol. As a standby, it is a node like any other. */
+final class ControllerLink extends ControlLink {
+  /** The controller. */
+  interface Listener {
+    void onMessage(Address from, ControlMessage.ToController message);
+
+    /** The controller with this epoch is active and has answered. */
+    void onActiveHeard(long epoch);
+
+    void onDisconnect(Address peer);
+  }
+
+  private final Listener listener;
+
+  ControllerLink(NodeContext context, Listener listener) {
+    super(context);
+    this.listener = listener;
+  }
+
+  void watch(Address active) {
+    addController(active);
+  }
+
+  @Override
+  protected NodeStatus status() {
+    return new NodeStatus.None();
+  }
+
+  @Override
+  protected void handle(Address from, ControlMessage message) {
+    if (message instanceof ControlMessage.ToController request) {
+      listener.onMessage(from, request);
+    }
+  }
+
+  @Override
+  protected void sessionStarted() {
+    listener.onActiveHeard(session().epoch());
+  }
+
+  @Override
+  protected void acknowledged(ControlMessage.Ack ack) {
+    listener.onActiveHeard(ack.session().epoch());
+  }
+
+  @Override
+  protected void disconnected(Address peer) {
+    listener.onDisconnect(peer);
+  }
+}

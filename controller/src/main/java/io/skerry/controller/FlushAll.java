@@ -1,0 +1,117 @@
+package io.skerry.controller;
+
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.logclient.Log;
+import io.skerry.logclient.RegionState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * One operator's flush. It notes where each region's log ends and waits for the checkpoints to get
+ * there, so it holds whoever leads a region meanwhile, and takes no storage node's word for it.
+ */
+final class FlushAll {
+  private static final int MAX_OUTSTANDING = 256;
+
+  private final Surroundings around;
+  private final RegionMap regions;
+  private final Runnable onDone;
+
+  /** For each region that is not known to be flushed, the sequence to reach; -1 until asked. */
+  private final Map<Integer, Long> targets = new TreeMap<>();
+
+  private final Map<Integer, Log.Call> outstanding = new TreeMap<>();
+  private final Deque<Integer> toAsk = new ArrayDeque<>();
+  private final Log.Call confirmation;
+  private boolean confirmed;
+  private boolean requested;
+
+  FlushAll(Surroundings around, RegionMap regions, Runnable onDone) {
+    this.around = around;
+    this.regions = regions;
+    this.onDone = onDone;
+    regions.all().forEach(region -> targets.put(region.id, -1L));
+    // A confirmation finds each topic's true leader, so that no deposed one reports an early end.
+    confirmation =
+        around
+            .log()
+            .confirm(
+                IntStream.range(0, targets.size()).toArray(),
+                _ -> {
+                  confirmed = true;
+                  tick();
+                });
+  }
+
+  void tick() {
+    if (confirmed && toAsk.isEmpty() && (!requested || around.ticks().every(2))) {
+      targets.keySet().stream().filter(id -> !outstanding.containsKey(id)).forEach(toAsk::add);
+      ask();
+    }
+    if (around.ticks().every(Ticks.PER_SECOND)) {
+      requestFlushes();
+    }
+  }
+
+  /** Some of the regions that are not flushed yet. */
+  List<Integer> laggards() {
+    return targets.keySet().stream().limit(10).toList();
+  }
+
+  void cancel() {
+    confirmation.cancel();
+    outstanding.values().forEach(Log.Call::cancel);
+  }
+
+  private void ask() {
+    while (!toAsk.isEmpty() && outstanding.size() < MAX_OUTSTANDING) {
+      int id = toAsk.remove();
+      outstanding.put(id, around.log().describe(id, state -> onState(id, state)));
+    }
+  }
+
+  private void onState(int id, RegionState state) {
+    outstanding.remove(id);
+    long known = targets.getOrDefault(id, -1L);
+    long target = known >= 0 ? known : state.nextSequence() - 1;
+    if (state.checkpoint().sequence() >= target) {
+      targets.remove(id);
+    } else {
+      targets.put(id, target);
+    }
+    ask();
+    if (targets.isEmpty()) {
+      onDone.run();
+    } else if (!requested && outstanding.isEmpty()) {
+      requested = true;
+      requestFlushes();
+    }
+  }
+
+  private void requestFlushes() {
+    Map<Member, Map<Integer, Long>> byLeader = new LinkedHashMap<>();
+    targets.forEach(
+        (id, target) -> {
+          Member holder = regions.get(id).holder;
+          if (holder != null && target >= 0) {
+            byLeader.computeIfAbsent(holder, _ -> new TreeMap<>()).put(id, target);
+          }
+        });
+    byLeader.forEach(
+        (leader, wanted) ->
+            around
+                .link()
+                .send(
+                    leader.address(),
+                    new ControlMessage.Flush(
+                        Objects.requireNonNull(leader.process).session,
+                        wanted.keySet().stream().mapToInt(Integer::intValue).toArray(),
+                        wanted.values().stream().mapToLong(Long::longValue).toArray())));
+  }
+}

@@ -1,0 +1,145 @@
+package io.skerry.controller;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.control.wire.Feed;
+import io.skerry.control.wire.FeedCursor;
+import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.control.wire.NodeStatus;
+import io.skerry.control.wire.RegionReport;
+import io.skerry.control.wire.Session;
+import io.skerry.control.wire.TopicStatus;
+import io.skerry.controller.state.Change.NodeRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What the active controller knows of one node. Only {@link #record} is durable. */
+final class Member {
+  /** One process of the node, from the moment that it took up a session. */
+  static final class Incarnation {
+    final long id;
+    final Session session;
+    final Feed orders = new Feed();
+    final FeedCursor cursor;
+    final Map<Integer, RegionReport> reports = new TreeMap<>();
+    long reportsVersion;
+    long acknowledgedVersion = -1;
+    long lastInStepAt;
+    boolean ready;
+    boolean leaving;
+    boolean identifying;
+    Optional<GatewayIdentity> identity = Optional.empty();
+    List<TopicStatus> replicas = List.of();
+
+    /**
+     * Starts with nothing known.
+     *
+     * @param shared the feed to send in place of the process's own orders
+     */
+    Incarnation(long id, Session session, @Nullable Feed shared) {
+      this.id = id;
+      this.session = session;
+      cursor = new FeedCursor(shared == null ? orders : shared);
+    }
+
+    /** Whether a storage node has said what it holds. Until then it gets no orders. */
+    boolean reported() {
+      return reportsVersion > 0;
+    }
+  }
+
+  /** Whether the node is there. */
+  enum Presence {
+    /** It is heard, or not yet overdue, but has no session with this controller. */
+    EXPECTED,
+    UP,
+    DOWN
+  }
+
+  /** The latest record, which may not be committed yet. */
+  NodeRecord record;
+
+  Presence presence = Presence.EXPECTED;
+  long presenceChangedAt;
+  @Nullable Incarnation process;
+
+  /** The regions that it leads or is about to, by the latest placements. */
+  final Set<Integer> leads = new TreeSet<>();
+
+  /** The regions that it follows, by the latest placements. */
+  final Set<Integer> follows = new TreeSet<>();
+
+  /** The regions in whose committed placement it has any part. */
+  final Set<Integer> involved = new TreeSet<>();
+
+  /** The regions that left when its process stopped in good order, and should come back. */
+  final Set<Integer> away = new TreeSet<>();
+
+  /** How many of {@link #leads} are in each topic. */
+  final int[] leadsByTopic;
+
+  int movesIn;
+  int movesOut;
+  long avoidUntil;
+
+  /** As last reported, and then adjusted by each placement until the next report. */
+  long bytesPerSecond;
+
+  NodeStatus.Storage storage = new NodeStatus.Storage(0, 0, 0, 0);
+
+  Member(NodeRecord record, int topics) {
+    this.record = record;
+    leadsByTopic = new int[record.info().role() == Role.STORAGE ? topics : 0];
+  }
+
+  String id() {
+    return record.info().id();
+  }
+
+  Role role() {
+    return record.info().role();
+  }
+
+  String zone() {
+    return record.info().zone();
+  }
+
+  Address address() {
+    return record.info().address();
+  }
+
+  boolean up() {
+    return presence == Presence.UP;
+  }
+
+  boolean down() {
+    return presence == Presence.DOWN;
+  }
+
+  /** Whether its work should go elsewhere, for good or for the rest of the process's life. */
+  boolean evacuating() {
+    return record.drained() || (up() && process != null && process.leaving);
+  }
+
+  /** Whether it may be given work. */
+  boolean usable() {
+    return up()
+        && !evacuating()
+        && process != null
+        && (role() != Role.STORAGE || process.reported());
+  }
+
+  @Nullable RegionReport report(int region) {
+    return process == null ? null : process.reports.get(region);
+  }
+
+  boolean reports(int region, RegionReport.Phase phase) {
+    RegionReport report = report(region);
+    return report != null && report.phase() == phase;
+  }
+}

@@ -1,0 +1,95 @@
+package io.skerry.controller;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.controller.state.Change.Placement;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses nodes for regions, from one look at the loads. Regions go with their topic's neighbours
+ * where that costs little balance, since a node sends one append to each topic that it writes.
+ */
+final class Placer {
+  /** How far above the lightest node, as a share of the mean, one with the topic still wins. */
+  private static final double TOPIC_BONUS = 0.08;
+
+  /** Likewise for a follower, which has nothing to replay. */
+  private static final double FOLLOWER_BONUS = 0.25;
+
+  /** What a region weighs with no traffic, so that an idle cluster is even by count. */
+  private static final double IDLE_BYTES_PER_SECOND = 64;
+
+  private static final double IDLE_SHARE_OF_MEAN = 0.02;
+
+  private final List<Member> nodes;
+  private final long now;
+  private final double idleWeight;
+  private final double mean;
+
+  Placer(Roster roster, Ticks ticks, int regions) {
+    nodes = roster.usable(Role.STORAGE);
+    now = ticks.now();
+    double rate = 0;
+    for (Member node : roster.withRole(Role.STORAGE)) {
+      rate += node.leads.isEmpty() ? 0 : (double) node.bytesPerSecond;
+    }
+    idleWeight = IDLE_BYTES_PER_SECOND + IDLE_SHARE_OF_MEAN * rate / regions;
+    mean = (rate + idleWeight * regions) / Math.max(1, nodes.size());
+  }
+
+  /** The nodes that may be given regions. */
+  List<Member> nodes() {
+    return nodes;
+  }
+
+  double mean() {
+    return mean;
+  }
+
+  double weight(Member node) {
+    return (double) node.bytesPerSecond + idleWeight * node.leads.size();
+  }
+
+  double weight(Region region, Member leader) {
+    return (double) RegionMap.rateOf(region, leader) + idleWeight;
+  }
+
+  /** How much lighter than it is a node counts when it competes for this region. */
+  double bonus(Region region, Member node) {
+    return mean * (node.leadsByTopic[region.topic] > 0 ? TOPIC_BONUS : 0);
+  }
+
+  /** The best node to lead a region next, among those allowed. */
+  @Nullable Member leaderFor(Region region, Predicate<Member> allowed) {
+    List<String> followers = region.placement.followers();
+    return lowest(
+        allowed,
+        node ->
+            weight(node)
+                - bonus(region, node)
+                - (followers.contains(node.id()) ? mean * FOLLOWER_BONUS : 0)
+                + (node.avoidUntil > now ? mean : 0));
+  }
+
+  /** The best further follower: in another zone than the leader if possible, and least followed. */
+  @Nullable Member followerFor(Placement placement, List<String> taken, String leaderZone) {
+    return lowest(
+        node -> !node.id().equals(placement.leader()) && !taken.contains(node.id()),
+        node -> node.follows.size() + (node.zone().equals(leaderZone) ? 1e9 : 0));
+  }
+
+  private @Nullable Member lowest(Predicate<Member> allowed, ToDoubleFunction<Member> cost) {
+    Member best = null;
+    double bestCost = Double.POSITIVE_INFINITY;
+    for (Member node : nodes) {
+      double nodeCost = cost.applyAsDouble(node);
+      if (nodeCost < bestCost && allowed.test(node)) {
+        best = node;
+        bestCost = nodeCost;
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,75 @@
+package io.skerry.controller;
+
+import io.skerry.control.wire.RegionReport;
+import io.skerry.controller.state.Change.Placement;
+import org.jspecify.annotations.Nullable;
+
+/** What the active controller knows of one region. Only the placements are durable. */
+final class Region {
+  final int id;
+  final int topic;
+
+  /** The latest placement, on which further decisions build. */
+  Placement placement;
+
+  /** The committed placement, from which orders follow. */
+  Placement committed;
+
+  /** How many placements are on their way to the log. */
+  int uncommitted;
+
+  /** The highest epoch that any node has reported. */
+  long epoch;
+
+  /** The node that has reported holding {@link #epoch}. */
+  @Nullable Member holder;
+
+  /** Where the region goes back to, after leaving a node that was stopping. */
+  @Nullable Member home;
+
+  /** The tick before which the balancer leaves the region alone. */
+  long restUntil;
+
+  /** The tick before which a failed move is not tried again. */
+  long retryAt;
+
+  /** As of the last survey of its leader, or -1. */
+  long bytesPerSecond = -1;
+
+  long bufferBytes;
+
+  Region(int id, int topic) {
+    this.id = id;
+    this.topic = topic;
+    placement = Placement.none(id);
+    committed = placement;
+  }
+
+  boolean moving() {
+    return placement.move().isPresent();
+  }
+
+  /** Whether a live node takes the region's writes. */
+  boolean served() {
+    return holder != null && holder.up() && holder.reports(id, RegionReport.Phase.LEADING);
+  }
+
+  /** Whether the region is served where it should be, so that a move can start. */
+  boolean atRest() {
+    return !moving() && served() && holder != null && holder.id().equals(placement.leader());
+  }
+
+  /** Takes in one node's word on the region. */
+  void observe(Member member, RegionReport report) {
+    boolean showsEpoch = report.holdsEpoch() || report.phase() == RegionReport.Phase.DEPOSED;
+    if (showsEpoch && report.epoch() > epoch) {
+      epoch = report.epoch();
+      holder = null;
+    }
+    if (report.holdsEpoch() && report.epoch() == epoch) {
+      holder = member;
+    } else if (member.equals(holder)) {
+      holder = null;
+    }
+  }
+}

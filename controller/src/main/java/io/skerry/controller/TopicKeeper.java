@@ -1,0 +1,217 @@
+package io.skerry.controller;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.Session;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which log nodes hold each topic: off drained and dead nodes, across zones, and evenly.
+ * The topic's leader carries out each change one safe step at a time. Nothing here is durable,
+ * since the topics' own configurations show the next controller how far a change has come.
+ */
+final class TopicKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicKeeper.class);
+
+  /** How many topics one node may be copying at once to replace a replica, and to even out. */
+  private static final int MAX_REPAIRS_PER_NODE = 4;
+
+  private static final int MAX_SHIFTS_PER_NODE = 1;
+
+  /** How long a node must have been up before it is given replicas or leaders just to even out. */
+  private static final int STABLE_TICKS = 10 * Ticks.PER_SECOND;
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final long activatedAt;
+
+  /** The voters that each topic is working toward. */
+  private final Map<Integer, List<Member>> goals = new TreeMap<>();
+
+  private final Map<Member, Integer> copying = new HashMap<>();
+  private long nextTransferAt;
+
+  TopicKeeper(Surroundings around, Roster roster) {
+    this.around = around;
+    this.roster = roster;
+    activatedAt = around.ticks().now();
+  }
+
+  void review(Topics topics) {
+    copying.clear();
+    goals.entrySet().removeIf(goal -> !stillWanted(topics, goal.getKey(), goal.getValue()));
+    goals.forEach((topic, goal) -> expect(topics, topic, goal));
+    List<Member> usable = roster.usable(Role.LOG);
+    for (int topic = 0; topic < topics.count(); topic++) {
+      Member leader = topics.leader(topic);
+      if (leader == null || leader.process == null) {
+        continue;
+      }
+      List<Member> goal = goals.get(topic);
+      if (goal == null) {
+        goal = choose(topics, topic, usable);
+        if (goal != null) {
+          LOG.info(
+              "topic {}: changing replicas from {} to {}", topic, topics.voters(topic), ids(goal));
+          goals.put(topic, goal);
+          expect(topics, topic, goal);
+        }
+      }
+      Session session = leader.process.session;
+      if (goal != null) {
+        List<NodeInfo> voters = goal.stream().map(node -> node.record.info()).toList();
+        around
+            .link()
+            .send(leader.address(), new ControlMessage.Reconfigure(session, topic, voters));
+      } else {
+        Member next = betterLeader(topics, topic, leader);
+        if (next != null) {
+          LOG.info("topic {}: asking {} to hand over to {}", topic, leader.id(), next.id());
+          around
+              .link()
+              .send(leader.address(), new ControlMessage.TransferLeader(session, topic, next.id()));
+        }
+      }
+    }
+  }
+
+  private static boolean stillWanted(Topics topics, int topic, List<Member> goal) {
+    List<String> voters = topics.voters(topic);
+    boolean met =
+        voters.size() == goal.size()
+            && voters.containsAll(ids(goal))
+            && topics.learners(topic).isEmpty();
+    return !met && goal.stream().allMatch(node -> node.usable() || voters.contains(node.id()));
+  }
+
+  private void expect(Topics topics, int topic, List<Member> goal) {
+    List<String> voters = topics.voters(topic);
+    for (Member node : goal) {
+      if (!voters.contains(node.id())) {
+        copying.merge(node, 1, Integer::sum);
+        topics.expectReplicas(node.id(), topics.learners(topic).contains(node.id()) ? 0 : 1);
+      }
+    }
+    voters.stream()
+        .filter(id -> !ids(goal).contains(id))
+        .forEach(id -> topics.expectReplicas(id, -1));
+  }
+
+  /** The voters that the topic should have, or null if it should stay as it is. */
+  private @Nullable List<Member> choose(Topics topics, int topic, List<Member> usable) {
+    List<String> voters = topics.voters(topic);
+    List<Member> kept = new ArrayList<>();
+    voters.stream().map(roster::find).filter(Objects::nonNull).forEach(kept::add);
+    if (kept.size() < voters.size() && !overdue(activatedAt)) {
+      return null;
+    }
+    boolean repair = kept.size() < ClusterSpec.REPLICAS;
+    Member outgoing = null;
+    if (!repair) {
+      outgoing = Collections.max(kept, leastWanted(topics, kept));
+      kept.remove(outgoing);
+      repair = outgoing.record.drained() || dead(outgoing);
+    }
+    if (kept.size() != ClusterSpec.REPLICAS - 1) {
+      return kept.size() == ClusterSpec.REPLICAS ? kept : null;
+    }
+    Member incoming = newcomer(topics, topic, kept, usable, repair);
+    if (incoming != null
+        && (repair || (outgoing != null && improves(topics, topic, kept, outgoing, incoming)))) {
+      kept.add(incoming);
+      return kept;
+    } else if (outgoing != null && !topics.learners(topic).isEmpty()) {
+      kept.add(outgoing);
+      return kept;
+    }
+    return null;
+  }
+
+  private Comparator<Member> leastWanted(Topics topics, List<Member> voters) {
+    return Comparator.comparing(this::dead)
+        .thenComparing(node -> node.record.drained())
+        .thenComparing(Member::down)
+        .thenComparing(node -> inZone(voters, node) > 1)
+        .thenComparingInt(topics::replicasOn);
+  }
+
+  private @Nullable Member newcomer(
+      Topics topics, int topic, List<Member> kept, List<Member> usable, boolean repair) {
+    int limit = repair ? MAX_REPAIRS_PER_NODE : MAX_SHIFTS_PER_NODE;
+    // The best node is waited for even when it is busy, so haste never costs a zone.
+    return usable.stream()
+        .filter(node -> !topics.voters(topic).contains(node.id()))
+        .min(
+            Comparator.<Member>comparingLong(node -> inZone(kept, node))
+                .thenComparing(node -> !topics.learners(topic).contains(node.id()))
+                .thenComparingInt(topics::replicasOn))
+        .filter(node -> copying.getOrDefault(node, 0) < limit)
+        .orElse(null);
+  }
+
+  private boolean improves(
+      Topics topics, int topic, List<Member> kept, Member outgoing, Member incoming) {
+    if (topics.inSync(topic).size() < ClusterSpec.REPLICAS || !stable(incoming)) {
+      return false;
+    }
+    long zoneGain = inZone(kept, outgoing) - inZone(kept, incoming);
+    return zoneGain > 0
+        || (zoneGain == 0
+            && around.settings().balance()
+            && topics.replicasOn(outgoing) - topics.replicasOn(incoming) >= 2);
+  }
+
+  /** An in-sync voter that should lead instead, because the leader is leaving or leads too many. */
+  private @Nullable Member betterLeader(Topics topics, int topic, Member leader) {
+    Member next =
+        topics.inSync(topic).stream()
+            .map(roster::find)
+            .filter(node -> node != null && node.usable() && !node.equals(leader))
+            .min(Comparator.comparingInt(topics::ledBy))
+            .orElse(null);
+    if (next == null || leader.record.drained()) {
+      return next;
+    }
+    long now = around.ticks().now();
+    if (!around.settings().balance()
+        || now < nextTransferAt
+        || !stable(next)
+        || topics.ledBy(leader) - topics.ledBy(next) < 2) {
+      return null;
+    }
+    nextTransferAt = now + 2 * Ticks.PER_SECOND;
+    return next;
+  }
+
+  private boolean stable(Member node) {
+    return around.ticks().since(node.presenceChangedAt) > STABLE_TICKS;
+  }
+
+  private boolean dead(Member node) {
+    return node.down() && overdue(node.presenceChangedAt);
+  }
+
+  private boolean overdue(long since) {
+    return around.ticks().since(since) > Ticks.of(around.settings().replaceLogAfter());
+  }
+
+  private static long inZone(List<Member> nodes, Member like) {
+    return nodes.stream().filter(node -> node.zone().equals(like.zone())).count();
+  }
+
+  private static List<String> ids(List<Member> nodes) {
+    return nodes.stream().map(Member::id).toList();
+  }
+}

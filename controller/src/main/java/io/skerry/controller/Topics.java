@@ -1,0 +1,108 @@
+package io.skerry.controller;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply.TopicView;
+import io.skerry.control.wire.TopicStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One look at the topics, put together from what each live log node last said. */
+final class Topics {
+  private final ClusterSpec cluster;
+  private final @Nullable TopicStatus[] newest;
+  private final @Nullable Member[] leaders;
+  private final List<List<String>> waiting = new ArrayList<>();
+  private final Map<String, Integer> replicaCounts = new HashMap<>();
+  private final Map<String, Integer> leadCounts = new HashMap<>();
+
+  Topics(ClusterSpec cluster, Roster roster) {
+    this.cluster = cluster;
+    newest = new TopicStatus[cluster.topics()];
+    leaders = new Member[cluster.topics()];
+    for (int topic = 0; topic < count(); topic++) {
+      waiting.add(new ArrayList<>());
+    }
+    for (Member node : roster.withRole(Role.LOG)) {
+      if (node.up() && node.process != null) {
+        node.process.replicas.forEach(status -> add(node, status));
+      }
+    }
+    for (int topic = 0; topic < count(); topic++) {
+      Stream.concat(voters(topic).stream(), learners(topic).stream())
+          .forEach(id -> replicaCounts.merge(id, 1, Integer::sum));
+      Member leader = leaders[topic];
+      if (leader != null) {
+        leadCounts.merge(leader.id(), 1, Integer::sum);
+      }
+    }
+  }
+
+  int count() {
+    return newest.length;
+  }
+
+  @Nullable Member leader(int topic) {
+    return leaders[topic];
+  }
+
+  List<String> voters(int topic) {
+    TopicStatus status = newest[topic];
+    return status == null ? cluster.founders().get(topic) : status.voters();
+  }
+
+  List<String> learners(int topic) {
+    TopicStatus status = newest[topic];
+    return status == null ? List.of() : status.learners();
+  }
+
+  List<String> inSync(int topic) {
+    TopicStatus status = newest[topic];
+    return status == null || !status.leader() ? List.of() : status.inSync();
+  }
+
+  int replicasOn(Member node) {
+    return replicaCounts.getOrDefault(node.id(), 0);
+  }
+
+  int ledBy(Member node) {
+    return leadCounts.getOrDefault(node.id(), 0);
+  }
+
+  /** Counts a change that has been asked for, so that the next choice takes it into account. */
+  void expectReplicas(String node, int change) {
+    replicaCounts.merge(node, change, Integer::sum);
+  }
+
+  TopicView view(int topic) {
+    TopicStatus status = newest[topic];
+    Member leader = leaders[topic];
+    return new TopicView(
+        topic,
+        leader == null ? "" : leader.id(),
+        voters(topic),
+        inSync(topic),
+        status == null ? 0 : status.retainedBytes(),
+        status == null ? List.of() : status.pinnedBy(),
+        String.join("; ", waiting.get(topic)));
+  }
+
+  private void add(Member node, TopicStatus status) {
+    int topic = status.topic();
+    if (!status.waiting().isEmpty()) {
+      waiting.get(topic).add(node.id() + ": " + status.waiting());
+    }
+    TopicStatus best = newest[topic];
+    // A follower's higher term is no reason to overlook a leader: it may only have been recovering.
+    if (best == null
+        || (status.leader() && !best.leader())
+        || (status.leader() == best.leader() && status.term() > best.term())) {
+      newest[topic] = status;
+      leaders[topic] = status.leader() ? node : null;
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.skerry.controller.state;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.codec.StoredFormat;
+import io.skerry.controller.state.Change.NodeRecord;
+import io.skerry.controller.state.Change.Placement;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The committed changes up to some sequence, and never anything more. */
+public final class ControlState {
+  /** The form of both a log entry and a snapshot. */
+  record Changes(List<Change> changes) {}
+
+  static final StoredFormat<Changes> FORMAT = StoredFormat.of("skerry-control", 1, Changes.class);
+
+  private final Map<String, NodeRecord> nodes = new TreeMap<>();
+  private final Map<Integer, Placement> placements = new TreeMap<>();
+  private long sequence;
+
+  public Collection<NodeRecord> nodes() {
+    return nodes.values();
+  }
+
+  public Collection<Placement> placements() {
+    return placements.values();
+  }
+
+  public long sequence() {
+    return sequence;
+  }
+
+  /**
+   * Applies the next entry, or a snapshot, which replaces every fact since none is ever removed.
+   */
+  void apply(Changes changes, long throughSequence) {
+    Invariant.check(throughSequence > sequence, "the controller's state only moves forward");
+    for (Change change : changes.changes()) {
+      switch (change) {
+        case NodeRecord node -> nodes.put(node.info().id(), node);
+        case Placement placement -> placements.put(placement.region(), placement);
+      }
+    }
+    sequence = throughSequence;
+  }
+
+  Changes snapshot() {
+    List<Change> all = new ArrayList<>(nodes.values());
+    all.addAll(placements.values());
+    return new Changes(all);
+  }
+}
