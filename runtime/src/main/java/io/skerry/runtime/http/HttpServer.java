@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Listens on one port and serves a fixed list of routes on I/O threads of its own. */
+/** Listens on one port and serves a list of routes on I/O threads of its own. */
 public final class HttpServer implements AutoCloseable {
   private static final int MAX_READ_BYTES = 256 << 10;
 
@@ -45,12 +45,12 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private final Options options;
-  private final Router router;
   private final BodyBudget bodyBudget;
   private final EventLoopGroup threads;
   private final Channel listener;
   private final AtomicInteger connections = new AtomicInteger();
   private final AtomicInteger requests = new AtomicInteger();
+  private volatile Router router;
   private volatile boolean closing;
 
   /** Starts to serve. */
@@ -73,6 +73,11 @@ public final class HttpServer implements AutoCloseable {
                   }
                 });
     this.listener = Sockets.listen(bootstrap, options.address());
+  }
+
+  /** Serves these routes from now on. A server that has none answers 503, since it is starting. */
+  public void setRoutes(List<Route> routes) {
+    router = new Router(routes);
   }
 
   public int port() {
@@ -129,6 +134,9 @@ public final class HttpServer implements AutoCloseable {
 
   /** Finds the route and checks the token, or throws the refusal. */
   Route admit(HttpExchange exchange) {
+    if (router.isEmpty()) {
+      throw new HttpException(503, "the node is starting");
+    }
     exchange.parseTarget();
     List<Router.Match> matches;
     try {

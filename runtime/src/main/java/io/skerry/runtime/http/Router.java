@@ -28,6 +28,10 @@ final class Router {
     }
   }
 
+  boolean isEmpty() {
+    return literal.isEmpty() && patterns.isEmpty();
+  }
+
   /** Every route for the path, whatever its methods. */
   List<Match> find(String rawPath) {
     List<Match> exact = literal.get(rawPath);

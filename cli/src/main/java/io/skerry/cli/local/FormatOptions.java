@@ -1,0 +1,86 @@
+package io.skerry.cli.local;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.runtime.StartupException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What is fixed when a cluster is formatted. Left out later, each keeps its stored value. */
+final class FormatOptions {
+  private static final int DEFAULT_REGIONS = 24;
+  private static final int MAX_REGIONS = 1_000_000;
+  private static final int REGIONS_PER_TOPIC = 200;
+
+  @Option(names = "--regions", paramLabel = "N", description = "Regions (default: 24).")
+  @Nullable Integer regions;
+
+  @Option(
+      names = "--topics",
+      paramLabel = "N",
+      description = "Log topics (default: one for each 200 regions).")
+  @Nullable Integer topics;
+
+  @Option(
+      names = "--partition-by",
+      paramLabel = "LABEL[,LABEL]",
+      description = "The labels that choose a series' region (default: all but the metric name).")
+  @Nullable String partitionBy;
+
+  /** Formats the store unless it holds a cluster, which must then agree with these options. */
+  ClusterSpec loadOrFormat(ObjectStore store, Map<String, String> logZones) throws IOException {
+    Optional<ClusterSpec> stored = ClusterSpec.load(store);
+    if (stored.isEmpty()) {
+      plan(logZones).format(store);
+      stored = ClusterSpec.load(store);
+    }
+    ClusterSpec cluster = stored.orElseThrow(() -> new IOException("the store lost a write"));
+    checkSame("--regions", regions, cluster.regions());
+    checkSame("--topics", topics, cluster.topics());
+    checkSame("--partition-by", partitionBy == null ? null : labels(), cluster.partitionBy());
+    return cluster;
+  }
+
+  private ClusterSpec plan(Map<String, String> logZones) {
+    int regionCount = Objects.requireNonNullElse(regions, DEFAULT_REGIONS);
+    if (regionCount < 1 || regionCount > MAX_REGIONS) {
+      throw new StartupException("--regions must be from 1 to " + MAX_REGIONS);
+    }
+    int topicCount =
+        Objects.requireNonNullElse(topics, Math.ceilDiv(regionCount, REGIONS_PER_TOPIC));
+    if (labels().contains("__name__")) {
+      throw new StartupException(
+          "--partition-by cannot use __name__: a row's fields stay together");
+    }
+    try {
+      return ClusterSpec.plan(
+          UUID.randomUUID().toString(), regionCount, topicCount, labels(), logZones);
+    } catch (IllegalArgumentException impossible) {
+      throw new StartupException(String.valueOf(impossible.getMessage()), impossible);
+    }
+  }
+
+  private List<String> labels() {
+    return Stream.of(Objects.requireNonNullElse(partitionBy, "").split(","))
+        .map(String::strip)
+        .filter(label -> !label.isEmpty())
+        .sorted()
+        .distinct()
+        .toList();
+  }
+
+  private static void checkSame(String option, @Nullable Object given, Object stored) {
+    if (given != null && !given.equals(stored)) {
+      throw new StartupException(
+          "the cluster was created with %s %s, which cannot change to %s"
+              .formatted(option, stored, given));
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.skerry.cli.local;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.cli.node.NodeCommand;
+import io.skerry.cli.options.S3Options;
+import io.skerry.runtime.StartupException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code skerry init}. Running it again with the same options changes nothing. */
+@Command(name = "init", description = "Format a new cluster, once, before its nodes start.")
+public final class InitCommand implements Callable<Integer> {
+  @Option(
+      names = "--store",
+      required = true,
+      paramLabel = "STORE",
+      description = "The cluster's object store: a shared directory, or s3://bucket/prefix.")
+  String store;
+
+  @Option(
+      names = "--log-nodes",
+      required = true,
+      split = ",",
+      paramLabel = "NAME[@ZONE]",
+      description = "The first log nodes, three or more.")
+  List<String> logNodes;
+
+  @Mixin FormatOptions format = new FormatOptions();
+  @Mixin S3Options s3 = new S3Options();
+
+  @Override
+  public Integer call() throws IOException {
+    Map<String, String> zones = new TreeMap<>();
+    for (String node : logNodes) {
+      String[] parts = node.strip().split("@", 2);
+      NodeCommand.checkId(parts[0]);
+      if (zones.put(parts[0], parts.length == 2 ? parts[1] : "") != null) {
+        throw new StartupException("--log-nodes names " + parts[0] + " twice");
+      }
+    }
+    ObjectStore objects = s3.create(store);
+    boolean existed = ClusterSpec.load(objects).isPresent();
+    ClusterSpec cluster = format.loadOrFormat(objects, zones);
+    for (List<String> founders : cluster.founders()) {
+      if (!zones.keySet().containsAll(founders)) {
+        throw new StartupException(store + " already holds a cluster, founded by " + founders);
+      }
+    }
+    System.out.printf(
+        "%s cluster %s with %d regions on %d topics%n",
+        existed ? "kept" : "formatted", cluster.id(), cluster.regions(), cluster.topics());
+    return 0;
+  }
+}

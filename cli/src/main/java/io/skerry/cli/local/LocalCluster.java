@@ -1,0 +1,206 @@
+package io.skerry.cli.local;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.cli.admin.ClusterClient;
+import io.skerry.cli.node.NodeFolder;
+import io.skerry.cli.node.RoleOptions;
+import io.skerry.runtime.StartupException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A cluster on this machine, one process a node. {@link #close} may come from any thread. */
+final class LocalCluster implements Closeable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration STOP_TIME = Duration.ofSeconds(5);
+  private static final int NAMES_IN_PROGRESS = 8;
+
+  private final UpOptions options;
+  private final NodeFolder folder;
+  private final Ports ports;
+  private final ClusterClient client;
+  private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
+  private volatile boolean closed;
+
+  /** Takes the directory, and formats the store if it is new. */
+  LocalCluster(UpOptions options) throws IOException {
+    this.options = options;
+    Layout.recall(options.directory, options);
+    options.settle();
+    if (options.common.security.tokens().required() && options.token == null) {
+      throw new StartupException("with --tokens-file, give an admin token as --token too");
+    }
+    client = new ClusterClient(options.token, options.common.security.authority());
+    folder = new NodeFolder(options.directory);
+    if (options.port != 0 && !Ports.isFree(options.port)) {
+      throw new StartupException("port " + options.port + " is in use; choose another --port");
+    }
+    ports = new Ports(options.directory.hashCode(), options.port);
+    format();
+    Layout.save(options.directory, options);
+  }
+
+  private void format() throws IOException {
+    boolean used = false;
+    Map<String, String> logZones = new TreeMap<>();
+    for (int number = 1; number <= options.count(Role.LOG); number++) {
+      String id = LocalNode.id(Role.LOG, number);
+      logZones.put(id, "");
+      // This also finds nodes that were started by hand and are still running.
+      try (NodeFolder log = new NodeFolder(options.directory.resolve(id))) {
+        used |= log.claimed();
+      }
+    }
+    ObjectStore store = options.common.s3.create(options.storeLocation());
+    if (used && ClusterSpec.load(store).isEmpty()) {
+      throw new StartupException(
+          options.directory + " belongs to a cluster that is not in " + options.storeLocation());
+    }
+    options.format.loadOrFormat(store, logZones);
+  }
+
+  /** Starts every node and returns once every region takes writes. */
+  void start() throws IOException, InterruptedException {
+    Files.deleteIfExists(clusterFile());
+    for (RoleOptions role : options.roles()) {
+      for (int number = 1; number <= options.count(role.role()); number++) {
+        boolean chosen = role.role() == Role.GATEWAY && number == 1 && options.port != 0;
+        launch(role, LocalNode.id(role.role(), number), chosen ? options.port : ports.take());
+      }
+    }
+    writeClusterFile();
+    awaitReady();
+  }
+
+  private synchronized void launch(RoleOptions role, String id, int port) throws IOException {
+    checkOpen();
+    nodes.add(LocalNode.start(options, role, id, port, ports.take()));
+  }
+
+  List<LocalNode> nodes() {
+    return nodes;
+  }
+
+  List<LocalNode> nodes(Role role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  /** The first gateway's URL. */
+  String url() {
+    return nodes(Role.GATEWAY).getFirst().url();
+  }
+
+  boolean closed() {
+    return closed;
+  }
+
+  private Path clusterFile() {
+    return options.directory.resolve("cluster.json");
+  }
+
+  private void writeClusterFile() throws IOException {
+    ObjectNode cluster = JsonMapper.shared().createObjectNode();
+    ArrayNode urls = cluster.putArray("urls");
+    nodes(Role.GATEWAY).forEach(gateway -> urls.add(gateway.url()));
+    ArrayNode processes = cluster.putArray("processes");
+    for (LocalNode node : nodes) {
+      ArrayNode command =
+          processes
+              .addObject()
+              .put("role", node.role().label())
+              .put("id", node.id())
+              .put("pid", node.process().pid())
+              .put("url", node.url())
+              .put("dir", node.directory().toString())
+              .put("log", node.log().toString())
+              .putArray("command");
+      node.command().forEach(command::add);
+    }
+    Layout.replace(clusterFile(), cluster.toPrettyString() + "\n");
+  }
+
+  private void awaitReady() throws InterruptedException {
+    List<LocalNode> waiting = new ArrayList<>(nodes);
+    long nextReport = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
+    while (true) {
+      checkOpen();
+      for (LocalNode node : nodes) {
+        if (!node.process().isAlive()) {
+          throw new StartupException(node.describeExit());
+        }
+      }
+      waiting.removeIf(node -> client.isReady(node.url()));
+      String obstacle = waiting.isEmpty() ? regionsNotActive() : describe(waiting);
+      if (obstacle.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - nextReport > 0) {
+        nextReport = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
+        System.err.println(
+            "waiting for " + obstacle + "; see " + options.directory.resolve("logs"));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private static String describe(List<LocalNode> waiting) {
+    List<String> names = waiting.stream().limit(NAMES_IN_PROGRESS).map(LocalNode::id).toList();
+    int more = waiting.size() - names.size();
+    return String.join(", ", names) + (more == 0 ? "" : " and " + more + " more");
+  }
+
+  /** Empty once every region has a leader that takes writes. */
+  private String regionsNotActive() {
+    try {
+      long count =
+          client
+              .get(url() + "/admin/regions")
+              .valueStream()
+              .filter(region -> !region.path("state").asString("").matches("active|moving"))
+              .count();
+      return count == 0 ? "" : count + " regions";
+    } catch (IOException noController) {
+      return "a controller: " + noController.getMessage();
+    }
+  }
+
+  private void checkOpen() {
+    if (closed) {
+      throw new StartupException("stopped before the cluster was ready");
+    }
+  }
+
+  /** Stops every node. None hands over its work, since stopping at any moment loses nothing. */
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    for (LocalNode node : nodes) {
+      node.process().getOutputStream().close();
+    }
+    long deadline = System.nanoTime() + STOP_TIME.toNanos();
+    for (LocalNode node : nodes) {
+      node.process()
+          .onExit()
+          .completeOnTimeout(node.process(), deadline - System.nanoTime(), TimeUnit.NANOSECONDS)
+          .join()
+          .destroyForcibly();
+    }
+    nodes.forEach(node -> node.process().onExit().join());
+    ports.close();
+    folder.close();
+  }
+}

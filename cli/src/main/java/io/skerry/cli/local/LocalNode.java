@@ -1,0 +1,73 @@
+package io.skerry.cli.local;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.cli.node.NodeProcess;
+import io.skerry.cli.node.RoleOptions;
+import io.skerry.cli.options.HostPort;
+import io.skerry.cli.options.Settings;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One running node of a local cluster. {@code command} starts it again. */
+record LocalNode(
+    Role role,
+    String id,
+    String url,
+    Path directory,
+    Path log,
+    List<String> command,
+    Process process) {
+
+  /** A node's name, such as {@code s1}. */
+  static String id(Role role, int number) {
+    return role.label().substring(0, 1) + number;
+  }
+
+  static LocalNode start(UpOptions up, RoleOptions options, String id, int port, int peerPort)
+      throws IOException {
+    Path directory = up.directory.resolve(id);
+    HostPort listen = new HostPort(HostPort.LOOPBACK, port);
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(up.common.jvm.forNode(options));
+    command.addAll(
+        List.of(
+            "-jar", Path.of(System.getProperty("java.class.path")).toAbsolutePath().toString()));
+    command.addAll(List.of(options.role().label(), "--id", id, "--dir", directory.toString()));
+    command.addAll(List.of("--store", up.storeLocation(), "--listen", listen.toString()));
+    command.addAll(List.of("--peer-listen", new HostPort(HostPort.LOOPBACK, peerPort).toString()));
+    command.addAll(Settings.asFlags(options, up.common));
+
+    Path log = Files.createDirectories(up.directory.resolve("logs")).resolve(id + ".log");
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    // Every setting is in the command, so that it means the same to whoever runs it again.
+    builder.environment().keySet().removeIf(name -> name.startsWith("SKERRY_"));
+    builder.environment().put(NodeProcess.TIED_TO_PARENT, "true");
+    String url = up.common.security.scheme() + "://" + listen;
+    return new LocalNode(options.role(), id, url, directory, log, command, builder.start());
+  }
+
+  /** Says how the process ended, with its own reason if it gave one. */
+  String describeExit() {
+    String ending = "%s exited with code %d".formatted(id, process.exitValue());
+    try {
+      String last =
+          new String(Files.readAllBytes(log), StandardCharsets.UTF_8)
+              .lines()
+              .reduce("", (_, line) -> line);
+      if (last.startsWith("skerry: ")) {
+        return ending + last.substring("skerry".length());
+      }
+    } catch (IOException unreadable) {
+      return ending;
+    }
+    return ending + "; see " + log;
+  }
+}

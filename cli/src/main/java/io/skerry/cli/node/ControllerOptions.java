@@ -1,0 +1,79 @@
+package io.skerry.cli.node;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.Role;
+import io.skerry.cli.options.OnOff;
+import io.skerry.cli.options.TimeSpan;
+import io.skerry.controller.ControllerNode;
+import io.skerry.controller.ControllerSettings;
+import io.skerry.runtime.StartupException;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** A controller's settings. Give every controller the same. */
+public final class ControllerOptions implements RoleOptions {
+  private static final ControllerSettings DEFAULTS = ControllerSettings.defaults();
+
+  @Option(
+      names = "--followers",
+      paramLabel = "N",
+      description = "Followers for each region (default: ${DEFAULT-VALUE}).")
+  int followers = DEFAULTS.followers();
+
+  @Option(
+      names = "--balance",
+      paramLabel = "on|off",
+      description = "Move regions to even out load (default: ${DEFAULT-VALUE}).")
+  OnOff balance = new OnOff(DEFAULTS.balance());
+
+  @Option(
+      names = "--failure-timeout",
+      paramLabel = "TIME",
+      description = "The silence after which a node counts as down (default: ${DEFAULT-VALUE}).")
+  TimeSpan failureTimeout = new TimeSpan(DEFAULTS.failureTimeout());
+
+  @Option(
+      names = "--replace-log-after",
+      paramLabel = "TIME",
+      description = "When a dead log node's replicas are rebuilt (default: ${DEFAULT-VALUE}).")
+  TimeSpan replaceLogAfter = new TimeSpan(DEFAULTS.replaceLogAfter());
+
+  @Option(
+      names = "--move-cooldown",
+      paramLabel = "TIME",
+      description = "How long the balancer leaves a moved region (default: ${DEFAULT-VALUE}).")
+  TimeSpan moveCooldown = new TimeSpan(DEFAULTS.moveCooldown());
+
+  public int followers() {
+    return followers;
+  }
+
+  @Override
+  public Role role() {
+    return Role.CONTROLLER;
+  }
+
+  @Override
+  public long heapBytes(boolean small) {
+    return 512L << 20;
+  }
+
+  @Override
+  public void validate() {
+    if (followers < 0) {
+      throw new StartupException("--followers cannot be negative");
+    }
+  }
+
+  @Override
+  public Built build(NodeContext context) {
+    ControllerSettings settings =
+        DEFAULTS
+            .withFollowers(followers)
+            .withBalance(balance.on())
+            .withFailureTimeout(failureTimeout.duration())
+            .withReplaceLogAfter(replaceLogAfter.duration())
+            .withMoveCooldown(moveCooldown.duration());
+    return new Built(new ControllerNode(context, settings), List.of());
+  }
+}

@@ -1,0 +1,15 @@
+package io.skerry.cli.node;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code skerry gateway}. */
+@Command(name = "gateway", description = "Run a gateway, which serves clients.")
+public final class GatewayCommand extends NodeCommand {
+  @Mixin GatewayOptions options = new GatewayOptions();
+
+  @Override
+  RoleOptions roleOptions() {
+    return options;
+  }
+}

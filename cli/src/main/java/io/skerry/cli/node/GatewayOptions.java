@@ -1,0 +1,72 @@
+package io.skerry.cli.node;
+
+import io.skerry.api.write.WriteApi;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.Role;
+import io.skerry.cli.options.ByteSize;
+import io.skerry.cli.options.TimeSpan;
+import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.GatewaySettings;
+import io.skerry.runtime.StartupException;
+import io.skerry.runtime.http.Route;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A gateway's settings. */
+public final class GatewayOptions implements RoleOptions {
+  private static final GatewaySettings DEFAULTS = GatewaySettings.defaults();
+
+  @Option(
+      names = "--gateway-buffer",
+      paramLabel = "SIZE",
+      description = "A gateway's memory for unanswered writes (default: ${DEFAULT-VALUE}).")
+  ByteSize buffer = new ByteSize(DEFAULTS.memoryBytes());
+
+  @Option(
+      names = "--coalesce",
+      paramLabel = "TIME",
+      description = "How long a busy gateway gathers writes (default: ${DEFAULT-VALUE}).")
+  TimeSpan coalesce = new TimeSpan(DEFAULTS.coalesce());
+
+  @Option(
+      names = "--http-threads",
+      paramLabel = "N",
+      description = "A gateway's threads for parsing (default: half the cores, up to 4).")
+  @Nullable Integer httpThreads;
+
+  @Override
+  public Role role() {
+    return Role.GATEWAY;
+  }
+
+  @Override
+  public long heapBytes(boolean small) {
+    return 2 * buffer.bytes() + ((small ? 256L : 1024L) << 20);
+  }
+
+  @Override
+  public void validate() {
+    if (httpThreads != null && httpThreads < 1) {
+      throw new StartupException("--http-threads must be at least 1");
+    }
+  }
+
+  @Override
+  public int httpThreads() {
+    return httpThreads != null
+        ? httpThreads
+        : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  }
+
+  @Override
+  public Built build(NodeContext context) {
+    GatewayNode gateway =
+        new GatewayNode(
+            context, DEFAULTS.withMemoryBytes(buffer.bytes()).withCoalesce(coalesce.duration()));
+    List<Route> routes = new ArrayList<>();
+    routes.addAll(new WriteApi(context, gateway).routes());
+    return new Built(gateway, routes);
+  }
+}

@@ -1,0 +1,62 @@
+package io.skerry.cli.node;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.Role;
+import io.skerry.cli.options.ByteSize;
+import io.skerry.cli.options.TimeSpan;
+import io.skerry.log.LogNode;
+import io.skerry.log.LogSettings;
+import io.skerry.runtime.StartupException;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** A log node's settings. */
+public final class LogOptions implements RoleOptions {
+  private static final LogSettings DEFAULTS = LogSettings.defaults();
+  private static final ByteSize MIN_TOPIC_BUDGET = new ByteSize(64 << 10);
+
+  @Option(
+      names = "--topic-budget",
+      paramLabel = "SIZE",
+      description = "The disk a topic holds before regions must flush (default: ${DEFAULT-VALUE}).")
+  ByteSize topicBudget = new ByteSize(DEFAULTS.topicBudgetBytes());
+
+  @Option(
+      names = "--disk-reserve",
+      paramLabel = "SIZE",
+      description = "Free space that a log node keeps from writes (default: ${DEFAULT-VALUE}).")
+  ByteSize diskReserve = new ByteSize(DEFAULTS.diskReserveBytes());
+
+  @Option(
+      names = "--sync-interval",
+      paramLabel = "TIME",
+      description = "The least time between a log node's syncs (default: ${DEFAULT-VALUE}).")
+  TimeSpan syncInterval = new TimeSpan(DEFAULTS.syncInterval());
+
+  @Override
+  public Role role() {
+    return Role.LOG;
+  }
+
+  @Override
+  public long heapBytes(boolean small) {
+    return (small ? 512L : 1024L) << 20;
+  }
+
+  @Override
+  public void validate() {
+    if (topicBudget.bytes() < MIN_TOPIC_BUDGET.bytes()) {
+      throw new StartupException("--topic-budget must be at least " + MIN_TOPIC_BUDGET);
+    }
+  }
+
+  @Override
+  public Built build(NodeContext context) {
+    LogSettings settings =
+        DEFAULTS
+            .withTopicBudgetBytes(topicBudget.bytes())
+            .withDiskReserveBytes(diskReserve.bytes())
+            .withSyncInterval(syncInterval.duration());
+    return new Built(new LogNode(context, settings), List.of());
+  }
+}

@@ -1,0 +1,158 @@
+package io.skerry.cli.node;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Disk;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.cli.options.HostPort;
+import io.skerry.runtime.NettyLoop;
+import io.skerry.runtime.PrometheusMetrics;
+import io.skerry.runtime.StartupException;
+import io.skerry.runtime.http.HttpLimits;
+import io.skerry.runtime.http.HttpServer;
+import io.skerry.runtime.net.TcpNetwork;
+import io.skerry.runtime.security.Tls;
+import io.skerry.runtime.store.MeteredStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What the four roles' commands share: the options of any node, and building its environment. */
+public abstract class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--id",
+      required = true,
+      paramLabel = "NAME",
+      description = "This node's name: unique in the cluster, and the same at every start.")
+  String id;
+
+  @Option(
+      names = "--store",
+      required = true,
+      paramLabel = "STORE",
+      description = "The cluster's object store: a shared directory, or s3://bucket/prefix.")
+  String store;
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "This node's own directory.")
+  Path directory;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Where to serve HTTP (default: ${DEFAULT-VALUE}).")
+  HostPort listen = new HostPort(HostPort.LOOPBACK, 9400);
+
+  @Option(
+      names = "--peer-listen",
+      paramLabel = "HOST:PORT",
+      description = "Where to listen for other nodes (default: the port after --listen).")
+  @Nullable HostPort peerListen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST[:PORT]",
+      description = "Where other nodes reach this one (default: --peer-listen).")
+  @Nullable String advertise;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Nodes that may fail together share a zone.")
+  String zone = "";
+
+  @Option(names = "--print-jvm-options", hidden = true)
+  boolean printJvmOptions;
+
+  @Mixin CommonOptions common = new CommonOptions();
+
+  abstract RoleOptions roleOptions();
+
+  /** Refuses a node name that could not stand in a file name, a URL or an object key. */
+  public static void checkId(String id) {
+    if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
+      throw new StartupException(
+          "'" + id + "' is not a node name: up to 63 letters, digits, dots, dashes or underscores");
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkId(id);
+    roleOptions().validate();
+    if (printJvmOptions) {
+      common.jvm.forNode(roleOptions()).forEach(System.out::println);
+      return 0;
+    }
+    if (peerListen == null && listen.port() == HostPort.MAX_PORT) {
+      throw new StartupException("no port follows that of --listen, so give --peer-listen");
+    }
+    HostPort peers =
+        peerListen != null ? peerListen : new HostPort(listen.host(), listen.port() + 1);
+    common.security.checkMayListenOn(listen);
+    common.security.checkMayListenOn(peers);
+    NodeInfo self = new NodeInfo(roleOptions().role(), id, advertised(peers), zone);
+    try (NodeFolder folder = new NodeFolder(directory)) {
+      start(self, peers, folder).runUntilStopped();
+    }
+    return 0;
+  }
+
+  private NodeProcess start(NodeInfo self, HostPort peers, NodeFolder folder) throws IOException {
+    Tls tls = common.security.tls();
+    HttpServer.Options serving =
+        new HttpServer.Options(
+            listen.resolve(),
+            roleOptions().httpThreads(),
+            HttpLimits.withBodyBudget(Runtime.getRuntime().maxMemory() / 8),
+            common.security.tokens(),
+            tls == null ? null : tls.server());
+    PrometheusMetrics metrics = new PrometheusMetrics();
+    ObjectStore objects =
+        new MeteredStore(common.s3.open(store), common.uploadBytesPerSecond(), metrics);
+    ClusterSpec cluster =
+        ClusterSpec.load(objects)
+            .orElseThrow(() -> new StartupException(store + " holds no cluster; run skerry init"));
+    Disk disk = folder.claim(cluster.id(), self.role(), id);
+
+    SecureRandom entropy = new SecureRandom();
+    long incarnation = entropy.nextLong(1, Long.MAX_VALUE);
+    NettyLoop loop = new NettyLoop(entropy.nextLong(), NodeProcess::crash);
+    TcpNetwork network =
+        new TcpNetwork(
+            loop,
+            peers.resolve(),
+            new TcpNetwork.Identity(
+                cluster.id(), self.address(), incarnation, common.security.secret(), tls),
+            common.jvm.queueBudgetBytes(),
+            metrics);
+    // Both ports are taken before the node makes itself known, so a failed start disturbs no one.
+    NodeProcess process = new NodeProcess(loop, metrics, serving);
+    NodeDirectory.register(objects, self);
+    process.start(
+        roleOptions(),
+        new NodeContext(self, incarnation, cluster, loop, network, disk, objects, metrics));
+    return process;
+  }
+
+  private Address advertised(HostPort peers) {
+    if (advertise == null && peers.resolve().getAddress().isAnyLocalAddress()) {
+      throw new StartupException("other nodes cannot dial " + peers + ", so give --advertise HOST");
+    }
+    HostPort reached =
+        advertise == null
+            ? peers
+            : HostPort.withDefaultPort("--advertise", advertise, peers.port());
+    return new Address(reached.host(), reached.port());
+  }
+}

@@ -1,0 +1,28 @@
+package io.skerry.cli.node;
+
+import io.skerry.base.cluster.Node;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.Role;
+import io.skerry.runtime.http.Route;
+import java.util.List;
+
+/** The options that belong to one role, and how they build its node. */
+public interface RoleOptions {
+  /** A node's logic, with the endpoints that it adds to {@code /metrics} and {@code /ready}. */
+  record Built(Node node, List<Route> routes) {}
+
+  Role role();
+
+  /** The heap that these settings call for. */
+  long heapBytes(boolean small);
+
+  /** Throws {@link io.skerry.runtime.StartupException} if a value cannot work. */
+  default void validate() {}
+
+  default int httpThreads() {
+    return 1;
+  }
+
+  /** Called on the node's loop. */
+  Built build(NodeContext context);
+}

@@ -1,0 +1,82 @@
+package io.skerry.cli.node;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.Role;
+import io.skerry.cli.options.ByteSize;
+import io.skerry.cli.options.TimeSpan;
+import io.skerry.runtime.StartupException;
+import io.skerry.storage.StorageNode;
+import io.skerry.storage.StorageSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A storage node's settings. */
+public final class StorageOptions implements RoleOptions {
+  private static final StorageSettings DEFAULTS = StorageSettings.defaults();
+  private static final ByteSize MIN_WRITE_BUFFER = new ByteSize(1 << 20);
+
+  @Option(
+      names = "--write-buffer",
+      paramLabel = "SIZE",
+      description = "A storage node's memory for unflushed writes (default: ${DEFAULT-VALUE}).")
+  ByteSize writeBuffer = new ByteSize(DEFAULTS.writeBufferBytes());
+
+  @Option(
+      names = "--cache",
+      paramLabel = "SIZE",
+      description = "A storage node's disk for cached files (default: ${DEFAULT-VALUE}).")
+  ByteSize cache = new ByteSize(DEFAULTS.cacheBytes());
+
+  @Option(
+      names = "--retention",
+      paramLabel = "TIME",
+      description = "Drop points older than this, as in 90d (default: keep everything).")
+  @Nullable TimeSpan retention;
+
+  @Option(
+      names = "--flush-age",
+      paramLabel = "TIME",
+      description = "The longest that a write stays only in the log (default: ${DEFAULT-VALUE}).")
+  TimeSpan flushAge = new TimeSpan(DEFAULTS.flushAge());
+
+  @Option(
+      names = "--deletion-delay",
+      paramLabel = "TIME",
+      description = "How long a replaced file is kept for readers (default: ${DEFAULT-VALUE}).")
+  TimeSpan deletionDelay = new TimeSpan(DEFAULTS.deletionDelay());
+
+  @Override
+  public Role role() {
+    return Role.STORAGE;
+  }
+
+  @Override
+  public long heapBytes(boolean small) {
+    return writeBuffer.bytes() * 3 / 2 + ((small ? 192L : 1024L) << 20);
+  }
+
+  @Override
+  public void validate() {
+    if (writeBuffer.bytes() < MIN_WRITE_BUFFER.bytes()) {
+      throw new StartupException("--write-buffer must be at least " + MIN_WRITE_BUFFER);
+    }
+  }
+
+  @Override
+  public Built build(NodeContext context) {
+    if (writeBuffer.bytes() > Runtime.getRuntime().maxMemory() / 4 * 3) {
+      throw new StartupException("--write-buffer " + writeBuffer + " needs a larger --heap");
+    }
+    StorageSettings settings =
+        DEFAULTS
+            .withWriteBufferBytes(writeBuffer.bytes())
+            .withCacheBytes(cache.bytes())
+            .withFlushAge(flushAge.duration())
+            .withDeletionDelay(deletionDelay.duration());
+    if (retention != null) {
+      settings = settings.withRetention(retention.duration());
+    }
+    return new Built(new StorageNode(context, settings), List.of());
+  }
+}

@@ -1,0 +1,69 @@
+package io.skerry.cli.options;
+
+import io.skerry.base.env.ObjectStore;
+import io.skerry.runtime.StartupException;
+import io.skerry.runtime.store.DirectoryStore;
+import io.skerry.runtime.store.LocalDisk;
+import io.skerry.runtime.store.S3Store;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How to reach a {@code --store} that is on S3. */
+public final class S3Options {
+  private static final String SCHEME = "s3://";
+
+  @Option(
+      names = "--s3-endpoint",
+      paramLabel = "URL",
+      description = "An S3 service other than Amazon's (default: AWS_ENDPOINT_URL).")
+  @Nullable String endpoint;
+
+  @Option(
+      names = "--s3-region",
+      paramLabel = "NAME",
+      description = "The bucket's region (default: AWS_REGION, or us-east-1).")
+  @Nullable String region;
+
+  /** The form of a store's location that means the same from any working directory. */
+  public static String absolute(String store) {
+    if (store.startsWith(SCHEME) && store.length() > SCHEME.length()) {
+      return store;
+    }
+    if (store.contains("://")) {
+      throw new StartupException("--store is a directory or s3://bucket/prefix, not " + store);
+    }
+    return Path.of(store).toAbsolutePath().normalize().toString();
+  }
+
+  /** Opens a store, first making its directory if it is one. */
+  public ObjectStore create(String store) throws IOException {
+    if (!absolute(store).startsWith(SCHEME)) {
+      LocalDisk.createDurably(Path.of(store));
+    }
+    return open(store);
+  }
+
+  /** Opens a store that exists. */
+  public ObjectStore open(String store) throws IOException {
+    if (!absolute(store).startsWith(SCHEME)) {
+      return new DirectoryStore(Path.of(store));
+    }
+    String url = firstSet(endpoint, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL");
+    if (url != null && !url.matches("https?://[\\w.:/\\[\\]-]+")) {
+      throw new StartupException("the S3 endpoint " + url + " is not an http:// or https:// URL");
+    }
+    return S3Store.withLocalKeys(
+        store,
+        url == null ? null : URI.create(url),
+        Objects.requireNonNullElse(
+            firstSet(region, "AWS_REGION", "AWS_DEFAULT_REGION"), "us-east-1"));
+  }
+
+  private static @Nullable String firstSet(@Nullable String flag, String variable, String other) {
+    return flag != null ? flag : System.getenv().getOrDefault(variable, System.getenv(other));
+  }
+}

@@ -1,0 +1,88 @@
+package io.skerry.cli.options;
+
+import io.skerry.runtime.StartupException;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+
+/** Values for options that no flag gives: from the environment, or else from a file. */
+public record Settings(Map<String, String> environment, Properties file)
+    implements CommandLine.IDefaultValueProvider {
+  private static final String CONFIG = "--config";
+
+  /** Teaches a command our value types. Each prints as text that parses back to itself. */
+  public static CommandLine registerTypes(CommandLine command) {
+    return command
+        .registerConverter(ByteSize.class, ByteSize::parse)
+        .registerConverter(TimeSpan.class, TimeSpan::parse)
+        .registerConverter(HostPort.class, HostPort::parse)
+        .registerConverter(OnOff.class, OnOff::parse)
+        .registerConverter(Path.class, text -> Path.of(text).toAbsolutePath().normalize());
+  }
+
+  /** Reads the file, if one is named. One file may serve every role, but no key may be unknown. */
+  public static Settings load(
+      CommandLine root, Map<String, String> environment, List<String> arguments)
+      throws IOException {
+    String name = environment.get(variable(CONFIG));
+    for (int index = 0; index < arguments.size(); index++) {
+      if (arguments.get(index).equals(CONFIG) && index + 1 < arguments.size()) {
+        name = arguments.get(index + 1);
+      } else if (arguments.get(index).startsWith(CONFIG + "=")) {
+        name = arguments.get(index).substring(CONFIG.length() + 1);
+      }
+    }
+    Properties file = new Properties();
+    if (name != null) {
+      file.load(new StringReader(Files.readString(Path.of(name)).replace("\uFEFF", "")));
+    }
+    for (String key : file.stringPropertyNames()) {
+      if (root.getSubcommands().values().stream()
+          .noneMatch(command -> command.getCommandSpec().optionsMap().containsKey("--" + key))) {
+        throw new StartupException(name + ": no command has the option '" + key + "'");
+      }
+    }
+    return new Settings(environment, file);
+  }
+
+  /** The flags that would give another process the values that these groups of options hold. */
+  public static List<String> asFlags(Object... groups) {
+    List<String> flags = new ArrayList<>();
+    for (Object group : groups) {
+      for (OptionSpec option : CommandSpec.forAnnotatedObject(group).options()) {
+        Object value = option.getValue();
+        if (value != null && !(value instanceof Boolean)) {
+          flags.addAll(List.of(option.longestName(), value.toString()));
+        } else if (value instanceof Boolean on && on) {
+          flags.add(option.longestName());
+        }
+      }
+    }
+    return flags;
+  }
+
+  @Override
+  public @Nullable String defaultValue(ArgSpec argument) {
+    if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+      return null;
+    }
+    String name = option.longestName();
+    String value = environment.getOrDefault(variable(name), file.getProperty(name.substring(2)));
+    return value == null ? null : value.strip();
+  }
+
+  private static String variable(String option) {
+    return "SKERRY_" + option.substring(2).replace('-', '_').toUpperCase(Locale.ROOT);
+  }
+}

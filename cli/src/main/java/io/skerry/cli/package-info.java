@@ -1,0 +1,5 @@
+/** The {@code skerry} command. */
+@NullMarked
+package io.skerry.cli;
+
+import org.jspecify.annotations.NullMarked;
