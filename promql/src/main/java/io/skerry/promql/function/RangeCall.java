@@ -1,0 +1,73 @@
+package io.skerry.promql.function;
+
+import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.Row;
+import io.skerry.promql.model.Scalars;
+import io.skerry.series.ScanGuard;
+
+/**
+ * A range function slid along a series. An instant selector is one too: the latest point in the
+ * look-back window.
+ *
+ * @param times when each step is evaluated
+ * @param ends where each step's window ends, after {@code offset} and {@code @}
+ */
+public record RangeCall(
+    RangeFunction function,
+    Grid times,
+    Grid ends,
+    long rangeMillis,
+    Scalars first,
+    Scalars second) {
+  /** Points that a window may hold before each step checks for cancellation. */
+  private static final int LARGE_WINDOW = 256;
+
+  public long minNanos() {
+    return Grid.firstNano(ends.startMillis() - rangeMillis + 1);
+  }
+
+  public long maxNanos() {
+    return Grid.lastNano(ends.endMillis());
+  }
+
+  /** Whether only the newest point between those bounds can matter. */
+  public boolean needsOnlyLatest() {
+    return function.seesStaleMarkers() && ends.startMillis() == ends.endMillis();
+  }
+
+  /** Writes each step's result to {@code out}, using {@code window} as scratch space. */
+  public void evaluate(Samples samples, Window window, double[] out, ScanGuard guard) {
+    long[] nanos = samples.nanos;
+    int size = samples.size;
+    window.nanos = nanos;
+    window.values = samples.values;
+    window.rangeMillis = rangeMillis;
+    int from = 0;
+    int to = 0;
+    for (int step = 0; step < out.length; step++) {
+      long end = ends.at(step);
+      long lastIncluded = Grid.lastNano(end);
+      long lastExcluded = Grid.lastNano(end - rangeMillis);
+      while (to < size && nanos[to] <= lastIncluded) {
+        to++;
+      }
+      while (from < to && nanos[from] <= lastExcluded) {
+        from++;
+      }
+      if (from == to) {
+        out[step] = Row.ABSENT;
+        continue;
+      }
+      if (to - from > LARGE_WINDOW) {
+        guard.check();
+      }
+      window.from = from;
+      window.to = to;
+      window.endMillis = end;
+      window.evaluationMillis = times.at(step);
+      window.firstArgument = first.at(step);
+      window.secondArgument = second.at(step);
+      out[step] = function.apply(window);
+    }
+  }
+}

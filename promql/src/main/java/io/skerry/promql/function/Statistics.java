@@ -1,0 +1,86 @@
+package io.skerry.promql.function;
+
+import java.util.Arrays;
+
+/** Sums, means and quantiles of runs of values. */
+public final class Statistics {
+  /** A power of two, so scaling by it is exact, and small enough that no sum overflows. */
+  static final double SHRINK = 0x1p-64;
+
+  private Statistics() {}
+
+  /** What rounding lost in {@code left + right}; zero unless the sum is finite. */
+  static double roundingError(double left, double right) {
+    double sum = left + right;
+    if (!Double.isFinite(sum)) {
+      return 0;
+    }
+    return Math.abs(left) >= Math.abs(right) ? (left - sum) + right : (right - sum) + left;
+  }
+
+  /** The compensated sum of the values, each multiplied by {@code scale}. */
+  static double sum(double[] values, int from, int to, double scale) {
+    double sum = 0;
+    double lost = 0;
+    for (int i = from; i < to; i++) {
+      double value = values[i] * scale;
+      lost += roundingError(sum, value);
+      sum += value;
+    }
+    return sum + lost;
+  }
+
+  static double mean(double[] values, int from, int to) {
+    double sum = sum(values, from, to, 1);
+    return Double.isFinite(sum)
+        ? sum / (to - from)
+        : sum(values, from, to, SHRINK) / (to - from) / SHRINK;
+  }
+
+  static double variance(double[] values, int from, int to) {
+    double mean = 0;
+    double squares = 0;
+    for (int i = from; i < to; i++) {
+      double deviation = values[i] - mean;
+      mean += deviation / (i - from + 1);
+      squares += deviation * (values[i] - mean);
+    }
+    return squares / (to - from);
+  }
+
+  /** The interpolated quantile, with NaN counted as the smallest value. Reorders the values. */
+  public static double quantile(double fraction, double[] values) {
+    if (!isFraction(fraction)) {
+      return quantileOutOfRange(fraction);
+    }
+    Arrays.sort(values);
+    int nans = 0;
+    while (nans < values.length && Double.isNaN(values[values.length - 1 - nans])) {
+      nans++;
+    }
+    double rank = fraction * (values.length - 1);
+    int lower = (int) rank;
+    int upper = Math.min(values.length - 1, lower + 1);
+    double weight = rank - lower;
+    return lower < nans
+        ? Double.NaN
+        : values[lower - nans] * (1 - weight) + values[upper - nans] * weight;
+  }
+
+  public static boolean isFraction(double value) {
+    return value >= 0 && value <= 1;
+  }
+
+  static double quantileOutOfRange(double fraction) {
+    return Double.isNaN(fraction) ? Double.NaN : Math.copySign(Double.POSITIVE_INFINITY, fraction);
+  }
+
+  static double medianAbsoluteDeviation(double[] values) {
+    double median = quantile(0.5, values);
+    if (Double.isNaN(values[values.length - 1])) {
+      return Double.NaN;
+    }
+    Arrays.setAll(values, i -> Math.abs(values[i] - median));
+    return quantile(0.5, values);
+  }
+}

@@ -1,0 +1,42 @@
+package io.skerry.promql.function;
+
+import io.skerry.promql.model.Grid;
+import java.util.Arrays;
+
+/** The points {@code [from, to)} of a series that one step of a range function sees; never none. */
+public final class Window {
+  long[] nanos = new long[0];
+  double[] values = new double[0];
+  int from;
+  int to;
+  long endMillis;
+  long rangeMillis;
+  long evaluationMillis;
+  double firstArgument;
+  double secondArgument;
+
+  int count() {
+    return to - from;
+  }
+
+  double first() {
+    return values[from];
+  }
+
+  double last() {
+    return values[to - 1];
+  }
+
+  double epochSeconds(int index) {
+    long millis = Grid.toMillis(nanos[index]);
+    return millis / 1e3 + Grid.secondsBetween(millis, nanos[index]);
+  }
+
+  double secondsBetween(int earlier, int later) {
+    return (nanos[later] - nanos[earlier]) / 1e9;
+  }
+
+  double[] copyValues() {
+    return Arrays.copyOfRange(values, from, to);
+  }
+}

@@ -1,0 +1,55 @@
+package io.skerry.promql.model;
+
+import io.skerry.series.ScanGuard;
+
+/** One query's share of memory, and the flag that stops its work. Thread-safe. */
+public final class QueryBudget implements ScanGuard, AutoCloseable {
+  private final QueryMemory memory;
+  private long reservedBytes;
+  private volatile boolean closed;
+
+  QueryBudget(QueryMemory memory) {
+    this.memory = memory;
+  }
+
+  @Override
+  public void check() {
+    if (closed) {
+      throw new QueryException(QueryException.Kind.CANCELLED, "the query was cancelled");
+    }
+  }
+
+  /** Accounts for memory about to be allocated, or throws. */
+  public synchronized void reserve(long bytes) {
+    check();
+    if (reservedBytes + bytes > memory.queryBytesMax()) {
+      throw QueryException.execution(
+          "the query needs more than its %d MiB of memory: select fewer series, aggregate, or use a larger step"
+              .formatted(memory.queryBytesMax() >> 20));
+    }
+    if (!memory.tryTake(bytes, reservedBytes + bytes)) {
+      throw new QueryException(
+          QueryException.Kind.UNAVAILABLE, "other queries are using all the query memory");
+    }
+    reservedBytes += bytes;
+  }
+
+  public synchronized void release(long bytes) {
+    long released = Math.min(bytes, reservedBytes);
+    reservedBytes -= released;
+    memory.giveBack(released);
+  }
+
+  /** A new array, accounted for. */
+  public double[] doubles(long count) {
+    reserve(16 + Double.BYTES * count);
+    return new double[Math.toIntExact(count)];
+  }
+
+  /** Returns all the memory and stops whatever work remains. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    release(reservedBytes);
+  }
+}

@@ -1,0 +1,45 @@
+package io.skerry.promql.model;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The memory that all the queries of one process share. Thread-safe. */
+public final class QueryMemory {
+  /** Kept back from large queries, so that they cannot starve small ones. */
+  private static final int HEADROOM_DIVISOR = 4;
+
+  private static final long SMALL_QUERY_BYTES = 1 << 20;
+
+  private final long totalBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  public QueryMemory(long totalBytes) {
+    this.totalBytes = totalBytes;
+  }
+
+  /** One query may use half of the total. */
+  public long queryBytesMax() {
+    return totalBytes / 2;
+  }
+
+  public long usedBytes() {
+    return usedBytes.get();
+  }
+
+  public QueryBudget newBudget() {
+    return new QueryBudget(this);
+  }
+
+  boolean tryTake(long bytes, long queryBytes) {
+    long ceiling =
+        totalBytes - (queryBytes > SMALL_QUERY_BYTES ? totalBytes / HEADROOM_DIVISOR : 0);
+    if (usedBytes.addAndGet(bytes) > ceiling) {
+      usedBytes.addAndGet(-bytes);
+      return false;
+    }
+    return true;
+  }
+
+  void giveBack(long bytes) {
+    usedBytes.addAndGet(-bytes);
+  }
+}

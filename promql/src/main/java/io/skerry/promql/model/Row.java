@@ -1,0 +1,41 @@
+package io.skerry.promql.model;
+
+import io.skerry.series.Labels;
+import io.skerry.series.Points;
+import java.util.Arrays;
+
+/**
+ * One series of an instant vector, with a value or {@link #ABSENT} for each step of a grid.
+ *
+ * @param dropName whether {@code __name__} is to be removed from the final result. Until then it
+ *     keeps series apart, so no node needs to know what series the others hold.
+ */
+public record Row(Labels labels, boolean dropName, double[] values) {
+  /** No value at this step. It is the stale marker, which arithmetic never produces. */
+  public static final double ABSENT = Double.longBitsToDouble(Points.STALE_BITS);
+
+  public static boolean present(double value) {
+    return Double.doubleToRawLongBits(value) != Points.STALE_BITS;
+  }
+
+  public static boolean anyPresent(double[] values) {
+    for (double value : values) {
+      if (present(value)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A row with no values yet. */
+  public static Row empty(Labels labels, boolean dropName, int steps, QueryBudget budget) {
+    budget.reserve(64 + 8L * labels.size());
+    double[] values = budget.doubles(steps);
+    Arrays.fill(values, ABSENT);
+    return new Row(labels, dropName, values);
+  }
+
+  public Row withLabels(Labels newLabels, boolean newDropName) {
+    return new Row(newLabels, newDropName, values);
+  }
+}

@@ -1,0 +1,93 @@
+package io.skerry.promql.pipeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.promql.model.Grouping;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.series.ByteKeyTable;
+import io.skerry.series.LabelKeys;
+import io.skerry.series.Labels;
+import io.skerry.series.SeriesKey;
+import java.util.Arrays;
+
+/** Numbers the groups that stored series fall into, working on their key bytes alone. */
+final class GroupFinder {
+  private final boolean without;
+  private final boolean keepsMetric;
+  private final byte[][] names;
+  private final QueryBudget budget;
+
+  /** Each entry is the metric name with its length, empty unless kept, then the kept labels. */
+  private final ByteKeyTable table = new ByteKeyTable();
+
+  private final ByteWriter scratch = new ByteWriter();
+  private String scratchMetric = "";
+  private int scratchMetricEnd;
+
+  GroupFinder(Grouping grouping, QueryBudget budget) {
+    this.budget = budget;
+    without = grouping.without();
+    keepsMetric = grouping.keeps(Labels.METRIC_NAME);
+    names =
+        grouping.names().stream()
+            .distinct()
+            .map(name -> name.getBytes(UTF_8))
+            .toArray(byte[][]::new);
+    startWith("");
+  }
+
+  int size() {
+    return table.size();
+  }
+
+  int find(SeriesKey key) {
+    if (names.length == 0 && !without && table.size() == 1) {
+      return 0;
+    }
+    if (keepsMetric && !key.metric().equals(scratchMetric)) {
+      startWith(key.metric());
+    }
+    scratch.setSize(scratchMetricEnd);
+    byte[] bytes = key.bytes();
+    int position = key.offset();
+    int unseen = without ? Integer.MAX_VALUE : names.length;
+    while (unseen > 0 && position < key.offset() + key.length()) {
+      long name = LabelKeys.spanAt(bytes, position);
+      int end = LabelKeys.end(LabelKeys.spanAt(bytes, LabelKeys.end(name)));
+      if (isNamed(bytes, name) != without) {
+        scratch.write(bytes, position, end - position);
+        unseen--;
+      }
+      position = end;
+    }
+    int known = table.size();
+    int group = table.intern(scratch.array(), 0, scratch.size());
+    if (group == known) {
+      budget.reserve(128 + 3L * scratch.size());
+    }
+    return group;
+  }
+
+  Partial partial(int group, double[] state) {
+    long metric = LabelKeys.spanAt(table.arena(), table.start(group));
+    byte[] key = Arrays.copyOfRange(table.arena(), LabelKeys.end(metric), table.end(group));
+    return new Partial(LabelKeys.text(table.arena(), metric), key, Partial.NO_NANOS, state);
+  }
+
+  private boolean isNamed(byte[] bytes, long name) {
+    for (byte[] candidate : names) {
+      if (LabelKeys.spanEquals(bytes, name, candidate)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void startWith(String metric) {
+    scratch.reset();
+    scratch.writeString(metric);
+    scratchMetric = metric;
+    scratchMetricEnd = scratch.size();
+  }
+}

@@ -1,0 +1,54 @@
+package io.skerry.promql.pipeline;
+
+import io.skerry.base.codec.Tag;
+import io.skerry.promql.function.RangeCall;
+import io.skerry.promql.model.Aggregator;
+import io.skerry.promql.model.Grouping;
+import io.skerry.promql.model.Scalars;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What is done to each selected series, and what is sent back. Travels to storage nodes. */
+public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
+  /** What a pipeline yields. */
+  public sealed interface Output {}
+
+  /** The points that the source would read, with no function applied. */
+  @Tag(1)
+  public record RawPoints() implements Output {}
+
+  /** Each series that has a value. */
+  @Tag(2)
+  public record EachSeries() implements Output {}
+
+  /** A partial aggregate of each group. */
+  @Tag(3)
+  public record Aggregation(Aggregator aggregator, Grouping grouping, Scalars parameter)
+      implements Output {}
+
+  public static Pipeline of(RangeCall source) {
+    return new Pipeline(source, List.of(), new EachSeries());
+  }
+
+  public Pipeline then(Stage stage) {
+    return new Pipeline(source, Stream.concat(stages.stream(), Stream.of(stage)).toList(), output);
+  }
+
+  public Pipeline yielding(Output newOutput) {
+    return new Pipeline(source, stages, newOutput);
+  }
+
+  public boolean dropsName() {
+    return source.function().dropsName() || stages.stream().anyMatch(Stage::dropsName);
+  }
+
+  /** The number of values that each series has after the last stage. */
+  public int steps() {
+    int steps = source.times().count();
+    for (Stage stage : stages) {
+      steps =
+          stage instanceof Stage.OverSubquery subquery ? subquery.call().times().count() : steps;
+    }
+    return steps;
+  }
+}

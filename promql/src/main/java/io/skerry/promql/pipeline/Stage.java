@@ -1,0 +1,89 @@
+package io.skerry.promql.pipeline;
+
+import io.skerry.base.codec.Tag;
+import io.skerry.promql.function.RangeCall;
+import io.skerry.promql.function.Samples;
+import io.skerry.promql.function.ValueFunction;
+import io.skerry.promql.function.Window;
+import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.Operator;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.Row;
+import io.skerry.promql.model.Scalars;
+import java.util.function.UnaryOperator;
+
+/** One step of a pipeline: a change to a series' values that depends on no other series. */
+public sealed interface Stage {
+  boolean dropsName();
+
+  /** Makes the function that does it, for one thread. Its result may be reused by its next call. */
+  UnaryOperator<double[]> start(QueryBudget budget);
+
+  /** A function of each value. */
+  @Tag(1)
+  record Transform(ValueFunction function, Scalars first, Scalars second) implements Stage {
+    @Override
+    public boolean dropsName() {
+      return true;
+    }
+
+    @Override
+    public UnaryOperator<double[]> start(QueryBudget budget) {
+      return values -> {
+        for (int step = 0; step < values.length; step++) {
+          if (Row.present(values[step])) {
+            values[step] = function.apply(values[step], first.at(step), second.at(step));
+          }
+        }
+        return values;
+      };
+    }
+  }
+
+  /** A binary operator whose other side is a scalar. */
+  @Tag(2)
+  record WithScalar(Operator operator, boolean returnBool, boolean scalarOnLeft, Scalars scalar)
+      implements Stage {
+    @Override
+    public boolean dropsName() {
+      return !operator.isComparison() || returnBool;
+    }
+
+    @Override
+    public UnaryOperator<double[]> start(QueryBudget budget) {
+      return values -> {
+        for (int step = 0; step < values.length; step++) {
+          double value = values[step];
+          if (Row.present(value)) {
+            values[step] =
+                scalarOnLeft
+                    ? operator.applyOrFilter(scalar.at(step), value, returnBool, value)
+                    : operator.applyOrFilter(value, scalar.at(step), returnBool, value);
+          }
+        }
+        return values;
+      };
+    }
+  }
+
+  /** A range function of a subquery, whose values so far are at {@code innerTimes}. */
+  @Tag(3)
+  record OverSubquery(Grid innerTimes, RangeCall call) implements Stage {
+    @Override
+    public boolean dropsName() {
+      return call.function().dropsName();
+    }
+
+    @Override
+    public UnaryOperator<double[]> start(QueryBudget budget) {
+      budget.reserve(16L * innerTimes.count());
+      var samples = new Samples();
+      var window = new Window();
+      double[] out = budget.doubles(call.times().count());
+      return values -> {
+        call.evaluate(samples.load(innerTimes, values), window, out, budget);
+        return out;
+      };
+    }
+  }
+}

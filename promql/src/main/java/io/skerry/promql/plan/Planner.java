@@ -1,0 +1,279 @@
+package io.skerry.promql.plan;
+
+import io.skerry.promql.function.RangeCall;
+import io.skerry.promql.function.RangeFunction;
+import io.skerry.promql.function.ValueFunction;
+import io.skerry.promql.model.Aggregator;
+import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.Grouping;
+import io.skerry.promql.model.Notes;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.Row;
+import io.skerry.promql.model.Scalars;
+import io.skerry.promql.pipeline.FinalAggregation;
+import io.skerry.promql.pipeline.Fragment;
+import io.skerry.promql.pipeline.Partial;
+import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.promql.pipeline.Stage;
+import io.skerry.promql.syntax.Expr;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.promql.vector.Join;
+import io.skerry.series.Labels;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/**
+ * Plans one query. It pushes as much as it can into fragments: each selector, the per-series
+ * functions and operators above it, and the first aggregation above those.
+ */
+public final class Planner {
+  /** How far back an instant selector looks for a point, unless the query says otherwise. */
+  public static final long LOOKBACK_DEFAULT_MILLIS = 300_000;
+
+  private final long lookbackMillis;
+  private final boolean pushDown;
+  private final QueryBudget budget;
+  private final Notes notes;
+  private final List<Fragment> fragments = new ArrayList<>();
+  private final RangePlanner ranges = new RangePlanner(this);
+  private final ScalarPlanner scalars;
+  private final CallPlanner calls;
+
+  /**
+   * Starts planning.
+   *
+   * @param pushDown false to leave all but the selectors to the gateway, as a reference for tests
+   */
+  public Planner(
+      QueryTimes times, long lookbackMillis, boolean pushDown, QueryBudget budget, Notes notes) {
+    this.notes = notes;
+    this.lookbackMillis = lookbackMillis;
+    this.pushDown = pushDown;
+    this.budget = budget;
+    scalars = new ScalarPlanner(this, times, budget);
+    calls = new CallPlanner(this, ranges, scalars, times);
+  }
+
+  /** What must be fetched for the plans made so far, in the order of {@link Run#outputs}. */
+  public List<Fragment> fragments() {
+    return fragments;
+  }
+
+  public Function<Run, List<Row>> planVector(Expr expr, Grid times) {
+    return rows(vector(expr, times));
+  }
+
+  public ScalarPlan planScalar(Expr expr, Grid times) {
+    return scalars.plan(expr, times);
+  }
+
+  public Function<Run, List<Result.Series>> planRange(Expr expr, Grid time) {
+    return ranges.result(expr, time);
+  }
+
+  VectorPlan vector(Expr expr, Grid times) {
+    if (ValueType.of(expr) != ValueType.INSTANT_VECTOR) {
+      throw ValueType.INSTANT_VECTOR.mismatch(expr);
+    }
+    return switch (expr) {
+      case Expr.Selector selector -> latest(selector, RangeFunction.LATEST, times);
+      case Expr.Call call -> calls.plan(call, times);
+      case Expr.Aggregate aggregate -> aggregate(aggregate, times);
+      case Expr.Binary binary -> binary(binary, times);
+      case Expr.Negation(Expr operand) ->
+          transform(
+              vector(operand, times), ValueFunction.NEGATE, ScalarPlan.UNUSED, ScalarPlan.UNUSED);
+      default -> throw new IllegalStateException("not a vector: " + expr);
+    };
+  }
+
+  VectorPlan latest(Expr.Selector selector, RangeFunction function, Grid times) {
+    var source =
+        new RangeCall(
+            function,
+            times,
+            selector.shift().apply(times),
+            lookbackMillis,
+            Scalars.UNUSED,
+            Scalars.UNUSED);
+    return new VectorPlan.Pushed(new Fragment(selector.matchers(), Pipeline.of(source)));
+  }
+
+  VectorPlan transform(
+      VectorPlan input, ValueFunction function, ScalarPlan first, ScalarPlan second) {
+    return addStage(input, first, second, (a, b) -> new Stage.Transform(function, a, b));
+  }
+
+  /** Adds a per-series step: to the fragment if its scalars are known, else on the gateway. */
+  VectorPlan addStage(
+      VectorPlan input,
+      ScalarPlan first,
+      ScalarPlan second,
+      BiFunction<Scalars, Scalars, Stage> bind) {
+    if (pushDown
+        && input instanceof VectorPlan.Pushed(Fragment fragment)
+        && first.known() != null
+        && second.known() != null) {
+      Stage stage = bind.apply(first.known(), second.known());
+      return new VectorPlan.Pushed(
+          new Fragment(fragment.matchers(), fragment.pipeline().then(stage)));
+    }
+    var rows = rows(input);
+    return new VectorPlan.Local(
+        run ->
+            runStage(bind.apply(first.evaluate(run), second.evaluate(run)), rows.apply(run), run));
+  }
+
+  /** Ends push-down for this plan. */
+  Function<Run, List<Row>> rows(VectorPlan plan) {
+    return switch (plan) {
+      case VectorPlan.Local local -> local.rows();
+      case VectorPlan.Pushed(Fragment fragment) -> {
+        int output = fetch(fragment);
+        boolean dropName = fragment.pipeline().dropsName();
+        yield run -> {
+          List<Row> rows = new ArrayList<>();
+          for (Partial series : run.outputs().get(output)) {
+            rows.add(new Row(labels(series, run), dropName, series.values()));
+          }
+          rows.sort(Comparator.comparing(Row::labels));
+          return rows;
+        };
+      }
+    };
+  }
+
+  /** Adds a fragment, and returns the index of its output. */
+  int fetch(Fragment fragment) {
+    fragments.add(fragment);
+    return fragments.size() - 1;
+  }
+
+  /** Checks the types in a vector expression whose value is not needed. */
+  void checkOnly(Expr expr) {
+    int needed = fragments.size();
+    vector(expr, Grid.instant(0));
+    fragments.subList(needed, fragments.size()).clear();
+  }
+
+  /** The same quantile argument, which now adds a warning if it is out of range. */
+  ScalarPlan warnUnlessFraction(ScalarPlan fraction) {
+    if (fraction.known() != null) {
+      CallPlanner.checkQuantile(fraction.known(), notes);
+      return fraction;
+    }
+    return new ScalarPlan(
+        null,
+        fraction
+            .compute()
+            .andThen(
+                values -> {
+                  CallPlanner.checkQuantile(values, notes);
+                  return values;
+                }));
+  }
+
+  static Labels labels(Partial series, Run run) {
+    run.budget().reserve(series.labelBytes());
+    return series.labels();
+  }
+
+  Function<Run, List<Row>> aggregateRows(
+      VectorPlan input,
+      Aggregator aggregator,
+      Grouping grouping,
+      ScalarPlan parameter,
+      String valueLabel,
+      Grid times) {
+    BiConsumer<Run, FinalAggregation> feed;
+    if (pushDown
+        && input instanceof VectorPlan.Pushed(Fragment fragment)
+        && parameter.known() != null) {
+      var aggregation = new Pipeline.Aggregation(aggregator, grouping, parameter.known());
+      int output =
+          fetch(new Fragment(fragment.matchers(), fragment.pipeline().yielding(aggregation)));
+      boolean dropName = fragment.pipeline().dropsName();
+      feed =
+          (run, into) ->
+              run.outputs().get(output).forEach(partial -> into.merge(partial, dropName));
+    } else {
+      var rows = rows(input);
+      feed = (run, into) -> rows.apply(run).forEach(into::add);
+    }
+    return run -> {
+      Scalars values = parameter.evaluate(run);
+      checkParameter(aggregator, values, run);
+      var aggregation =
+          new FinalAggregation(
+              new Pipeline.Aggregation(aggregator, grouping, values), times.count(), budget);
+      feed.accept(run, aggregation);
+      return aggregation.finish(valueLabel);
+    };
+  }
+
+  private VectorPlan aggregate(Expr.Aggregate aggregate, Grid times) {
+    ScalarPlan parameter = ScalarPlan.UNUSED;
+    String valueLabel = "";
+    if (aggregate.parameter() != null && aggregate.aggregator() == Aggregator.COUNT_VALUES) {
+      valueLabel = CallPlanner.string(aggregate.parameter());
+      if (valueLabel.isEmpty()) {
+        throw QueryException.badRequest("invalid label name \"\"");
+      }
+    } else if (aggregate.parameter() != null) {
+      parameter = scalars.plan(aggregate.parameter(), times);
+    }
+    VectorPlan input = vector(aggregate.operand(), times);
+    return new VectorPlan.Local(
+        aggregateRows(
+            input, aggregate.aggregator(), aggregate.grouping(), parameter, valueLabel, times));
+  }
+
+  private static void checkParameter(Aggregator aggregator, Scalars parameter, Run run) {
+    if (aggregator == Aggregator.QUANTILE) {
+      CallPlanner.checkQuantile(parameter, run.notes());
+    } else if (Arrays.stream(parameter.values()).anyMatch(Double::isNaN)) {
+      throw QueryException.execution("Parameter value is NaN");
+    }
+  }
+
+  private VectorPlan binary(Expr.Binary binary, Grid times) {
+    boolean scalarOnLeft = ValueType.of(binary.left()) == ValueType.SCALAR;
+    if (scalarOnLeft || ValueType.of(binary.right()) == ValueType.SCALAR) {
+      ScalarPlanner.checkScalarOperand(binary);
+      return addStage(
+          vector(scalarOnLeft ? binary.right() : binary.left(), times),
+          scalars.plan(scalarOnLeft ? binary.left() : binary.right(), times),
+          ScalarPlan.UNUSED,
+          (scalar, _) ->
+              new Stage.WithScalar(binary.operator(), binary.returnBool(), scalarOnLeft, scalar));
+    }
+    var left = planVector(binary.left(), times);
+    var right = planVector(binary.right(), times);
+    return new VectorPlan.Local(
+        run -> Join.evaluate(binary, left.apply(run), right.apply(run), budget));
+  }
+
+  private static List<Row> runStage(Stage stage, List<Row> input, Run run) {
+    UnaryOperator<double[]> function = stage.start(run.budget());
+    List<Row> rows = new ArrayList<>();
+    for (Row row : input) {
+      run.budget().check();
+      double[] values = function.apply(row.values());
+      if (Row.anyPresent(values)) {
+        if (stage instanceof Stage.OverSubquery) {
+          run.budget().reserve(8L * values.length);
+          values = values.clone();
+        }
+        rows.add(new Row(row.labels(), row.dropName() || stage.dropsName(), values));
+      }
+    }
+    return rows;
+  }
+}

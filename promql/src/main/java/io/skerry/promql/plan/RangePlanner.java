@@ -1,0 +1,133 @@
+package io.skerry.promql.plan;
+
+import io.skerry.promql.function.RangeCall;
+import io.skerry.promql.function.RangeFunction;
+import io.skerry.promql.function.Samples;
+import io.skerry.promql.function.Window;
+import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.Row;
+import io.skerry.promql.model.Scalars;
+import io.skerry.promql.pipeline.Fragment;
+import io.skerry.promql.pipeline.Partial;
+import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.promql.pipeline.Stage;
+import io.skerry.promql.syntax.Expr;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Plans range vectors: selectors with a range, subqueries, and the functions over them. */
+final class RangePlanner {
+  private static final long SUBQUERY_STEP_DEFAULT_MILLIS = 60_000;
+  private static final int SUBQUERY_STEPS_MAX = 1_000_000;
+
+  private final Planner planner;
+
+  RangePlanner(Planner planner) {
+    this.planner = planner;
+  }
+
+  VectorPlan call(
+      RangeFunction function, Expr range, ScalarPlan first, ScalarPlan second, Grid times) {
+    if (range instanceof Expr.Subquery subquery) {
+      Grid ends = subquery.shift().apply(times);
+      Grid inner = innerTimes(subquery, ends);
+      return planner.addStage(
+          innerPlan(subquery, inner),
+          first,
+          second,
+          (a, b) ->
+              new Stage.OverSubquery(
+                  inner, new RangeCall(function, times, ends, subquery.rangeMillis(), a, b)));
+    }
+    if (!(range instanceof Expr.RangeSelector selector)) {
+      throw ValueType.RANGE_VECTOR.mismatch(range);
+    }
+    Grid ends = selector.selector().shift().apply(times);
+    BiFunction<Scalars, Scalars, RangeCall> bind =
+        (a, b) -> new RangeCall(function, times, ends, selector.rangeMillis(), a, b);
+    if (first.known() != null && second.known() != null) {
+      var pipeline = Pipeline.of(bind.apply(first.known(), second.known()));
+      return new VectorPlan.Pushed(new Fragment(selector.selector().matchers(), pipeline));
+    }
+    int output = fetchPoints(selector, times);
+    return new VectorPlan.Local(
+        run -> {
+          RangeCall call = bind.apply(first.evaluate(run), second.evaluate(run));
+          List<Row> rows = new ArrayList<>();
+          for (Partial series : run.outputs().get(output)) {
+            Row row =
+                Row.empty(
+                    Planner.labels(series, run), function.dropsName(), times.count(), run.budget());
+            call.evaluate(
+                new Samples().wrap(series.nanos(), series.values()),
+                new Window(),
+                row.values(),
+                run.budget());
+            rows.add(row);
+          }
+          rows.removeIf(row -> !Row.anyPresent(row.values()));
+          return rows;
+        });
+  }
+
+  /** A range vector as a query's whole result. */
+  Function<Run, List<Result.Series>> result(Expr range, Grid time) {
+    if (range instanceof Expr.Subquery subquery) {
+      Grid inner = innerTimes(subquery, subquery.shift().apply(time));
+      var rows = planner.rows(innerPlan(subquery, inner));
+      return run -> Result.Series.of(rows.apply(run), inner, run.budget());
+    }
+    int output = fetchPoints((Expr.RangeSelector) range, time);
+    return run ->
+        run.outputs().get(output).stream()
+            .map(
+                series ->
+                    new Result.Series(
+                        Planner.labels(series, run),
+                        Arrays.stream(series.nanos()).map(Grid::toMillis).toArray(),
+                        series.values()))
+            .toList();
+  }
+
+  private int fetchPoints(Expr.RangeSelector range, Grid times) {
+    Grid ends = range.selector().shift().apply(times);
+    var source =
+        new RangeCall(
+            RangeFunction.LAST_OVER_TIME,
+            times,
+            ends,
+            range.rangeMillis(),
+            Scalars.UNUSED,
+            Scalars.UNUSED);
+    return planner.fetch(
+        new Fragment(
+            range.selector().matchers(), Pipeline.of(source).yielding(new Pipeline.RawPoints())));
+  }
+
+  private VectorPlan innerPlan(Expr.Subquery subquery, Grid inner) {
+    if (inner.count() > 0) {
+      return planner.vector(subquery.inner(), inner);
+    }
+    planner.checkOnly(subquery.inner());
+    return new VectorPlan.Local(_ -> new ArrayList<>());
+  }
+
+  /** The multiples of the subquery's step that fall in any of its windows. */
+  private static Grid innerTimes(Expr.Subquery subquery, Grid ends) {
+    long step = subquery.stepMillis() == 0 ? SUBQUERY_STEP_DEFAULT_MILLIS : subquery.stepMillis();
+    long first = Math.floorDiv(ends.startMillis() - subquery.rangeMillis(), step) + 1;
+    long last = Math.floorDiv(ends.endMillis(), step);
+    if (last - first >= SUBQUERY_STEPS_MAX) {
+      throw QueryException.badRequest(
+          "a subquery has more than " + SUBQUERY_STEPS_MAX + " steps: use a larger step");
+    }
+    if (first * step < -Grid.STORABLE_MILLIS_MAX || last * step > Grid.STORABLE_MILLIS_MAX) {
+      throw QueryException.badRequest("a subquery reaches outside the years 1678 to 2261");
+    }
+    return new Grid(first * step, step, (int) (last - first + 1));
+  }
+}

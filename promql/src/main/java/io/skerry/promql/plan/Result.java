@@ -1,0 +1,54 @@
+package io.skerry.promql.plan;
+
+import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.Row;
+import io.skerry.promql.vector.RowSet;
+import io.skerry.series.Labels;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** A query's answer. */
+public sealed interface Result {
+  record Scalar(long millis, double value) implements Result {}
+
+  record Text(long millis, String value) implements Result {}
+
+  /** Each series has exactly one point. */
+  record Vector(List<Series> series) implements Result {}
+
+  record Matrix(List<Series> series) implements Result {}
+
+  /** One series of an answer, with at least one point. */
+  record Series(Labels labels, long[] millis, double[] values) {
+    /** Finishes rows: removes the names that are due to go, and leaves out absent values. */
+    public static List<Series> of(List<Row> rows, Grid times, QueryBudget budget) {
+      UnaryOperator<Row> finish =
+          row ->
+              row.dropName()
+                  ? row.withLabels(row.labels().without(Labels.METRIC_NAME), false)
+                  : row;
+      List<Series> finished = new ArrayList<>();
+      for (Row row : RowSet.relabel(rows, finish, budget)) {
+        budget.reserve(96 + 16L * times.count());
+        long[] millis = new long[times.count()];
+        double[] values = row.values();
+        int count = 0;
+        for (int step = 0; step < values.length; step++) {
+          if (Row.present(values[step])) {
+            millis[count] = times.at(step);
+            values[count++] = values[step];
+          }
+        }
+        finished.add(
+            count == values.length
+                ? new Series(row.labels(), millis, values)
+                : new Series(
+                    row.labels(), Arrays.copyOf(millis, count), Arrays.copyOf(values, count)));
+      }
+      return finished;
+    }
+  }
+}

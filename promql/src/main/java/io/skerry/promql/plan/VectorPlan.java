@@ -1,0 +1,15 @@
+package io.skerry.promql.plan;
+
+import io.skerry.promql.model.Row;
+import io.skerry.promql.pipeline.Fragment;
+import java.util.List;
+import java.util.function.Function;
+
+/** How to get an instant vector. */
+sealed interface VectorPlan {
+  /** So far a pipeline over one selector. More stages, or an aggregation, can still be added. */
+  record Pushed(Fragment fragment) implements VectorPlan {}
+
+  /** Work for the gateway. Each call yields rows whose arrays the caller may overwrite. */
+  record Local(Function<Run, List<Row>> rows) implements VectorPlan {}
+}

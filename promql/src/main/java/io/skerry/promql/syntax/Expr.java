@@ -1,0 +1,61 @@
+package io.skerry.promql.syntax;
+
+import io.skerry.promql.model.Aggregator;
+import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.Grouping;
+import io.skerry.promql.model.Operator;
+import io.skerry.series.Matcher;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed expression. Durations and {@code @} times are already resolved to milliseconds. */
+public sealed interface Expr {
+  record NumberLiteral(double value) implements Expr {}
+
+  record StringLiteral(String value) implements Expr {}
+
+  record Selector(List<Matcher> matchers, Shift shift) implements Expr {}
+
+  record RangeSelector(Selector selector, long rangeMillis) implements Expr {}
+
+  /** A step of zero asks for the default. */
+  record Subquery(Expr inner, long rangeMillis, long stepMillis, Shift shift) implements Expr {}
+
+  record Call(String function, List<Expr> arguments) implements Expr {}
+
+  record Aggregate(Aggregator aggregator, Grouping grouping, @Nullable Expr parameter, Expr operand)
+      implements Expr {}
+
+  record Negation(Expr operand) implements Expr {}
+
+  record Binary(Operator operator, boolean returnBool, Matching matching, Expr left, Expr right)
+      implements Expr {}
+
+  /** The {@code offset} and {@code @} modifiers. */
+  record Shift(long offsetMillis, @Nullable Long atMillis) {
+    static final Shift NONE = new Shift(0, null);
+
+    /** The times at which data is read when evaluating at the given ones. */
+    public Grid apply(Grid times) {
+      return atMillis == null
+          ? new Grid(times.startMillis() - offsetMillis, times.stepMillis(), times.count())
+          : new Grid(atMillis - offsetMillis, 0, times.count());
+    }
+  }
+
+  /**
+   * How a binary operator pairs series.
+   *
+   * @param included the labels that {@code group_left} or {@code group_right} copies
+   */
+  record Matching(Grouping grouping, Cardinality cardinality, List<String> included) {
+    static final Matching DEFAULT =
+        new Matching(new Grouping(true, List.of()), Cardinality.ONE_TO_ONE, List.of());
+  }
+
+  enum Cardinality {
+    ONE_TO_ONE,
+    MANY_TO_ONE,
+    ONE_TO_MANY
+  }
+}

@@ -1,0 +1,315 @@
+package io.skerry.promql.syntax;
+
+import io.skerry.promql.model.Aggregator;
+import io.skerry.promql.model.Grouping;
+import io.skerry.promql.model.Operator;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.syntax.Lexer.Kind;
+import io.skerry.series.Matcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** A precedence-climbing parser. It checks the grammar; the planner checks the types. */
+public final class Parser {
+  public static final int LENGTH_MAX = 64 * 1024;
+
+  /** Each regular expression is bounded on its own; this bounds their sum. */
+  private static final int REGEX_COUNT_MAX = 256;
+
+  /** What Prometheus has behind feature flags, and Skerry lacks. */
+  private static final Set<String> EXPERIMENTAL =
+      Set.of(
+          "fill",
+          "fill_left",
+          "fill_right",
+          "limit_ratio",
+          "info",
+          "histogram_quantiles",
+          "sort_by_label",
+          "sort_by_label_desc",
+          "start_timestamp");
+
+  private final Lexer lexer;
+  private final TimeParser timeParser;
+  private int regexCount;
+
+  private Parser(String text, QueryTimes times) {
+    if (text.length() > LENGTH_MAX) {
+      throw QueryException.badRequest("the query is longer than " + LENGTH_MAX + " characters");
+    }
+    lexer = new Lexer(text);
+    timeParser = new TimeParser(lexer, times);
+  }
+
+  /**
+   * Parses a query.
+   *
+   * @throws QueryException if the text is not PromQL
+   */
+  public static Expr parse(String text, QueryTimes times) {
+    var parser = new Parser(text, times);
+    Expr expr = parser.expression(0);
+    parser.expectEnd("an operator");
+    return expr;
+  }
+
+  /**
+   * Parses a bare series selector, as in a {@code match[]} parameter.
+   *
+   * @throws QueryException if the text is anything else
+   */
+  public static List<Matcher> parseSelector(String text) {
+    var parser = new Parser(text, QueryTimes.instant(0));
+    if (parser.lexer.peek().kind() != Kind.WORD && !parser.lexer.at("{")) {
+      throw parser.lexer.unexpected("a series selector");
+    }
+    String metric = parser.lexer.at("{") ? "" : parser.lexer.next().text();
+    List<Matcher> matchers = parser.selector(metric).matchers();
+    parser.expectEnd("the end of the series selector");
+    return matchers;
+  }
+
+  private void expectEnd(String expected) {
+    if (lexer.peek().kind() != Kind.END) {
+      throw lexer.unexpected(expected);
+    }
+  }
+
+  private Expr expression(int precedenceMin) {
+    lexer.descend();
+    int levels = 1;
+    Expr left = unary();
+    while (lexer.peek().kind() != Kind.STRING) {
+      Operator operator = Operator.withSymbol(lexer.peek().text());
+      if (operator == null || operator.precedence() < precedenceMin) {
+        break;
+      }
+      lexer.next();
+      if (operator.isComparison() && lexer.at("/")) {
+        throw lexer.error("native histogram operator " + operator.symbol() + "/ is not supported");
+      }
+      lexer.descend();
+      levels++;
+      boolean returnBool = lexer.accept("bool");
+      if (returnBool && !operator.isComparison()) {
+        throw lexer.error("bool modifier can only be used on comparison operators");
+      }
+      Expr.Matching matching = matching(operator);
+      Expr right = expression(operator.precedence() + (operator == Operator.POWER ? 0 : 1));
+      left = new Expr.Binary(operator, returnBool, matching, left, right);
+    }
+    for (; levels > 0; levels--) {
+      lexer.ascend();
+    }
+    return left;
+  }
+
+  private Expr.Matching matching(Operator operator) {
+    Expr.Matching matching = Expr.Matching.DEFAULT;
+    if (lexer.at("on") || lexer.at("ignoring")) {
+      var grouping = new Grouping(lexer.next().text().equalsIgnoreCase("ignoring"), labelList());
+      var cardinality =
+          lexer.accept("group_left")
+              ? Expr.Cardinality.MANY_TO_ONE
+              : lexer.accept("group_right")
+                  ? Expr.Cardinality.ONE_TO_MANY
+                  : Expr.Cardinality.ONE_TO_ONE;
+      boolean grouped = cardinality != Expr.Cardinality.ONE_TO_ONE;
+      if (grouped && operator.isSetOperator()) {
+        throw lexer.error("no grouping allowed for \"" + operator.symbol() + "\" operation");
+      }
+      List<String> included = grouped && lexer.at("(") ? labelList() : List.of();
+      if (!grouping.without() && included.stream().anyMatch(grouping::keeps)) {
+        throw lexer.error("a label must not occur in ON and GROUP clause at once");
+      }
+      matching = new Expr.Matching(grouping, cardinality, included);
+    }
+    return matching;
+  }
+
+  private Expr unary() {
+    if (lexer.accept("-")) {
+      return new Expr.Negation(expression(Operator.POWER.precedence()));
+    }
+    if (lexer.accept("+")) {
+      return expression(Operator.POWER.precedence());
+    }
+    boolean parenthesized = lexer.at("(");
+    Expr expr = primary();
+    if (!parenthesized && expr instanceof Expr.Selector selector) {
+      Expr.Shift shift = shift();
+      expr = new Expr.Selector(selector.matchers(), shift);
+      if (lexer.accept("[")) {
+        long range = timeParser.positiveMillis();
+        if (lexer.at(":")) {
+          return subquery(expr, range);
+        }
+        if (!shift.equals(Expr.Shift.NONE)) {
+          throw lexer.error("no offset or @ modifiers allowed before range");
+        }
+        lexer.expect("]");
+        return new Expr.RangeSelector(new Expr.Selector(selector.matchers(), shift()), range);
+      }
+    } else if (lexer.accept("[")) {
+      return subquery(expr, timeParser.positiveMillis());
+    } else if (lexer.at("offset") || lexer.at("@")) {
+      throw lexer.error("offset and @ modifiers must follow a selector or a subquery");
+    }
+    return expr;
+  }
+
+  private Expr subquery(Expr inner, long rangeMillis) {
+    if (!lexer.accept(":")) {
+      throw lexer.error("ranges only allowed for vector selectors; a subquery is [range:step]");
+    }
+    long step = lexer.at("]") ? 0 : timeParser.positiveMillis();
+    lexer.expect("]");
+    return new Expr.Subquery(inner, rangeMillis, step, shift());
+  }
+
+  private Expr.Shift shift() {
+    Long offset = null;
+    Long at = null;
+    while (true) {
+      if (offset == null && lexer.accept("offset")) {
+        offset = timeParser.offsetMillis();
+      } else if (at == null && lexer.accept("@")) {
+        at = timeParser.atMillis();
+      } else if (lexer.at("anchored") || lexer.at("smoothed")) {
+        throw lexer.error("experimental modifier " + lexer.peek().text() + " is not supported");
+      } else {
+        return new Expr.Shift(offset == null ? 0 : offset, at);
+      }
+    }
+  }
+
+  private Expr primary() {
+    Lexer.Token token = lexer.peek();
+    if (token.kind() == Kind.NUMBER) {
+      return new Expr.NumberLiteral(lexer.next().number());
+    } else if (token.kind() == Kind.STRING) {
+      return new Expr.StringLiteral(lexer.next().text());
+    } else if (lexer.accept("inf")) {
+      return new Expr.NumberLiteral(Double.POSITIVE_INFINITY);
+    } else if (lexer.accept("nan")) {
+      return new Expr.NumberLiteral(Double.NaN);
+    } else if (token.kind() == Kind.WORD) {
+      return named(lexer.next());
+    } else if (lexer.at("{")) {
+      return selector("");
+    } else if (!lexer.accept("(")) {
+      throw lexer.unexpected("an expression");
+    }
+    Expr inner = expression(0);
+    lexer.expect(")");
+    return inner;
+  }
+
+  private Expr named(Lexer.Token word) {
+    Aggregator aggregator = Aggregator.named(word.text());
+    if (aggregator != null && (lexer.at("(") || atGrouping())) {
+      return aggregate(aggregator);
+    }
+    if (!lexer.at("(") && !atGrouping()) {
+      return selector(word.text());
+    }
+    if (EXPERIMENTAL.contains(word.text())) {
+      throw lexer.errorAt(
+          word.start(), "experimental function " + word.text() + " is not supported");
+    }
+    return new Expr.Call(word.text(), list("(", ")", () -> expression(0)));
+  }
+
+  private boolean atGrouping() {
+    return lexer.at("by") || lexer.at("without");
+  }
+
+  private Grouping grouping() {
+    return new Grouping(lexer.next().text().equalsIgnoreCase("without"), labelList());
+  }
+
+  private Expr aggregate(Aggregator aggregator) {
+    Grouping grouping = atGrouping() ? grouping() : null;
+    List<Expr> arguments = list("(", ")", () -> expression(0));
+    if (grouping == null) {
+      grouping = atGrouping() ? grouping() : Grouping.ALL_IN_ONE;
+    }
+    int expected = aggregator.hasParameter() ? 2 : 1;
+    if (arguments.size() != expected) {
+      throw lexer.error(
+          "wrong number of arguments for aggregate expression provided, expected %d, got %d"
+              .formatted(expected, arguments.size()));
+    }
+    Expr parameter = aggregator.hasParameter() ? arguments.getFirst() : null;
+    return new Expr.Aggregate(aggregator, grouping, parameter, arguments.getLast());
+  }
+
+  private Expr.Selector selector(String metric) {
+    List<Matcher> matchers = new ArrayList<>();
+    if (lexer.at("{")) {
+      matchers.addAll(list("{", "}", this::matcher));
+    }
+    if (!metric.isEmpty()) {
+      if (matchers.stream().anyMatch(Matcher::onMetricName)) {
+        throw lexer.error("metric name must not be set twice");
+      }
+      matchers.addFirst(Matcher.metric(metric));
+    }
+    if (matchers.stream().allMatch(Matcher::matchesEmpty)) {
+      throw lexer.error("vector selector must contain at least one non-empty matcher");
+    }
+    return new Expr.Selector(matchers, Expr.Shift.NONE);
+  }
+
+  private Matcher matcher() {
+    boolean quoted = lexer.peek().kind() == Kind.STRING;
+    String name = labelName();
+    if (quoted && (lexer.at(",") || lexer.at("}"))) {
+      return Matcher.metric(name);
+    }
+    for (Matcher.Type type : Matcher.Type.values()) {
+      if (lexer.accept(type.symbol())) {
+        if (lexer.peek().kind() != Kind.STRING) {
+          throw lexer.unexpected("a quoted label value");
+        }
+        if (type.symbol().endsWith("~") && ++regexCount > REGEX_COUNT_MAX) {
+          throw lexer.error("more than " + REGEX_COUNT_MAX + " regular expressions");
+        }
+        Lexer.Token value = lexer.next();
+        try {
+          return new Matcher(type, name, value.text());
+        } catch (IllegalArgumentException e) {
+          throw lexer.errorAt(value.start(), String.valueOf(e.getMessage()));
+        }
+      }
+    }
+    throw lexer.unexpected("a label matching operator");
+  }
+
+  private List<String> labelList() {
+    return list("(", ")", this::labelName);
+  }
+
+  private String labelName() {
+    Lexer.Token token = lexer.peek();
+    boolean plain = token.kind() == Kind.WORD && !token.text().contains(":");
+    if (!plain && (token.kind() != Kind.STRING || token.text().isEmpty())) {
+      throw lexer.unexpected("a label name");
+    }
+    return lexer.next().text();
+  }
+
+  private <T> List<T> list(String open, String close, Supplier<T> element) {
+    lexer.expect(open);
+    List<T> elements = new ArrayList<>();
+    while (!lexer.accept(close)) {
+      elements.add(element.get());
+      if (!lexer.accept(",") && !lexer.at(close)) {
+        throw lexer.unexpected("\",\" or \"" + close + '"');
+      }
+    }
+    return elements;
+  }
+}

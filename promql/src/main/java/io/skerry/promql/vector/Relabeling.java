@@ -1,0 +1,109 @@
+package io.skerry.promql.vector;
+
+import com.google.re2j.Pattern;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.Row;
+import io.skerry.series.Labels;
+import io.skerry.series.Regexes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** {@code label_replace} and {@code label_join}. */
+public final class Relabeling {
+  private static final Pattern REFERENCE = Pattern.compile("\\$(?:(\\$)|(\\w+)|\\{(\\w+)\\})");
+
+  private final String target;
+  private final BiFunction<Labels, QueryBudget, @Nullable String> newValue;
+
+  private Relabeling(String target, BiFunction<Labels, QueryBudget, @Nullable String> newValue) {
+    if (target.isEmpty()) {
+      throw QueryException.badRequest("invalid destination label name \"\"");
+    }
+    this.target = target;
+    this.newValue = newValue;
+  }
+
+  public static Relabeling replace(String target, String template, String source, String regex) {
+    Pattern pattern;
+    try {
+      pattern = Regexes.compile(regex);
+    } catch (IllegalArgumentException e) {
+      throw QueryException.badRequest(
+          "invalid regular expression in label_replace(): " + e.getMessage());
+    }
+    List<Piece> pieces = parseTemplate(template, pattern);
+    return new Relabeling(
+        target,
+        (labels, budget) -> {
+          var match = pattern.matcher(labels.get(source));
+          if (!match.matches()) {
+            return null;
+          }
+          return concatenate("", pieces.stream().map(piece -> piece.expand(match)), budget);
+        });
+  }
+
+  public static Relabeling join(String target, String separator, List<String> sources) {
+    return new Relabeling(
+        target,
+        (labels, budget) -> concatenate(separator, sources.stream().map(labels::get), budget));
+  }
+
+  public List<Row> apply(List<Row> rows, QueryBudget budget) {
+    return RowSet.relabel(
+        rows,
+        row -> {
+          String value = newValue.apply(row.labels(), budget);
+          boolean dropName = row.dropName() && !target.equals(Labels.METRIC_NAME);
+          return value == null ? row : row.withLabels(row.labels().with(target, value), dropName);
+        },
+        budget);
+  }
+
+  /** Nested calls can double a value again and again, so each part is paid for as it is added. */
+  private static String concatenate(String separator, Stream<String> parts, QueryBudget budget) {
+    var joined = new StringJoiner(separator);
+    parts.forEachOrdered(
+        part -> {
+          budget.reserve(32 + 2L * (part.length() + separator.length()));
+          joined.add(part);
+        });
+    return joined.toString();
+  }
+
+  /** Literal text followed by a captured group, or by nothing if the group is -1. */
+  private record Piece(String text, int group) {
+    String expand(com.google.re2j.Matcher match) {
+      return group < 0 ? text : text + Objects.requireNonNullElse(match.group(group), "");
+    }
+  }
+
+  /** Go's rules: {@code $1}, {@code ${name}} and {@code $$}; an unknown group is empty. */
+  private static List<Piece> parseTemplate(String template, Pattern pattern) {
+    List<Piece> pieces = new ArrayList<>();
+    var reference = REFERENCE.matcher(template);
+    int position = 0;
+    while (reference.find()) {
+      String text = template.substring(position, reference.start());
+      position = reference.end();
+      if (reference.group(1) != null) {
+        pieces.add(new Piece(text + "$", -1));
+        continue;
+      }
+      String name = reference.group(reference.group(2) != null ? 2 : 3);
+      int group =
+          name.matches("0|[1-9]\\d{0,5}")
+              ? Integer.parseInt(name)
+              : pattern.namedGroups().getOrDefault(name, -1);
+      pieces.add(new Piece(text, group <= pattern.groupCount() ? group : -1));
+    }
+    pieces.add(new Piece(template.substring(position), -1));
+    return pieces;
+  }
+}

@@ -1,0 +1,86 @@
+package io.skerry.promql;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.codec.Codec;
+import io.skerry.promql.model.Notes;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.pipeline.Fragment;
+import io.skerry.promql.pipeline.FragmentRunner;
+import io.skerry.promql.pipeline.Partial;
+import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.promql.plan.Planner;
+import io.skerry.promql.plan.Result;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.series.Labels;
+import io.skerry.series.MemorySnapshot;
+import io.skerry.series.Points;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesSnapshot;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Series in memory, and a way to query them as if they were spread over several nodes. */
+final class TestStore {
+  record Answer(Result result, Notes notes) {}
+
+  private final Map<Labels, TreeMap<Long, Double>> series = new LinkedHashMap<>();
+
+  void add(Labels labels, long millis, double value) {
+    series.computeIfAbsent(labels, _ -> new TreeMap<>()).put(millis * 1_000_000, value);
+  }
+
+  /** Deals the series out to this many snapshots. */
+  List<SeriesSnapshot> shards(int count, Random random) {
+    List<Map<Labels, Points>> shards =
+        Stream.<Map<Labels, Points>>generate(LinkedHashMap::new).limit(count).toList();
+    series.forEach(
+        (labels, values) -> {
+          var points = new Points();
+          values.forEach(points::addFloat);
+          shards.get(random.nextInt(count)).put(labels, points);
+        });
+    return shards.stream().<SeriesSnapshot>map(MemorySnapshot::new).toList();
+  }
+
+  static Query plan(String text, QueryTimes times, boolean pushDown, QueryBudget budget) {
+    return new Query(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, pushDown, budget);
+  }
+
+  static QueryBudget budget() {
+    return new QueryMemory(256 << 20).newBudget();
+  }
+
+  /** Runs a query, with pipelines and partials passing through their wire form. */
+  static Answer run(
+      String text,
+      QueryTimes times,
+      boolean pushDown,
+      List<SeriesSnapshot> shards,
+      QueryBudget budget) {
+    Query query = plan(text, times, pushDown, budget);
+    List<List<Partial>> outputs = new ArrayList<>();
+    for (Fragment fragment : query.fragments()) {
+      List<Partial> output = new ArrayList<>();
+      for (SeriesSnapshot shard : shards) {
+        var runner = new FragmentRunner(overWire(Pipeline.class, fragment.pipeline()), budget);
+        SeriesCursor cursor = shard.open(fragment.selection(), budget);
+        while (cursor.next()) {
+          runner.accept(cursor.key(), cursor.points());
+        }
+        runner.finish().forEach(partial -> output.add(overWire(Partial.class, partial)));
+      }
+      outputs.add(output);
+    }
+    return new Answer(query.finish(outputs), query.notes());
+  }
+
+  private static <T> T overWire(Class<T> type, T value) {
+    return Codec.of(type).decode(Slice.of(Codec.of(type).encode(value)));
+  }
+}
