@@ -1,0 +1,28 @@
+package io.skerry.query;
+
+/**
+ * Limits on reads, for gateways and storage nodes alike.
+ *
+ * @param memoryBytes for all of a process's queries together; one query may use half
+ * @param parallelism how many long scans a storage node runs at once
+ * @param pageBytes the most data in one message
+ * @param sliceWork about how many points a scan reads before it lets others run
+ */
+public record ReadSettings(long memoryBytes, int parallelism, int pageBytes, int sliceWork) {
+  public static ReadSettings defaults() {
+    return new ReadSettings(256 << 20, 4, 256 << 10, 1 << 22);
+  }
+
+  public ReadSettings withMemoryBytes(long bytes) {
+    return new ReadSettings(bytes, parallelism, pageBytes, sliceWork);
+  }
+
+  public ReadSettings withParallelism(int scans) {
+    return new ReadSettings(memoryBytes, scans, pageBytes, sliceWork);
+  }
+
+  /** Tiny pages and slices, so that a simulation with little data still pages and yields. */
+  public static ReadSettings tiny() {
+    return new ReadSettings(64 << 20, 2, 512, 200);
+  }
+}

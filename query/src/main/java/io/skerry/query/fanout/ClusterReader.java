@@ -1,0 +1,113 @@
+package io.skerry.query.fanout;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Metrics;
+import io.skerry.base.env.Network;
+import io.skerry.control.RouteTable;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.query.ReadSettings;
+import io.skerry.query.protocol.ReadMessage;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Starts reads and carries their messages. Lives on a gateway's loop.
+ *
+ * {@snippet :
+ * var request = ReadRequest.of(ReadTask.Export.of(selection), context.cluster(), false);
+ * reader.start(request, memory.newBudget(), listener); // Chunks.readSeries decodes each chunk
+ * }
+ */
+public final class ClusterReader {
+  static final Duration TICK = Duration.ofMillis(250);
+
+  final Loop loop;
+  final RouteTable routes;
+  final ReadSettings settings;
+  final Metrics.Counter retries;
+  private final Network.Channel<ReadMessage> channel;
+  private final Map<Long, NodeScan> scans = new LinkedHashMap<>();
+  private boolean ticking;
+
+  public ClusterReader(NodeContext context, RouteTable routes, ReadSettings settings) {
+    loop = context.loop();
+    this.routes = routes;
+    this.settings = settings;
+    retries =
+        context
+            .metrics()
+            .counter(
+                "skerry_gateway_read_retries_total", "Regions that a read had to ask for again");
+    channel =
+        context
+            .network()
+            .open(
+                ReadMessage.PROTOCOL,
+                new Network.Receiver<>() {
+                  @Override
+                  public void onMessage(Address from, ReadMessage message) {
+                    NodeScan scan = scans.get(message.scan());
+                    if (scan != null) {
+                      scan.onMessage(message);
+                    }
+                  }
+
+                  @Override
+                  public void onDisconnect(Address peer) {
+                    forEachScan(scan -> scan.onDisconnect(peer));
+                  }
+                });
+  }
+
+  /**
+   * Starts a read. It fails by itself only if a region stays unreadable; the caller cancels it at
+   * its own deadline. The listener may be called before this returns.
+   *
+   * @param budget pays for the chunks that the read holds or hands over; the caller closes it
+   */
+  public Read start(ReadRequest request, QueryBudget budget, ReadListener listener) {
+    var read = new Read(this, request, budget, listener);
+    read.dispatch();
+    return read;
+  }
+
+  void send(Address to, ReadMessage message) {
+    channel.send(to, message);
+  }
+
+  void register(long id, NodeScan scan) {
+    scans.put(id, scan);
+    keepTicking();
+  }
+
+  void forget(long id) {
+    scans.remove(id);
+  }
+
+  private void forEachScan(Consumer<NodeScan> action) {
+    for (Long id : List.copyOf(scans.keySet())) {
+      NodeScan scan = scans.get(id);
+      if (scan != null) {
+        action.accept(scan);
+      }
+    }
+  }
+
+  private void keepTicking() {
+    if (!ticking && !scans.isEmpty()) {
+      ticking = true;
+      loop.after(
+          TICK,
+          () -> {
+            ticking = false;
+            forEachScan(NodeScan::onTick);
+            keepTicking();
+          });
+    }
+  }
+}

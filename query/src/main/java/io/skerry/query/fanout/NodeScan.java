@@ -1,0 +1,180 @@
+package io.skerry.query.fanout;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
+import io.skerry.promql.model.QueryException;
+import io.skerry.query.protocol.ReadMessage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A read's request to one node. Unless the read streams, nothing is passed on until the last page
+ * is in, so a scan that breaks leaves no trace and all its regions can be asked for again.
+ */
+final class NodeScan {
+  /** Silence is counted in ticks, so that a gateway which itself stalled blames no node. */
+  private static final int SILENT_TICKS_IF_MOVED = 3;
+
+  private static final int SILENT_TICKS_MAX = 12;
+  private static final int SILENT_TICKS_IF_FATAL = 40;
+
+  private final Read read;
+  private final Address node;
+  private final ReadMessage.Open open;
+
+  /** The regions that this scan still owes. */
+  private final BitSet owed = new BitSet();
+
+  /** Owed regions of which some points have been passed on, so they cannot be asked for again. */
+  private final BitSet halfDelivered = new BitSet();
+
+  private final List<Slice> held = new ArrayList<>();
+  private final List<Slice> chunkPieces = new ArrayList<>();
+  private long heldBytes;
+
+  /** The run that page 0 came from. */
+  private long run;
+
+  private int received;
+  private int limit = ReadMessage.WINDOW_PAGES;
+  private int ticksSincePage;
+  private int silentTicks;
+
+  NodeScan(Read read, Address node, List<Integer> regions) {
+    this.read = read;
+    this.node = node;
+    regions.forEach(owed::set);
+    long id = read.reader.loop.random().nextLong();
+    open =
+        new ReadMessage.Open(
+            id, owed.stream().toArray(), read.request.fromFollowers(), read.request.task());
+    read.reader.register(id, this);
+    read.reader.send(node, open);
+  }
+
+  void onMessage(ReadMessage message) {
+    silentTicks = 0;
+    switch (message) {
+      case ReadMessage.Page page when page.number() == received && isOurs(page.run()) ->
+          onPage(page);
+      case ReadMessage.Failed failed when isOurs(failed.run()) -> {
+        if (failed.kind() == QueryException.Kind.UNAVAILABLE) {
+          abandon(failed.message());
+        } else {
+          read.fail(new QueryException(failed.kind(), failed.message()));
+        }
+      }
+      default -> {}
+    }
+  }
+
+  void onTick() {
+    int patience =
+        !halfDelivered.isEmpty()
+            ? SILENT_TICKS_IF_FATAL
+            : silentTicks > 0 && routedElsewhere() ? SILENT_TICKS_IF_MOVED : SILENT_TICKS_MAX;
+    if (++silentTicks > patience) {
+      abandon("it does not answer");
+    } else if (ticksSincePage++ > 0) {
+      read.reader.send(
+          node,
+          received == 0 ? open : new ReadMessage.Pull(open.scan(), run, received, limit, true));
+    }
+  }
+
+  void onDisconnect(Address peer) {
+    if (peer.equals(node) && halfDelivered.isEmpty()) {
+      abandon("the connection broke");
+    }
+  }
+
+  /** Lets the node send more, if the read has room for it. */
+  void pull() {
+    if (received > 0 && read.hasRoom() && limit < received + ReadMessage.WINDOW_PAGES) {
+      limit = received + ReadMessage.WINDOW_PAGES;
+      read.reader.send(node, new ReadMessage.Pull(open.scan(), run, received, limit, false));
+    }
+  }
+
+  void close() {
+    read.reader.forget(open.scan());
+    read.reader.send(node, new ReadMessage.Close(open.scan()));
+  }
+
+  private boolean isOurs(long otherRun) {
+    return received == 0 || otherRun == run;
+  }
+
+  private boolean routedElsewhere() {
+    return owed.stream().anyMatch(region -> !node.equals(read.reader.routes.leader(region)));
+  }
+
+  private void onPage(ReadMessage.Page page) {
+    run = page.run();
+    received++;
+    ticksSincePage = 0;
+    try {
+      read.budget.reserve(page.bytes().length());
+    } catch (QueryException overBudget) {
+      read.fail(overBudget);
+      return;
+    }
+    heldBytes += page.bytes().length();
+    chunkPieces.add(page.bytes());
+    page.refused().forEach(refusal -> owed.clear(refusal.region()));
+    read.retryRefused(page.refused(), "storage node " + node + " does not lead it");
+    page.chunkEnd().ifPresent(this::onChunk);
+    if (read.over()) {
+      return;
+    }
+    if (!page.last()) {
+      pull();
+      return;
+    }
+    if (page.number() == 0) {
+      read.reader.forget(open.scan());
+    } else {
+      close();
+    }
+    held.forEach(read::deliver);
+    read.onScanEnd(this);
+  }
+
+  private void onChunk(ReadMessage.Progress progress) {
+    Slice chunk = chunkPieces.getFirst();
+    if (chunkPieces.size() > 1) {
+      var joined = new ByteWriter(chunkPieces.stream().mapToInt(Slice::length).sum());
+      chunkPieces.forEach(joined::write);
+      chunk = joined.slice();
+    }
+    chunkPieces.clear();
+    if (!read.request.streaming()) {
+      held.add(chunk);
+      return;
+    }
+    for (int region : progress.finished()) {
+      owed.clear(region);
+      halfDelivered.clear(region);
+    }
+    progress.unfinished().ifPresent(halfDelivered::set);
+    heldBytes = 0;
+    read.deliver(chunk);
+  }
+
+  private void abandon(String reason) {
+    String cause = "storage node " + node + ": " + reason;
+    if (!halfDelivered.isEmpty()) {
+      read.fail(
+          new QueryException(
+              QueryException.Kind.UNAVAILABLE,
+              "region " + halfDelivered.nextSetBit(0) + " was cut short: " + cause));
+      return;
+    }
+    close();
+    read.budget.release(heldBytes);
+    read.retry(owed.stream().boxed().toList(), cause);
+    read.onScanEnd(this);
+  }
+}

@@ -1,0 +1,198 @@
+package io.skerry.query.fanout;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
+import io.skerry.query.protocol.ReadMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read in progress. At any moment each of its regions is in exactly one place: ready to be
+ * asked for, resting before a retry, in one {@link NodeScan}, or answered. That is what makes a
+ * region count once however it moves.
+ */
+public final class Read {
+  /** How long a region may stay unreadable before the read fails. */
+  public static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  /** A streaming read keeps few snapshots pinned, and each of them briefly. */
+  private static final int STREAMING_SCANS_MAX = 8;
+
+  private static final int STREAMING_SCAN_REGIONS_MAX = 32;
+  private static final int OUTSTANDING_PAGES_MAX = 16;
+  private static final long REST_MILLIS_MAX = 200;
+
+  /** Time spent waiting for a slow client, or in a pause, is no reason to give up. */
+  private static final int ATTEMPTS_MIN = 4;
+
+  /** A region's failed attempts so far. */
+  private record Trouble(long sinceNanos, int attempts, Optional<Address> hint) {}
+
+  final ClusterReader reader;
+  final ReadRequest request;
+  final QueryBudget budget;
+  private final ReadListener listener;
+  private final BitSet ready = new BitSet();
+  private final List<NodeScan> scans = new ArrayList<>();
+  private final Map<Integer, Trouble> troubles = new HashMap<>();
+  private int resting;
+  private long outstandingBytes;
+  private boolean over;
+
+  Read(ClusterReader reader, ReadRequest request, QueryBudget budget, ReadListener listener) {
+    this.reader = reader;
+    this.request = request;
+    this.budget = budget;
+    this.listener = listener;
+    Arrays.stream(request.regions()).forEach(ready::set);
+  }
+
+  /** Says that a chunk for which the listener returned false has been dealt with. */
+  public void consumed(Slice chunk) {
+    boolean wasFull = !hasRoom();
+    outstandingBytes -= chunk.length();
+    budget.release(chunk.length());
+    if (wasFull && hasRoom()) {
+      scans.forEach(NodeScan::pull);
+      dispatch();
+    }
+  }
+
+  /** Stops the read on every node. The listener hears nothing more. */
+  public void cancel() {
+    over = true;
+    scans.forEach(NodeScan::close);
+    scans.clear();
+  }
+
+  boolean over() {
+    return over;
+  }
+
+  boolean hasRoom() {
+    return !request.streaming()
+        || outstandingBytes < (long) OUTSTANDING_PAGES_MAX * reader.settings.pageBytes();
+  }
+
+  /** Asks for the regions that are ready, with one scan for each node. */
+  void dispatch() {
+    if (over) {
+      return;
+    }
+    int scansMax =
+        !request.streaming()
+            ? Integer.MAX_VALUE
+            : hasRoom() ? STREAMING_SCANS_MAX - scans.size() : 0;
+    int regionsMax = request.streaming() ? STREAMING_SCAN_REGIONS_MAX : Integer.MAX_VALUE;
+    Map<Address, List<Integer>> byNode = new LinkedHashMap<>();
+    List<Integer> unrouted = new ArrayList<>();
+    for (int region = ready.nextSetBit(0);
+        region >= 0 && scansMax > 0;
+        region = ready.nextSetBit(region + 1)) {
+      Address node = choose(region);
+      List<Integer> regions = node == null ? unrouted : byNode.get(node);
+      if (node != null && regions == null && byNode.size() < scansMax) {
+        regions = new ArrayList<>();
+        byNode.put(node, regions);
+      }
+      if (regions != null && (node == null || regions.size() < regionsMax)) {
+        regions.add(region);
+        ready.clear(region);
+      }
+    }
+    byNode.forEach((node, regions) -> scans.add(new NodeScan(this, node, regions)));
+    retry(unrouted, "it has no leader yet");
+    if (!over && scans.isEmpty() && ready.isEmpty() && resting == 0) {
+      over = true;
+      listener.onComplete();
+    }
+  }
+
+  void deliver(Slice chunk) {
+    if (over || chunk.length() == 0) {
+      return;
+    }
+    if (listener.onChunk(chunk)) {
+      budget.release(chunk.length());
+    } else {
+      outstandingBytes += chunk.length();
+    }
+  }
+
+  void onScanEnd(NodeScan scan) {
+    scans.remove(scan);
+    dispatch();
+  }
+
+  /** Takes back regions for which nothing has been delivered. */
+  void retry(List<Integer> regions, String cause) {
+    retryRefused(
+        regions.stream().map(region -> new ReadMessage.Refusal(region, Optional.empty())).toList(),
+        cause);
+  }
+
+  void retryRefused(List<ReadMessage.Refusal> refusals, String cause) {
+    if (over || refusals.isEmpty()) {
+      return;
+    }
+    long now = reader.loop.nowNanos();
+    int fewestAttempts = Integer.MAX_VALUE;
+    for (ReadMessage.Refusal refusal : refusals) {
+      Trouble before =
+          troubles.getOrDefault(refusal.region(), new Trouble(now, 0, Optional.empty()));
+      if (now - before.sinceNanos > PATIENCE.toNanos() && before.attempts >= ATTEMPTS_MIN) {
+        fail(
+            new QueryException(
+                QueryException.Kind.UNAVAILABLE,
+                "region " + refusal.region() + " cannot be read: " + cause));
+        return;
+      }
+      troubles.put(
+          refusal.region(), new Trouble(before.sinceNanos, before.attempts + 1, refusal.leader()));
+      fewestAttempts = Math.min(fewestAttempts, before.attempts);
+    }
+    reader.retries.add(refusals.size());
+    resting++;
+    long restMillis = Math.min(REST_MILLIS_MAX, 1L << Math.min(fewestAttempts, 10));
+    reader.loop.after(
+        Duration.ofMillis(restMillis),
+        () -> {
+          resting--;
+          refusals.forEach(refusal -> ready.set(refusal.region()));
+          dispatch();
+        });
+  }
+
+  void fail(QueryException failure) {
+    if (!over) {
+      cancel();
+      listener.onFailure(failure);
+    }
+  }
+
+  /** Hints can go round in a circle, so every third attempt goes by the route table instead. */
+  private @Nullable Address choose(int region) {
+    Trouble trouble = troubles.isEmpty() ? null : troubles.get(region);
+    int attempts = trouble == null ? 0 : trouble.attempts;
+    if (request.fromFollowers()) {
+      List<Address> followers = reader.routes.followers(region);
+      int turn = attempts % (followers.size() + 1);
+      if (turn < followers.size()) {
+        return followers.get(turn);
+      }
+    } else if (trouble != null && trouble.hint.isPresent() && attempts % 3 != 0) {
+      return trouble.hint.get();
+    }
+    return reader.routes.leader(region);
+  }
+}

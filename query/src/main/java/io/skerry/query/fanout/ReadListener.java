@@ -1,0 +1,20 @@
+package io.skerry.query.fanout;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.promql.model.QueryException;
+
+/**
+ * Hears a read's answer, on the loop. One of the last two calls ends it, unless it is cancelled.
+ */
+public interface ReadListener {
+  /**
+   * The next part of the answer. A listener that cannot deal with it at once returns false, and
+   * calls {@link Read#consumed} later; the read pauses while too much is outstanding.
+   */
+  boolean onChunk(Slice chunk);
+
+  /** Every region has been answered for exactly once. */
+  void onComplete();
+
+  void onFailure(QueryException failure);
+}

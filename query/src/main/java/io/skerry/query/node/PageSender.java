@@ -1,0 +1,86 @@
+package io.skerry.query.node;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.query.protocol.ReadMessage;
+import io.skerry.query.protocol.ReadMessage.Page;
+import io.skerry.query.protocol.ReadMessage.Progress;
+import io.skerry.query.protocol.ReadMessage.Refusal;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Cuts a run's chunks into pages, and keeps each until the gateway confirms it. */
+final class PageSender {
+  private final long scan;
+  private final long run;
+  private final int pageBytes;
+  private final QueryBudget budget;
+  private final Consumer<ReadMessage> send;
+  private final Deque<Page> unconfirmed = new ArrayDeque<>();
+  private int created;
+  private int sent;
+  private int limit = ReadMessage.WINDOW_PAGES;
+
+  PageSender(long scan, long run, int pageBytes, QueryBudget budget, Consumer<ReadMessage> send) {
+    this.scan = scan;
+    this.run = run;
+    this.pageBytes = pageBytes;
+    this.budget = budget;
+    this.send = send;
+  }
+
+  int created() {
+    return created;
+  }
+
+  /** Whether enough is waiting that scanning further would only use memory. */
+  boolean full() {
+    return unconfirmed.size() >= 2 * ReadMessage.WINDOW_PAGES;
+  }
+
+  void refuse(List<Refusal> refused, boolean last) {
+    unconfirmed.add(new Page(scan, run, created++, refused, Slice.EMPTY, Optional.empty(), last));
+    flush();
+  }
+
+  void add(Slice chunk, Progress progress, boolean last) {
+    int from = 0;
+    do {
+      int length = Math.min(pageBytes, chunk.length() - from);
+      boolean end = from + length == chunk.length();
+      Optional<Progress> chunkEnd = end ? Optional.of(progress) : Optional.empty();
+      unconfirmed.add(
+          new Page(
+              scan, run, created++, List.of(), chunk.slice(from, length), chunkEnd, last && end));
+      from += length;
+    } while (from < chunk.length());
+    flush();
+  }
+
+  void onPull(int received, int newLimit, boolean resend) {
+    while (!unconfirmed.isEmpty() && unconfirmed.element().number() < received) {
+      budget.release(unconfirmed.remove().bytes().length());
+    }
+    limit = Math.max(limit, newLimit);
+    sent = resend ? Math.min(sent, received) : sent;
+    if (!flush() && resend) {
+      send.accept(new ReadMessage.Working(scan));
+    }
+  }
+
+  private boolean flush() {
+    int before = sent;
+    for (Page page : unconfirmed) {
+      if (page.number() >= limit) {
+        break;
+      } else if (page.number() >= sent) {
+        send.accept(page);
+        sent = page.number() + 1;
+      }
+    }
+    return sent > before;
+  }
+}

@@ -1,0 +1,99 @@
+package io.skerry.query.node;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Metrics;
+import io.skerry.base.env.Network;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.QueryMemory;
+import io.skerry.query.ReadSettings;
+import io.skerry.query.protocol.ReadMessage;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Answers gateways' scans on a storage node. Lives on the node's loop. */
+public final class ReadService {
+  static final int SCANS_MAX = 1024;
+  static final int SILENT_SECONDS_MAX = 10;
+  static final int AGE_SECONDS_MAX = 300;
+
+  private final RegionSource regions;
+  private final ScanRun.Shared shared;
+  private final Network.Channel<ReadMessage> channel;
+  private final Map<Long, ScanRun> runs = new LinkedHashMap<>();
+  private final Metrics.Counter started;
+  private final Metrics.Gauge active;
+  private boolean ticking;
+
+  public ReadService(NodeContext context, RegionSource regions, ReadSettings settings) {
+    this.regions = regions;
+    shared =
+        new ScanRun.Shared(
+            context.loop(),
+            settings,
+            new SliceScheduler(settings.parallelism()),
+            new QueryMemory(settings.memoryBytes()));
+    started = context.metrics().counter("skerry_storage_scans_total", "Scans started");
+    active = context.metrics().gauge("skerry_storage_scans", "Scans in progress");
+    channel = context.network().open(ReadMessage.PROTOCOL, this::onMessage);
+  }
+
+  /** The memory that scans hold now. */
+  public long usedBytes() {
+    return shared.memory().usedBytes();
+  }
+
+  private void onMessage(Address from, ReadMessage message) {
+    ScanRun run = runs.get(message.scan());
+    switch (message) {
+      case ReadMessage.Open open when run == null -> open(from, open);
+      case ReadMessage.Open _ when run != null -> run.onPull(0, 0, true);
+      case ReadMessage.Pull pull when run != null && run.token() == pull.run() ->
+          run.onPull(pull.received(), pull.limit(), pull.resend());
+      case ReadMessage.Pull pull ->
+          refuse(from, pull.scan(), pull.run(), "the storage node lost the scan");
+      case ReadMessage.Close _ when run != null -> run.end();
+      default -> {}
+    }
+  }
+
+  private void open(Address from, ReadMessage.Open open) {
+    if (runs.size() >= SCANS_MAX) {
+      refuse(from, open.scan(), 0, "the storage node is running " + SCANS_MAX + " scans");
+      return;
+    }
+    var run =
+        new ScanRun(shared, open, reply -> channel.send(from, reply), () -> forget(open.scan()));
+    runs.put(open.scan(), run);
+    started.increment();
+    active.set(runs.size());
+    keepTicking();
+    regions.pin(open.regions(), open.followerWillDo(), run::onPinned);
+  }
+
+  private void refuse(Address to, long scan, long run, String reason) {
+    channel.send(to, new ReadMessage.Failed(scan, run, QueryException.Kind.UNAVAILABLE, reason));
+  }
+
+  private void forget(long scan) {
+    runs.remove(scan);
+    active.set(runs.size());
+  }
+
+  private void keepTicking() {
+    if (!ticking && !runs.isEmpty()) {
+      ticking = true;
+      shared
+          .loop()
+          .after(
+              Duration.ofSeconds(1),
+              () -> {
+                ticking = false;
+                List.copyOf(runs.values()).forEach(ScanRun::onSecond);
+                keepTicking();
+              });
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.skerry.query.protocol;
+
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.pipeline.Partial;
+import io.skerry.series.Labels;
+import io.skerry.series.Points;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** The contents of answers. A chunk is a run of the entries that belong to its task. */
+public final class Chunks {
+  private Chunks() {}
+
+  /** An entry of {@link ReadTask.Evaluate}. */
+  public static void writePartial(int fragment, Partial partial, ByteWriter out) {
+    out.writeVarInt(fragment);
+    out.writeString(partial.metric());
+    out.writeSized(Slice.of(partial.key()));
+    out.writeVarInt(partial.nanos().length);
+    writeDeltas(partial.nanos(), partial.nanos().length, out);
+    out.writeVarInt(partial.values().length);
+    for (double value : partial.values()) {
+      out.writeLong(Double.doubleToRawLongBits(value));
+    }
+  }
+
+  /** The outputs of each fragment, ready for {@code Query.finish}. */
+  public static List<List<Partial>> readPartials(
+      List<Slice> chunks, int fragments, QueryBudget budget) {
+    List<List<Partial>> outputs =
+        Stream.<List<Partial>>generate(ArrayList::new).limit(fragments).toList();
+    for (Slice chunk : chunks) {
+      for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
+        int fragment = in.readVarInt();
+        String metric = in.readString();
+        byte[] key = in.readSized().toArray();
+        long[] nanos = new long[in.readCount()];
+        readDeltas(nanos, nanos.length, in);
+        double[] values = new double[in.readCount()];
+        for (int i = 0; i < values.length; i++) {
+          values[i] = Double.longBitsToDouble(in.readLong());
+        }
+        var partial = new Partial(metric, key, nanos, values);
+        budget.reserve(partial.heapBytes());
+        outputs.get(fragment).add(partial);
+      }
+    }
+    return outputs;
+  }
+
+  /** An entry of {@link ReadTask.Export}, with the first {@code count} points. */
+  public static void writeSeries(SeriesKey key, Points points, int count, ByteWriter out) {
+    out.writeString(key.metric());
+    out.writeVarInt(key.length());
+    out.write(key.bytes(), key.offset(), key.length());
+    out.writeVarInt(count);
+    writeDeltas(points.timestamps(), count, out);
+    out.write(points.kinds(), 0, count);
+    for (int i = 0; i < count; i++) {
+      if (points.kinds()[i] == Points.STRING) {
+        out.writeString(points.string(i));
+      } else {
+        out.writeLong(points.values()[i]);
+      }
+    }
+  }
+
+  /** The series in one chunk of an export. */
+  public static SeriesCursor readSeries(Slice chunk) {
+    var in = new ByteReader(chunk);
+    var key = new SeriesKey();
+    var points = new Points();
+    return new SeriesCursor() {
+      @Override
+      public boolean next() {
+        if (!in.hasRemaining()) {
+          return false;
+        }
+        String metric = in.readString();
+        int keyLength = in.readCount();
+        key.set(metric, in.array(), in.skip(keyLength), keyLength);
+        readPoints(in, points);
+        return true;
+      }
+
+      @Override
+      public SeriesKey key() {
+        return key;
+      }
+
+      @Override
+      public Points points() {
+        return points;
+      }
+    };
+  }
+
+  /** The distinct entries of {@link ReadTask.ListLabels}, which are plain strings, in order. */
+  public static SortedSet<String> readTexts(List<Slice> chunks, QueryBudget budget) {
+    SortedSet<String> texts = new TreeSet<>(Labels::compareText);
+    for (Slice chunk : chunks) {
+      for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
+        String text = in.readString();
+        if (texts.add(text)) {
+          budget.reserve(80 + text.length());
+        }
+      }
+    }
+    return texts;
+  }
+
+  private static void readPoints(ByteReader in, Points points) {
+    int count = in.readCount();
+    points.reserve(count);
+    points.setSize(count);
+    readDeltas(points.timestamps(), count, in);
+    System.arraycopy(in.array(), in.skip(count), points.kinds(), 0, count);
+    for (int i = 0; i < count; i++) {
+      if (points.kinds()[i] == Points.STRING) {
+        points.setString(i, in.readString());
+      } else {
+        points.values()[i] = in.readLong();
+      }
+    }
+  }
+
+  /** Differences of differences, which take one byte when points are evenly spaced. */
+  private static void writeDeltas(long[] nanos, int count, ByteWriter out) {
+    long previous = 0;
+    long gap = 0;
+    for (int i = 0; i < count; i++) {
+      out.writeSignedVarLong(nanos[i] - previous - gap);
+      gap = i == 0 ? 0 : nanos[i] - previous;
+      previous = nanos[i];
+    }
+  }
+
+  private static void readDeltas(long[] nanos, int count, ByteReader in) {
+    long previous = 0;
+    long gap = 0;
+    for (int i = 0; i < count; i++) {
+      nanos[i] = previous + gap + in.readSignedVarLong();
+      gap = i == 0 ? 0 : nanos[i] - previous;
+      previous = nanos[i];
+    }
+  }
+}

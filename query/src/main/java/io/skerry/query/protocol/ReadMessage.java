@@ -1,0 +1,80 @@
+package io.skerry.query.protocol;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.codec.Tag;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Protocol;
+import io.skerry.promql.model.QueryException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A <em>scan</em> is one request to one node for some regions. Its answer is a numbered run of
+ * pages.
+ *
+ * <p>A repeated {@link Open} can make a node run a scan twice, on different snapshots. So each run
+ * has a random token, and the gateway takes pages of the first run it hears from and of no other.
+ */
+public sealed interface ReadMessage {
+  Protocol<ReadMessage> PROTOCOL = Protocol.of(5, ReadMessage.class);
+
+  /** How many pages a node may send ahead of the gateway's last {@link Pull}. */
+  int WINDOW_PAGES = 4;
+
+  /** Chosen at random by the gateway. */
+  long scan();
+
+  /** Starts a scan, and is repeated until a page arrives. The task is a coded {@link ReadTask}. */
+  @Tag(1)
+  record Open(long scan, int[] regions, boolean followerWillDo, Slice task)
+      implements ReadMessage {}
+
+  /**
+   * Keeps a run alive, confirms the pages before {@code received} and permits those before {@code
+   * limit}.
+   */
+  @Tag(2)
+  record Pull(long scan, long run, int received, int limit, boolean resend)
+      implements ReadMessage {}
+
+  /** Ends a scan. Not needed after an answer of one page, which the node forgets as it sends it. */
+  @Tag(3)
+  record Close(long scan) implements ReadMessage {}
+
+  /** The scan is alive and has nothing new to send. */
+  @Tag(4)
+  record Working(long scan) implements ReadMessage {}
+
+  /**
+   * The next bytes of the answer.
+   *
+   * @param refused regions that this run leaves out; only in page 0
+   * @param chunkEnd present if these bytes complete a chunk, which can be decoded on its own
+   */
+  @Tag(5)
+  record Page(
+      long scan,
+      long run,
+      int number,
+      List<Refusal> refused,
+      Slice bytes,
+      Optional<Progress> chunkEnd,
+      boolean last)
+      implements ReadMessage {}
+
+  @Tag(6)
+  record Failed(long scan, long run, QueryException.Kind kind, String message)
+      implements ReadMessage {}
+
+  record Refusal(int region, Optional<Address> leader) {}
+
+  /**
+   * Where a chunk of an export leaves the scan.
+   *
+   * @param finished regions whose last points are in this chunk or an earlier one
+   * @param unfinished a region with points in this chunk and more to come, if any
+   */
+  record Progress(List<Integer> finished, Optional<Integer> unfinished) {
+    public static final Progress NONE = new Progress(List.of(), Optional.empty());
+  }
+}

@@ -1,0 +1,63 @@
+package io.skerry.query.protocol;
+
+import io.skerry.base.codec.Codec;
+import io.skerry.base.codec.Tag;
+import io.skerry.promql.pipeline.Fragment;
+import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What a storage node is to do with each of its regions. {@link Chunks} decodes the answers. */
+public sealed interface ReadTask {
+  Codec<ReadTask> CODEC = Codec.of(ReadTask.class);
+
+  /** Each region is scanned once for each of these. */
+  List<Filter> filters();
+
+  /** Runs each pipeline on the series that pass the filter at the same index. */
+  @Tag(1)
+  record Evaluate(List<Filter> filters, List<Pipeline> pipelines) implements ReadTask {
+    public static Evaluate of(List<Fragment> fragments) {
+      return new Evaluate(
+          fragments.stream().map(fragment -> Filter.of(fragment.selection())).toList(),
+          fragments.stream().map(Fragment::pipeline).toList());
+    }
+  }
+
+  /** Returns each series that passes any filter, once. The filters share one time range. */
+  @Tag(2)
+  record Export(List<Filter> filters) implements ReadTask {
+    public static Export of(Selection... selections) {
+      return new Export(Stream.of(selections).map(Filter::of).toList());
+    }
+  }
+
+  /** Returns the values of a label, or the label names if none is given. */
+  @Tag(3)
+  record ListLabels(List<Filter> filters, Optional<String> label) implements ReadTask {}
+
+  /** A {@link Selection} whose regular expressions are not compiled. */
+  record Filter(List<Condition> conditions, long minNanos, long maxNanos, Selection.Need need) {
+    public static Filter of(Selection selection) {
+      List<Condition> conditions =
+          selection.matchers().stream()
+              .map(m -> new Condition(m.type(), m.name(), m.value()))
+              .toList();
+      return new Filter(conditions, selection.minNanos(), selection.maxNanos(), selection.need());
+    }
+
+    public Selection compile() {
+      return new Selection(
+          conditions.stream().map(Condition::compile).toList(), minNanos, maxNanos, need);
+    }
+  }
+
+  record Condition(Matcher.Type type, String label, String value) {
+    public Matcher compile() {
+      return new Matcher(type, label, value);
+    }
+  }
+}
