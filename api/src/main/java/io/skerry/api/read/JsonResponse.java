@@ -1,0 +1,73 @@
+package io.skerry.api.read;
+
+import io.skerry.promql.model.Notes;
+import io.skerry.runtime.http.HttpExchange;
+import io.skerry.runtime.http.ResponseStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A successful answer. It is held back while it is small, so that an early failure can still have
+ * its own status. Once sending has begun, closing it unfinished breaks the connection.
+ */
+final class JsonResponse extends JsonWriter implements AutoCloseable {
+  private static final int HELD_BYTES_MAX = 128 << 10;
+
+  private final HttpExchange exchange;
+  private final String contentType;
+  private @Nullable ResponseStream stream;
+
+  JsonResponse(HttpExchange exchange, String contentType) {
+    this.exchange = exchange;
+    this.contentType = contentType;
+  }
+
+  /** Sends what has been written if it is enough. Blocks while the client lags. */
+  void sendIfFull() throws IOException {
+    if (bytes().size() >= HELD_BYTES_MAX) {
+      if (stream == null) {
+        stream = exchange.stream(200, contentType);
+      }
+      stream.write(bytes().array(), 0, bytes().size());
+      bytes().reset();
+    }
+  }
+
+  /** Opens Prometheus' envelope. */
+  JsonResponse beginData() {
+    raw("{\"status\":\"success\",\"data\":");
+    return this;
+  }
+
+  void endData(Notes notes, boolean truncated) {
+    List<String> warnings = new ArrayList<>(notes.warnings());
+    if (truncated) {
+      warnings.add("results truncated due to limit");
+    }
+    if (!warnings.isEmpty()) {
+      raw(",\"warnings\":").strings(warnings);
+    }
+    if (!notes.infos().isEmpty()) {
+      raw(",\"infos\":").strings(notes.infos());
+    }
+    raw("}\n");
+  }
+
+  void finish() throws IOException {
+    if (stream == null) {
+      exchange.respond(200, contentType, bytes().toArray());
+    } else {
+      stream.write(bytes().array(), 0, bytes().size());
+      stream.finish();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (stream != null) {
+      stream.close();
+    }
+  }
+}

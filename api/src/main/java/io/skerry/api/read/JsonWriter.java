@@ -1,0 +1,139 @@
+package io.skerry.api.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.promql.model.Numbers;
+import io.skerry.series.LabelKeys;
+import io.skerry.series.Labels;
+import io.skerry.series.SeriesKey;
+import java.util.Collection;
+import java.util.stream.LongStream;
+
+/** Appends JSON to a byte buffer. Short decimals, the usual readings, allocate nothing. */
+class JsonWriter {
+  private static final int LONG_DIGITS_MAX = 20;
+  private static final int SHORT_DECIMAL_SCALE = 6;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10).limit(19).toArray();
+
+  private final ByteWriter out = new ByteWriter();
+
+  final ByteWriter bytes() {
+    return out;
+  }
+
+  final JsonWriter raw(char ascii) {
+    out.writeByte(ascii);
+    return this;
+  }
+
+  final JsonWriter raw(String ascii) {
+    byte[] array = out.reserve(ascii.length());
+    int size = out.size();
+    for (int i = 0; i < ascii.length(); i++) {
+      array[size + i] = (byte) ascii.charAt(i);
+    }
+    out.setSize(size + ascii.length());
+    return this;
+  }
+
+  /** Writes the comma that goes before every element but the first. */
+  final JsonWriter comma(int index) {
+    return index == 0 ? this : raw(',');
+  }
+
+  final JsonWriter string(String text) {
+    byte[] utf8 = text.getBytes(UTF_8);
+    return string(utf8, 0, utf8.length);
+  }
+
+  final JsonWriter string(byte[] utf8, int from, int to) {
+    byte[] array = out.reserve(6 * (to - from) + 2);
+    int size = out.size();
+    array[size++] = '"';
+    for (int i = from; i < to; i++) {
+      byte next = utf8[i];
+      if (next >= 0 && next < ' ') {
+        byte[] escape = "\\u%04x".formatted(next).getBytes(UTF_8);
+        System.arraycopy(escape, 0, array, size, escape.length);
+        size += escape.length;
+        continue;
+      }
+      if (next == '"' || next == '\\') {
+        array[size++] = '\\';
+      }
+      array[size++] = next;
+    }
+    array[size++] = '"';
+    out.setSize(size);
+    return this;
+  }
+
+  final JsonWriter strings(Collection<String> texts) {
+    raw('[');
+    int index = 0;
+    for (String text : texts) {
+      comma(index++).string(text);
+    }
+    return raw(']');
+  }
+
+  final JsonWriter labels(Labels labels) {
+    raw('{');
+    for (int i = 0; i < labels.size(); i++) {
+      comma(i).string(labels.name(i)).raw(':').string(labels.value(i));
+    }
+    return raw('}');
+  }
+
+  final JsonWriter labels(SeriesKey key) {
+    raw("{\"__name__\":").string(key.metric());
+    boolean name = true;
+    for (int position = key.offset(); position < key.offset() + key.length(); name = !name) {
+      long span = LabelKeys.spanAt(key.bytes(), position);
+      position = LabelKeys.end(span);
+      raw(name ? ',' : ':').string(key.bytes(), LabelKeys.start(span), position);
+    }
+    return raw('}');
+  }
+
+  final JsonWriter integer(long value) {
+    return value == Long.MIN_VALUE ? raw(Long.toString(value)) : decimal(value, 0);
+  }
+
+  /** The shortest text that reads back as this value. NaN and infinities are not valid JSON. */
+  final JsonWriter number(double value) {
+    double unit = (double) POWERS_OF_TEN[SHORT_DECIMAL_SCALE];
+    double scaled = Math.rint(value * unit);
+    if (Math.abs(scaled) < 1e15 && scaled / unit == value && value != 0) {
+      return decimal((long) scaled, SHORT_DECIMAL_SCALE);
+    }
+    return raw(Numbers.format(value));
+  }
+
+  /** Writes {@code mantissa / 10^scale} with no trailing zeros after the point. */
+  final JsonWriter decimal(long mantissa, int scale) {
+    long rest = Math.abs(mantissa);
+    int decimals = scale;
+    for (; decimals > 0 && rest % 10 == 0; decimals--) {
+      rest /= 10;
+    }
+    int digits = decimals + 1;
+    while (digits < POWERS_OF_TEN.length && rest >= POWERS_OF_TEN[digits]) {
+      digits++;
+    }
+    byte[] array = out.reserve(LONG_DIGITS_MAX + 2);
+    array[out.size()] = '-';
+    int position = out.size() + (mantissa < 0 ? 1 : 0) + digits + (decimals > 0 ? 1 : 0);
+    out.setSize(position);
+    for (int digit = 0; digit < digits; digit++) {
+      if (digit == decimals && decimals > 0) {
+        array[--position] = '.';
+      }
+      array[--position] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    }
+    return this;
+  }
+}

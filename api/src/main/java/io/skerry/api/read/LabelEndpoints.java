@@ -1,0 +1,91 @@
+package io.skerry.api.read;
+
+import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.Notes;
+import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Labels;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.regex.Pattern;
+
+/** {@code series}, {@code labels} and {@code label/NAME/values}. */
+final class LabelEndpoints {
+  private static final Pattern ESCAPE = Pattern.compile("_(0{0,5}[0-9a-fA-F]{1,5}|)_");
+
+  private LabelEndpoints() {}
+
+  static void series(Request request, JsonResponse out) throws IOException {
+    List<ReadTask.Filter> filters = filters(request.parameters(), false);
+    int limit = request.parameters().limit();
+    List<Labels> found = new ArrayList<>();
+    request.stream(
+        new ReadTask.Export(filters),
+        chunk -> {
+          for (SeriesCursor series = Chunks.readSeries(chunk);
+              series.next() && found.size() <= limit; ) {
+            found.add(series.key().toLabels());
+            request.budget().reserve(found.getLast().heapBytes());
+          }
+          return found.size() <= limit;
+        });
+    Collections.sort(found);
+    out.beginData().raw('[');
+    for (int i = 0; i < Math.min(limit, found.size()); i++) {
+      out.comma(i).labels(found.get(i));
+      out.sendIfFull();
+    }
+    out.raw(']');
+    out.endData(new Notes(), found.size() > limit);
+  }
+
+  static void names(Request request, JsonResponse out) throws IOException {
+    list(request, Optional.empty(), out);
+  }
+
+  static void values(Request request, JsonResponse out) throws IOException {
+    list(request, Optional.of(unescape(request.parameters().pathVariable("name"))), out);
+  }
+
+  private static void list(Request request, Optional<String> label, JsonResponse out)
+      throws IOException {
+    int limit = request.parameters().limit();
+    var task = new ReadTask.ListLabels(filters(request.parameters(), true), label);
+    SortedSet<String> texts = Chunks.readTexts(request.fetch(task), request.budget());
+    out.beginData().strings(texts.stream().limit(limit).toList());
+    out.endData(new Notes(), texts.size() > limit);
+  }
+
+  private static List<ReadTask.Filter> filters(Parameters parameters, boolean optional) {
+    long start = parameters.millis("start").map(Grid::firstNano).orElse(Long.MIN_VALUE);
+    long end = parameters.millis("end").map(Grid::lastNano).orElse(Long.MAX_VALUE);
+    List<ReadTask.Filter> filters = parameters.filters(start, end, Selection.Need.LABELS);
+    if (filters.isEmpty() && !optional) {
+      throw Parameters.missing("match[]");
+    }
+    return filters.isEmpty()
+        ? List.of(new ReadTask.Filter(List.of(), start, end, Selection.Need.LABELS))
+        : filters;
+  }
+
+  /** Undoes Prometheus' escaping of names in paths: {@code U__a_2e_b} is {@code a.b}. */
+  private static String unescape(String name) {
+    if (!name.startsWith("U__")) {
+      return name;
+    }
+    return ESCAPE
+        .matcher(name.substring(3))
+        .replaceAll(
+            escape ->
+                java.util.regex.Matcher.quoteReplacement(
+                    escape.group(1).isEmpty()
+                        ? "_"
+                        : Character.toString(Integer.parseInt(escape.group(1), 16))));
+  }
+}

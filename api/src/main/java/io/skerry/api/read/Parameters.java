@@ -1,0 +1,158 @@
+package io.skerry.api.read;
+
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.syntax.Durations;
+import io.skerry.promql.syntax.Parser;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.runtime.http.HttpExchange;
+import io.skerry.series.Labels;
+import io.skerry.series.Selection;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the parameters of a request. A bad one is an error that names it. */
+final class Parameters {
+  private static final int SELECTORS_MAX = 1000;
+  private static final int NUMBER_LENGTH_MAX = 40;
+  private static final BigDecimal SECONDS_MAX = BigDecimal.valueOf(QueryTimes.MILLIS_MAX / 1000);
+
+  /** How Prometheus' client library writes "the end of time", which RFC 3339 cannot. */
+  private static final String END_OF_TIME = "292277025-08-18T07:12:54.999999999Z";
+
+  private final HttpExchange exchange;
+
+  Parameters(HttpExchange exchange) {
+    this.exchange = exchange;
+  }
+
+  /** An empty parameter counts as missing. */
+  Optional<String> text(String name) {
+    return Optional.ofNullable(exchange.parameter(name)).filter(value -> !value.isEmpty());
+  }
+
+  String pathVariable(String name) {
+    return exchange.pathVariable(name);
+  }
+
+  /** One of the choices, the first being the default. */
+  String choice(String name, String... choices) {
+    String value = text(name).orElse(choices[0]);
+    if (!List.of(choices).contains(value)) {
+      throw invalid(name, "it must be " + String.join(" or ", choices));
+    }
+    return value;
+  }
+
+  boolean fromFollowers() {
+    return choice("read_from", "leader", "follower").equals("follower");
+  }
+
+  /** The most results wanted. */
+  int limit() {
+    String value = text("limit").orElse("0");
+    if (!value.matches("\\d{1,18}")) {
+      throw invalid("limit", "it must be a whole number, or 0 for no limit");
+    }
+    long limit = Long.parseLong(value);
+    return limit == 0 ? Integer.MAX_VALUE : Math.clamp(limit, 1, Integer.MAX_VALUE);
+  }
+
+  /** A time given as seconds since 1970 or in RFC 3339, exactly, in seconds. */
+  Optional<BigDecimal> seconds(String name) {
+    return text(name)
+        .map(
+            value -> Objects.requireNonNullElseGet(decimal(value), () -> dateSeconds(name, value)));
+  }
+
+  Optional<Long> millis(String name) {
+    return seconds(name).map(Parameters::toMillis);
+  }
+
+  /** A positive duration, given in seconds or with units. */
+  Optional<Long> durationMillis(String name) {
+    return text(name)
+        .map(
+            value -> {
+              BigDecimal seconds = decimal(value);
+              long millis = seconds == null ? Durations.parseMillis(value) : toMillis(seconds);
+              if (millis <= 0) {
+                throw invalid(name, Labels.quote(value) + " is not a duration of at least 1 ms");
+              }
+              return millis;
+            });
+  }
+
+  /** A filter for each {@code match[]} selector. */
+  List<ReadTask.Filter> filters(long minNanos, long maxNanos, Selection.Need need) {
+    List<String> selectors =
+        Stream.concat(
+                exchange.parameters("match[]").stream(), exchange.parameters("match").stream())
+            .toList();
+    if (selectors.size() > SELECTORS_MAX
+        || selectors.stream().mapToInt(String::length).sum() > Parser.LENGTH_MAX) {
+      throw invalid(
+          "match[]",
+          "the limits are "
+              + SELECTORS_MAX
+              + " selectors and "
+              + Parser.LENGTH_MAX
+              + " characters");
+    }
+    if (maxNanos < minNanos) {
+      throw invalid("end", "end timestamp must not be before start time");
+    }
+    return selectors.stream()
+        .map(
+            text ->
+                ReadTask.Filter.of(
+                    new Selection(Parser.parseSelector(text), minNanos, maxNanos, need)))
+        .toList();
+  }
+
+  static QueryException missing(String name) {
+    return invalid(name, "it is required");
+  }
+
+  static QueryException invalid(String name, String reason) {
+    return QueryException.badRequest("invalid parameter \"" + name + "\": " + reason);
+  }
+
+  private static long toMillis(BigDecimal seconds) {
+    return seconds
+        .min(SECONDS_MAX)
+        .max(SECONDS_MAX.negate())
+        .movePointRight(3)
+        .setScale(0, RoundingMode.HALF_UP)
+        .longValue();
+  }
+
+  private static @Nullable BigDecimal decimal(String text) {
+    boolean number =
+        text.length() <= NUMBER_LENGTH_MAX
+            && text.matches("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d{1,2})?");
+    return number ? new BigDecimal(text) : null;
+  }
+
+  private static BigDecimal dateSeconds(String name, String text) {
+    if (text.equals(END_OF_TIME)) {
+      return SECONDS_MAX;
+    }
+    try {
+      // The plus of a time zone arrives as a space when a URL is typed by hand.
+      Instant time = OffsetDateTime.parse(text.replace(' ', '+')).toInstant();
+      return BigDecimal.valueOf(time.getEpochSecond()).add(BigDecimal.valueOf(time.getNano(), 9));
+    } catch (DateTimeParseException e) {
+      throw invalid(
+          name, "cannot parse " + Labels.quote(text) + " as Unix seconds or an RFC 3339 time");
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.skerry.api.read;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.promql.Query;
+import io.skerry.promql.plan.Planner;
+import io.skerry.promql.plan.Result;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadTask;
+import java.io.IOException;
+import java.util.List;
+
+/** {@code query} and {@code query_range}. */
+final class QueryEndpoints {
+  private QueryEndpoints() {}
+
+  static void instant(Request request, JsonResponse out) throws IOException {
+    long time = request.parameters().millis("time").orElseGet(request::nowMillis);
+    serve(request, QueryTimes.instant(time), out);
+  }
+
+  static void range(Request request, JsonResponse out) throws IOException {
+    Parameters parameters = request.parameters();
+    long start = parameters.millis("start").orElseThrow(() -> Parameters.missing("start"));
+    long end = parameters.millis("end").orElseThrow(() -> Parameters.missing("end"));
+    long step = parameters.durationMillis("step").orElseThrow(() -> Parameters.missing("step"));
+    serve(request, new QueryTimes(start, end, step), out);
+  }
+
+  private static void serve(Request request, QueryTimes times, JsonResponse out)
+      throws IOException {
+    Parameters parameters = request.parameters();
+    String text = parameters.text("query").orElseThrow(() -> Parameters.missing("query"));
+    long lookback =
+        parameters.durationMillis("lookback_delta").orElse(Planner.LOOKBACK_DEFAULT_MILLIS);
+    int limit = parameters.limit();
+    Query query = Query.plan(text, times, lookback, request.budget());
+    List<Slice> chunks = request.fetch(ReadTask.Evaluate.of(query.fragments()));
+    Result result =
+        query.finish(Chunks.readPartials(chunks, query.fragments().size(), request.budget()));
+
+    out.beginData().raw("{\"resultType\":");
+    boolean truncated = false;
+    switch (result) {
+      case Result.Scalar(long millis, double value) ->
+          writePoint(millis, value, out.raw("\"scalar\",\"result\":"));
+      case Result.Text(long millis, String value) ->
+          out.raw("\"string\",\"result\":[").decimal(millis, 3).raw(',').string(value).raw(']');
+      case Result.Vector(List<Result.Series> series) ->
+          truncated = writeSeries(series, false, limit, out);
+      case Result.Matrix(List<Result.Series> series) ->
+          truncated = writeSeries(series, true, limit, out);
+    }
+    out.raw('}');
+    out.endData(query.notes(), truncated);
+  }
+
+  /** Returns whether the limit left any out. */
+  private static boolean writeSeries(
+      List<Result.Series> all, boolean matrix, int limit, JsonResponse out) throws IOException {
+    out.raw(matrix ? "\"matrix\"" : "\"vector\"").raw(",\"result\":[");
+    for (int index = 0; index < Math.min(limit, all.size()); index++) {
+      Result.Series series = all.get(index);
+      out.comma(index)
+          .raw("{\"metric\":")
+          .labels(series.labels())
+          .raw(matrix ? ",\"values\":[" : ",\"value\":");
+      for (int i = 0; i < series.millis().length; i++) {
+        writePoint(series.millis()[i], series.values()[i], out.comma(i));
+        out.sendIfFull();
+      }
+      out.raw(matrix ? "]}" : "}");
+    }
+    out.raw(']');
+    return all.size() > limit;
+  }
+
+  private static void writePoint(long millis, double value, JsonWriter out) {
+    out.raw('[').decimal(millis, 3).raw(",\"").number(value).raw("\"]");
+  }
+}

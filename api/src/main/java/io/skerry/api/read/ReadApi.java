@@ -1,0 +1,155 @@
+package io.skerry.api.read;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Metrics;
+import io.skerry.control.RouteTable;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.QueryMemory;
+import io.skerry.query.ReadSettings;
+import io.skerry.query.fanout.ClusterReader;
+import io.skerry.runtime.http.HttpExchange;
+import io.skerry.runtime.http.Route;
+import io.skerry.runtime.security.Access;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The read endpoints of a gateway. Each request has a thread of its own, which parses, waits for
+ * the storage nodes, evaluates and writes. The gateway's loop only moves pages.
+ */
+public final class ReadApi {
+  static final int QUERIES_MAX = 512;
+  static final int EXPORTS_MAX = 32;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ReadApi.class);
+
+  /** The work of one endpoint. */
+  @FunctionalInterface
+  private interface Endpoint {
+    void serve(Request request, JsonResponse response) throws IOException;
+  }
+
+  private final NodeContext context;
+  private final ClusterReader reader;
+  private final QueryMemory memory;
+  private final Semaphore queries = new Semaphore(QUERIES_MAX);
+  private final Semaphore exports = new Semaphore(EXPORTS_MAX);
+  private final Executor threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("read-", 1).factory());
+  private final ScheduledThreadPoolExecutor deadlines =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().daemon().name("read-deadlines").factory());
+
+  /** Call it on the gateway's loop. */
+  public ReadApi(NodeContext context, RouteTable routes, ReadSettings settings) {
+    this.context = context;
+    reader = new ClusterReader(context, routes, settings);
+    memory = new QueryMemory(settings.memoryBytes());
+    deadlines.setRemoveOnCancelPolicy(true);
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        route("export", ExportEndpoint::serve),
+        route("query", QueryEndpoints::instant),
+        route("query_range", QueryEndpoints::range),
+        route("series", LabelEndpoints::series),
+        route("labels", LabelEndpoints::names),
+        route("label/{name}/values", LabelEndpoints::values),
+        // Grafana reads the version to learn which parameters it may use.
+        fixed("status/buildinfo", "{\"application\":\"Skerry\",\"version\":\"3.0.0\"}"),
+        // Skerry keeps none of these, so the true answers are empty.
+        fixed("metadata", "{}"),
+        fixed("query_exemplars", "[]"),
+        fixed("rules", "{\"groups\":[]}"),
+        fixed("alerts", "{\"alerts\":[]}"));
+  }
+
+  private static Route fixed(String path, String data) {
+    String body = "{\"status\":\"success\",\"data\":" + data + "}\n";
+    return Route.getOrForm(
+        "/api/v1/" + path, Access.READ, exchange -> exchange.respond(200, HttpExchange.JSON, body));
+  }
+
+  private Route route(String path, Endpoint endpoint) {
+    boolean export = path.equals("export");
+    Semaphore permits = export ? exports : queries;
+    Metrics.Durations durations =
+        context
+            .metrics()
+            .durations("skerry_gateway_read_seconds", "Time to answer a read", "endpoint", path);
+    return Route.getOrForm(
+        "/api/v1/" + path,
+        Access.READ,
+        exchange -> {
+          if (!permits.tryAcquire()) {
+            String running = export ? EXPORTS_MAX + " exports" : QUERIES_MAX + " queries";
+            fail(
+                exchange,
+                new QueryException(
+                    QueryException.Kind.UNAVAILABLE, "the gateway is already running " + running));
+            return;
+          }
+          long startNanos = context.loop().nowNanos();
+          threads.execute(
+              () -> {
+                try {
+                  serve(exchange, endpoint, export);
+                } finally {
+                  permits.release();
+                  durations.recordNanos(context.loop().nowNanos() - startNanos);
+                }
+              });
+        });
+  }
+
+  private void serve(HttpExchange exchange, Endpoint endpoint, boolean export) {
+    var request = new Request(exchange, context, reader, memory.newBudget());
+    try (request;
+        var response =
+            new JsonResponse(exchange, export ? "application/stream+json" : HttpExchange.JSON)) {
+      if (!export) {
+        request.startDeadline(deadlines);
+      }
+      endpoint.serve(request, response);
+      response.finish();
+    } catch (QueryException e) {
+      fail(exchange, request.explain(e));
+    } catch (IOException e) {
+      LOG.debug("A client left before its answer was complete", e);
+    } catch (RuntimeException e) {
+      LOG.error("A read of {} failed", exchange.path(), e);
+      exchange.fail(500, "internal error: " + e);
+    }
+  }
+
+  private void fail(HttpExchange exchange, QueryException failure) {
+    record Outcome(int status, String type) {}
+    Outcome outcome =
+        switch (failure.kind()) {
+          case BAD_REQUEST -> new Outcome(400, "bad_data");
+          case EXECUTION -> new Outcome(422, "execution");
+          case CANCELLED -> new Outcome(499, "canceled");
+          case TIMEOUT -> new Outcome(503, "timeout");
+          case UNAVAILABLE -> new Outcome(503, "unavailable");
+        };
+    context
+        .metrics()
+        .counter("skerry_gateway_read_failures_total", "Reads that failed", "type", outcome.type)
+        .increment();
+    if (exchange.answered()) {
+      LOG.warn("Broke off the answer to {}: {}", exchange.path(), failure.getMessage());
+      return;
+    }
+    var json = new JsonWriter();
+    json.raw("{\"status\":\"error\",\"errorType\":").string(outcome.type);
+    json.raw(",\"error\":").string(failure.getMessage()).raw("}\n");
+    exchange.respond(outcome.status, HttpExchange.JSON, json.bytes().toArray());
+  }
+}

@@ -1,0 +1,180 @@
+package io.skerry.api.read;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
+import io.skerry.query.fanout.ClusterReader;
+import io.skerry.query.fanout.Read;
+import io.skerry.query.fanout.ReadListener;
+import io.skerry.query.fanout.ReadRequest;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.runtime.http.HttpExchange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP read: its parameters, its limits, and the bridge from its thread to the loop. */
+final class Request implements AutoCloseable {
+  private static final long TIMEOUT_DEFAULT_MILLIS = 30_000;
+  private static final long TIMEOUT_MAX_MILLIS = 120_000;
+
+  /** Takes each chunk of an answer. */
+  @FunctionalInterface
+  interface ChunkHandler {
+    /** Returns false if it wants no more. */
+    boolean accept(Slice chunk) throws IOException;
+  }
+
+  private sealed interface Event {}
+
+  private record Chunk(Slice bytes) implements Event {}
+
+  private record Complete() implements Event {}
+
+  private record Failure(QueryException cause) implements Event {}
+
+  private final Parameters parameters;
+  private final NodeContext context;
+  private final ClusterReader reader;
+  private final QueryBudget budget;
+
+  /** Bounded by the budget, and by the read's flow control. */
+  private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+
+  private volatile @Nullable QueryException stopCause;
+  private @Nullable Future<?> deadline;
+  private boolean reading;
+
+  /** Used on the loop only. */
+  private @Nullable Read read;
+
+  Request(HttpExchange exchange, NodeContext context, ClusterReader reader, QueryBudget budget) {
+    parameters = new Parameters(exchange);
+    this.context = context;
+    this.reader = reader;
+    this.budget = budget;
+    exchange.onClientLeft(() -> stop(QueryException.Kind.CANCELLED, "the client left"));
+  }
+
+  Parameters parameters() {
+    return parameters;
+  }
+
+  QueryBudget budget() {
+    return budget;
+  }
+
+  long nowMillis() {
+    return context.loop().wallMillis();
+  }
+
+  void startDeadline(ScheduledExecutorService timers) {
+    long millis =
+        Math.min(
+            TIMEOUT_MAX_MILLIS,
+            parameters.durationMillis("timeout").orElse(TIMEOUT_DEFAULT_MILLIS));
+    deadline =
+        timers.schedule(
+            () -> stop(QueryException.Kind.TIMEOUT, "the query took more than " + millis + " ms"),
+            millis,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** The real reason for a failure, which a stopped budget can only call a cancellation. */
+  QueryException explain(QueryException failure) {
+    return Objects.requireNonNullElse(stopCause, failure);
+  }
+
+  /** The whole answer to a task. */
+  List<Slice> fetch(ReadTask task) throws IOException {
+    List<Slice> chunks = new ArrayList<>();
+    stream(task, chunks::add);
+    return chunks;
+  }
+
+  /** Runs a task on the storage nodes. It returns only if every region was read. Call it once. */
+  void stream(ReadTask task, ChunkHandler handler) throws IOException {
+    ReadRequest request = ReadRequest.of(task, context.cluster(), parameters.fromFollowers());
+    reading = true;
+    context.loop().post(() -> read = reader.start(request, budget, listener()));
+    while (true) {
+      switch (nextEvent()) {
+        case Chunk(Slice bytes) -> {
+          if (!handler.accept(bytes)) {
+            cancelRead();
+            return;
+          }
+          if (request.streaming()) {
+            context.loop().post(() -> Objects.requireNonNull(read).consumed(bytes));
+          }
+        }
+        case Complete _ -> {
+          reading = false;
+          return;
+        }
+        case Failure(QueryException cause) -> throw cause;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (deadline != null) {
+      deadline.cancel(false);
+    }
+    if (reading) {
+      cancelRead();
+    }
+    budget.close();
+  }
+
+  private void cancelRead() {
+    reading = false;
+    context.loop().post(() -> Objects.requireNonNull(read).cancel());
+  }
+
+  private void stop(QueryException.Kind kind, String reason) {
+    var cause = new QueryException(kind, reason);
+    stopCause = cause;
+    budget.close();
+    events.add(new Failure(cause));
+  }
+
+  private Event nextEvent() {
+    try {
+      return events.take();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return new Failure(
+          new QueryException(QueryException.Kind.CANCELLED, "the gateway is stopping"));
+    }
+  }
+
+  private ReadListener listener() {
+    return new ReadListener() {
+      @Override
+      public boolean onChunk(Slice chunk) {
+        events.add(new Chunk(chunk));
+        return false;
+      }
+
+      @Override
+      public void onComplete() {
+        events.add(new Complete());
+      }
+
+      @Override
+      public void onFailure(QueryException failure) {
+        events.add(new Failure(failure));
+      }
+    };
+  }
+}
