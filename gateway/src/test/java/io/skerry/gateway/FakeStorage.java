@@ -1,0 +1,80 @@
+package io.skerry.gateway;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
+import io.skerry.rows.BatchReader;
+import io.skerry.write.DoneRecords;
+import io.skerry.write.PartEntry;
+import io.skerry.write.PartRecords;
+import io.skerry.write.Room;
+import io.skerry.write.WriteMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A storage node that keeps to the write protocol, over regions that all such nodes share. */
+final class FakeStorage implements Network.Receiver<WriteMessage> {
+  /** What the log would hold. */
+  static final class Region {
+    final List<Long> timestamps = new ArrayList<>();
+    Address leader;
+    long epoch = 1;
+    long mark;
+  }
+
+  private final NodeContext context;
+  private final List<Region> regions;
+  private final Network.Channel<WriteMessage> channel;
+  private Room room;
+  int frames;
+  boolean supersedes;
+
+  FakeStorage(NodeContext context, List<Region> regions) {
+    this.context = context;
+    this.regions = regions;
+    room = new Room(context.incarnation(), 1, 1 << 20, List.of());
+    channel = context.network().open(WriteMessage.PROTOCOL, this);
+  }
+
+  void setRoom(long creditBytes, Room.Limit... limits) {
+    room = new Room(room.incarnation(), room.version() + 1, creditBytes, List.of(limits));
+  }
+
+  @Override
+  public void onMessage(Address from, WriteMessage message) {
+    WriteMessage.Parts frame = (WriteMessage.Parts) message;
+    frames++;
+    ByteWriter done = new ByteWriter();
+    List<WriteMessage.Notice> notices = new ArrayList<>();
+    PartRecords parts = new PartRecords();
+    PartEntry entry = new PartEntry();
+    for (parts.reset(frame.parts()); parts.next(); ) {
+      Region region = regions.get(parts.region());
+      entry.reset(parts.entry());
+      if (supersedes) {
+        notices.add(new WriteMessage.Superseded(parts.region()));
+      } else if (!region.leader.equals(context.self().address())) {
+        notices.add(new WriteMessage.Leader(parts.region(), region.epoch, "", region.leader));
+      } else if (!parts.first() && entry.sequence() > region.mark + 1) {
+        notices.add(new WriteMessage.Wait(parts.region()));
+      } else {
+        apply(region, entry);
+        DoneRecords.write(done, parts.region(), entry.sequence());
+      }
+    }
+    channel.send(
+        from,
+        new WriteMessage.Reply(frame.slot(), frame.generation(), done.slice(), notices, room));
+  }
+
+  private static void apply(Region region, PartEntry entry) {
+    if (entry.sequence() > region.mark) {
+      region.mark = entry.sequence();
+      BatchReader rows = new BatchReader();
+      for (rows.reset(entry.batch()); rows.next(); ) {
+        region.timestamps.add(rows.timestamp());
+      }
+    }
+  }
+}

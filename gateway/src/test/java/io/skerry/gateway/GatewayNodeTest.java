@@ -1,0 +1,123 @@
+package io.skerry.gateway;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.gateway.Rig.Sent;
+import io.skerry.gateway.WriteResult.InDoubt;
+import io.skerry.gateway.WriteResult.Refused;
+import io.skerry.gateway.WriteResult.Stored;
+import io.skerry.write.Room;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class GatewayNodeTest {
+  private final Rig rig = new Rig(1, GatewaySettings.defaults().withMemory(1 << 20, 2048));
+
+  @Test
+  void writesThatArriveTogetherShareTheirFrames() {
+    List<Sent> all = Stream.generate(() -> rig.write(0, 1, 2, 3)).limit(100).toList();
+    all.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(Stored.class));
+    assertThat(rig.nodes.getFirst().frames).isLessThanOrEqualTo(3);
+    assertThat(rig.regions.getFirst().timestamps).hasSize(100).isSorted();
+  }
+
+  @Test
+  void aMoveCostsTheClientOnlyARoundTrip() {
+    rig.move(0, 1);
+    Sent sent = rig.write(0, 2);
+    assertThat(rig.await(sent)).isInstanceOf(Stored.class);
+    assertThat(sent.took).isLessThan(ofMillis(20));
+  }
+
+  @Test
+  void aClosedRegionRefusesTheWholeWriteAndOnlyThatOne() {
+    announceRoom(1 << 20, new Room.Limit(0, 0));
+    Sent mixed = rig.write(1, 0, 2);
+    Sent cold = rig.write(1, 2);
+    assertThat(rig.await(cold)).isInstanceOf(Stored.class);
+    assertThat(cold.took).isLessThan(ofMillis(20));
+    assertThat(rig.await(mixed)).isInstanceOf(Refused.class).asString().contains("region 0");
+    assertThat(mixed.took).isBetween(ofSeconds(4), ofMillis(4200));
+    assertThat(rig.rowsStored(mixed, 1) + rig.rowsStored(mixed, 2)).isZero();
+  }
+
+  @Test
+  void aSlowedRegionTakesSmallBatchesAndReopensUnasked() {
+    announceRoom(1 << 20, new Room.Limit(0, 100));
+    Sent heavy = rig.writeMany(0, 50);
+    assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
+    rig.world.runFor(ofSeconds(1));
+    assertThat(heavy.result).isNull();
+    rig.nodes.getFirst().setRoom(1 << 20);
+    assertThat(rig.await(heavy)).isInstanceOf(Stored.class);
+    assertThat(heavy.took).isLessThan(ofMillis(1300));
+  }
+
+  @Test
+  void whenTooManyWaitTheLargestAreRefusedFirst() {
+    announceRoom(0);
+    Sent small = rig.write(0);
+    List<Sent> large = Stream.generate(() -> rig.writeMany(0, 2000)).limit(10).toList();
+    rig.world.runFor(ofMillis(200));
+    assertThat(large).filteredOn(sent -> sent.result instanceof Refused).hasSizeBetween(4, 7);
+    assertThat(rig.await(rig.write(1))).isInstanceOf(Stored.class);
+    rig.nodes.getFirst().setRoom(1 << 20);
+    assertThat(rig.await(small)).isInstanceOf(Stored.class);
+  }
+
+  @Test
+  void aSentWriteEndsInDoubtAndLaterOnesAreRefused() {
+    rig.hosts.getFirst().pause();
+    Sent first = rig.write(0, 1);
+    rig.world.runFor(ofSeconds(3));
+    assertThat(rig.await(rig.write(0, 1))).isInstanceOf(Refused.class);
+    assertThat(rig.await(first)).isInstanceOf(InDoubt.class);
+    assertThat(first.took).isLessThan(ofSeconds(25));
+    rig.hosts.getFirst().resume();
+    assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
+  }
+
+  @Test
+  void aFailoverIsInvisible() {
+    rig.await(rig.write(0));
+    rig.hosts.getFirst().kill();
+    Sent early = rig.write(0, 1);
+    rig.world.runFor(ofSeconds(1));
+    Sent late = rig.write(0, 1);
+    rig.move(0, 1);
+    rig.announce(0);
+    assertThat(List.of(rig.await(early), rig.await(late))).hasOnlyElementsOfType(Stored.class);
+    assertThat(early.took).isLessThan(ofMillis(1050));
+  }
+
+  @Test
+  void aSupersededGatewayStopsTakingWrites() {
+    rig.nodes.getFirst().supersedes = true;
+    assertThat(rig.await(rig.write(0))).isInstanceOf(InDoubt.class);
+    assertThat(rig.await(rig.write(1))).isInstanceOf(Refused.class);
+    assertThat(rig.gateway.ready()).isFalse();
+  }
+
+  @Test
+  void stoppingWaitsForTheWritesInHand() {
+    rig.hosts.getFirst().pause();
+    Sent sent = rig.write(0);
+    AtomicBoolean stopped = new AtomicBoolean();
+    rig.world.runFor(ofMillis(50));
+    rig.host.post(() -> rig.gateway.prepareToStop(() -> stopped.set(true)));
+    rig.world.runFor(ofSeconds(1));
+    assertThat(stopped).isFalse();
+    rig.hosts.getFirst().resume();
+    rig.world.await("the stop", ofSeconds(1), stopped::get);
+    assertThat(sent.result).isInstanceOf(Stored.class);
+  }
+
+  private void announceRoom(long creditBytes, Room.Limit... limits) {
+    rig.nodes.getFirst().setRoom(creditBytes, limits);
+    rig.await(rig.write(2));
+  }
+}

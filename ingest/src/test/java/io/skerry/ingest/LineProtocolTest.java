@@ -1,0 +1,217 @@
+package io.skerry.ingest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.base.bytes.Slice;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LineProtocolTest {
+  private static final long NOW = 42;
+  private final WriteParser parser = new WriteParser(Point.PARTITIONER);
+
+  @Test
+  void readsEveryType() {
+    assertThat(points("m,z=1,a=2 f=-1.50,i=-7i,u=18446744073709551615u,b=T,s=\"a\\\"\\\\\n,\" -3"))
+        .containsExactly(
+            new Point("m_f", Map.of("a", "2", "z", "1"), -3, -1.5),
+            new Point("m_i", Map.of("a", "2", "z", "1"), -3, -7L),
+            new Point(
+                "m_u", Map.of("a", "2", "z", "1"), -3, new BigInteger("18446744073709551615")),
+            new Point("m_b", Map.of("a", "2", "z", "1"), -3, 1L),
+            new Point("m_s", Map.of("a", "2", "z", "1"), -3, "a\"\\\n,"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0",
+        "-0",
+        "-0.0",
+        "1.",
+        ".5",
+        "-.5",
+        "+1",
+        "1e5",
+        "1.E+78",
+        "4.9e-324",
+        "12345678",
+        "123456789",
+        "12345678.1234567",
+        "99999999.9999999",
+        "0.00000001",
+        "0.30000000000000004",
+        "9007199254740993",
+        "1.7976931348623157e308",
+        "000000000000000000001.5",
+        "1e-400",
+        "18446744073709551616",
+        "-0.000000000",
+        "123456789012345678901234567890.5"
+      })
+  void floatsAreWhatJavaReads(String text) {
+    assertThat(points("m f=" + text).getFirst().value()).isEqualTo(Double.valueOf(text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "m,k=é f=1 5\nm,k=b f=2 6\n",
+        "m,k=é f=1 5\r\nm,k=b f=2 6\r\n",
+        "m,k=é f=1 5\rm,k=b f=2 6",
+        "\uFEFFm,k=é f=1 5\n\uFEFFm,k=b f=2 6",
+        "# comment\n\n  m,k=é   f=1  5 \t\n \n\tm,k=b f=2 6\n#",
+        "m,k=é f=9,f=1.000 5\nm,k=b f=2e0 6"
+      })
+  void spellingsOfOneBodyAgree(String body) {
+    assertThat(points(body))
+        .containsExactly(
+            new Point("m_f", Map.of("k", "é"), 5, 1.0), new Point("m_f", Map.of("k", "b"), 6, 2.0));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          m                               | no fields
+          m,k=v                           | no fields
+          m,k=v 5                         | name=value
+          ,k=v f=1                        | no measurement
+          m,k= f=1                        | no value
+          m,=v f=1                        | no name
+          m,k=v, f=1                      | no name
+          m,k=a=b f=1                     | equals sign
+          m,k=a,k=b f=1                   | given twice
+          m,__name__=a f=1                | reserved
+          m,k=v f=                        | no value
+          m,k=v f=1,                      | where a name should be
+          m,k=v f=1, g=2                  | no name
+          m,k=v f=1.2.3                   | not a number
+          m,k=v f=1.5i                    | not a number
+          m,k=v f=1e                      | not a number
+          m,k=v f=-                       | not a number
+          m,k=v f=NaN                     | not a number
+          m,k=v f=tRUE                    | not a number
+          m,k=v f=1e999                   | too large
+          m,k=v f=9223372036854775808i    | 64-bit
+          m,k=v f=18446744073709551616u   | 64-bit
+          m,k=v f=-1u                     | 64-bit
+          m,k=v f="open                   | closing quote
+          m,k=v f=1 12.5                  | whole number
+          m,k=v f=1 9223372036854775808   | years
+          m,k=v f=1 18446744073709551617  | years
+          m,k=v f=1 5 6                   | follows the timestamp
+          """)
+  void aBadLineIsNamedAndCostsNoOther(String line, String cause) {
+    Parsed parsed = parse("m,k=v f=1 1\n\n" + line + "\nm,k=v f=\"s\" 2\n");
+    assertThat(parsed.causes()).singleElement().asString().startsWith("line 3: ").contains(cause);
+    assertThat(Point.all(parsed)).extracting(Point::nanos).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void textInsideABadLinesStringNeverBecomesAPoint() {
+    Parsed parsed = parse("m f=bad,s=\"one\nforged f=1\ntwo\" 1\nm f=1 2");
+    assertThat(Point.all(parsed)).extracting(Point::metric).containsExactly("m_f");
+  }
+
+  @Test
+  void theDatabaseBecomesALabel() {
+    byte[] body = "m,z=1 f=1\nm,db=grid f=2 7\nm,db=other f=3".getBytes(UTF_8);
+    Parsed parsed = parser.lineProtocol(Slice.of(body), false, Precision.SECONDS, "grid", NOW);
+    assertThat(Point.all(parsed))
+        .containsExactly(
+            new Point("m_f", Map.of("db", "grid", "z", "1"), NOW, 1.0),
+            new Point("m_f", Map.of("db", "grid"), 7_000_000_000L, 2.0));
+    assertThat(parsed.causes()).singleElement().asString().contains("line 3", "contradicts");
+    assertThat(points("m,z=1 f=1").getFirst().labels()).containsOnlyKeys("z");
+  }
+
+  @Test
+  void otherEncodingsAreNamed() {
+    for (String line : List.of("é f=1", "m,é=v f=1", "m,k=é f=1", "m é=1", "m f=\"é\"")) {
+      assertThat(parse(line.getBytes(ISO_8859_1), false).causes().getFirst()).contains("UTF-8");
+    }
+    assertThatThrownBy(() -> parse("m f=1".getBytes(UTF_16), false)).hasMessageContaining("UTF-16");
+  }
+
+  @Test
+  void linesPastALimitAreRejected() {
+    String fields = repeat(Limits.FIELDS, "f%d=1");
+    assertThat(points("m," + repeat(Limits.LABELS, "t%d=v") + " " + fields)).hasSize(Limits.FIELDS);
+    assertThat(points("m,k=" + "v".repeat(16_379) + " f=1")).hasSize(1);
+    for (String line :
+        List.of(
+            "m " + fields + ",g=1",
+            "m," + repeat(Limits.LABELS + 1, "t%d=v") + " f=1",
+            "m,k=" + "v".repeat(16_380) + " f=1",
+            "m".repeat(Limits.NAME_BYTES + 1) + " f=1",
+            "m f=\"" + "s".repeat(1 << 18) + "\"",
+            "m f=\"" + "s".repeat((1 << 18) - 100) + "\"," + fields.substring(5))) {
+      Parsed parsed = parse(line + "\nm f=1");
+      assertThat(parsed.causes()).singleElement().asString().contains("over");
+      assertThat(Point.all(parsed)).hasSize(1);
+    }
+  }
+
+  @Test
+  void aCutGzipBodyYieldsNothingAndTheNextIsClean() throws IOException {
+    byte[] packed = gzip("m,k=v f=1 1\n".repeat(100).getBytes(UTF_8));
+    for (int length = 0; length < packed.length; length++) {
+      byte[] cut = Arrays.copyOf(packed, length);
+      assertThatThrownBy(() -> parse(cut, true)).isInstanceOf(BodyException.class);
+      assertThat(parse(packed, true).rows().points()).isEqualTo(100);
+    }
+    assertThatThrownBy(() -> parse(packed, false)).hasMessageContaining("Content-Encoding");
+  }
+
+  @Test
+  void sizeIsCountedAfterDecompression() throws IOException {
+    byte[] blank = new byte[Limits.BODY_BYTES + 1];
+    Arrays.fill(blank, (byte) '\n');
+    assertThat(parse(gzip(Arrays.copyOf(blank, Limits.BODY_BYTES)), true).rejected()).isZero();
+    assertThatThrownBy(() -> parse(gzip(blank), true))
+        .isInstanceOfSatisfying(BodyException.class, bad -> assertThat(bad.tooLarge()).isTrue());
+  }
+
+  private static String repeat(int count, String format) {
+    return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(","));
+  }
+
+  private static byte[] gzip(byte[] plain) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream out = new GZIPOutputStream(packed)) {
+      out.write(plain);
+    }
+    return packed.toByteArray();
+  }
+
+  private List<Point> points(String body) {
+    Parsed parsed = parse(body);
+    assertThat(parsed.causes()).isEmpty();
+    return Point.all(parsed);
+  }
+
+  private Parsed parse(String body) {
+    return parse(body.getBytes(UTF_8), false);
+  }
+
+  private Parsed parse(byte[] body, boolean gzip) {
+    return parser.lineProtocol(Slice.of(body), gzip, Precision.NANOSECONDS, "", NOW);
+  }
+}

@@ -1,0 +1,83 @@
+package io.skerry.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.RemoteWrites.Series;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Any bytes give well-formed rows or a {@link BodyException}, and a parser that has seen every
+ * earlier input agrees with a new one. A plain build runs only the seeds; {@code JAZZER_FUZZ=1 mvn
+ * test -pl ingest -am -Dtest=ParserFuzzTest#lineProtocol} fuzzes one target.
+ */
+class ParserFuzzTest {
+  private static final String DURATION = "2m";
+  private static final WriteParser USED = new WriteParser(Point.PARTITIONER);
+
+  static Stream<byte[]> lines() {
+    return Stream.of(
+            "m,k=v,a=b f=1.25,i=-3i,u=7u,b=true,s=\"a\\\"\nb\" 1800000000000000000\r\n",
+            "# note\nm\\ x,k\\==é\\, f=1e-3,f=.5\nm,db=grid g=F -5\n")
+        .map(text -> text.getBytes(UTF_8));
+  }
+
+  static Stream<byte[]> messages() {
+    List<Series> series =
+        List.of(
+            Series.of(1.5, 9, "__name__", "m_a", "k", "v", "a", "é"),
+            Series.of(0.1, 9, "__name__", "m_b", "k", "v", "a", "é"));
+    return Stream.of(RemoteWrites.encode(false, series), RemoteWrites.encode(true, series));
+  }
+
+  static Stream<byte[]> blocks() {
+    return messages().map(plain -> RemoteWrites.snappy(plain).toArray());
+  }
+
+  @MethodSource("lines")
+  @FuzzTest(maxDuration = DURATION)
+  void lineProtocol(byte[] body) {
+    if (body != null) {
+      String database = body.length % 2 == 0 ? "" : "grid";
+      check(
+          parser -> parser.lineProtocol(Slice.of(body), false, Precision.NANOSECONDS, database, 1));
+    }
+  }
+
+  @MethodSource("messages")
+  @FuzzTest(maxDuration = DURATION)
+  void remoteWrite(byte[] message) {
+    if (message != null) {
+      Slice body = RemoteWrites.snappy(message);
+      check(parser -> parser.remoteWrite(body, false, "grid"));
+      check(parser -> parser.remoteWrite(body, true, ""));
+    }
+  }
+
+  @MethodSource("blocks")
+  @FuzzTest(maxDuration = DURATION)
+  void compressed(byte[] body) {
+    if (body != null) {
+      check(parser -> parser.remoteWrite(Slice.of(body), false, ""));
+      check(parser -> parser.lineProtocol(Slice.of(body), true, Precision.SECONDS, "", 1));
+    }
+  }
+
+  private static void check(Function<WriteParser, Parsed> parse) {
+    assertThat(outcome(USED, parse)).isEqualTo(outcome(new WriteParser(Point.PARTITIONER), parse));
+  }
+
+  private static Object outcome(WriteParser parser, Function<WriteParser, Parsed> parse) {
+    try {
+      Parsed parsed = parse.apply(parser);
+      return List.of(Point.all(parsed), parsed.causes());
+    } catch (BodyException refused) {
+      return refused.getMessage();
+    }
+  }
+}

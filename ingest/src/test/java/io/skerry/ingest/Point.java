@@ -1,0 +1,57 @@
+package io.skerry.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Keys;
+import io.skerry.rows.Partitioner;
+import io.skerry.rows.RoutedRows;
+import io.skerry.rows.Rows;
+import io.skerry.rows.ValueReader;
+import io.skerry.rows.Values;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A parsed point, whose value is a Double, a Long, a String or (unsigned) a BigInteger. */
+record Point(String metric, Map<String, String> labels, long nanos, Object value) {
+  static final Partitioner PARTITIONER = new Partitioner(64, List.of());
+
+  /** Decodes rows, checking all that the row format promises on the way. */
+  static List<Point> all(Parsed parsed) {
+    RoutedRows rows = parsed.rows();
+    byte[] bodies = rows.bodies();
+    List<Point> points = new ArrayList<>();
+    ValueReader values = new ValueReader();
+    int body = 0;
+    for (int row = 0; row < rows.count(); row++) {
+      Slice key = new Slice(bodies, Rows.keyOffset(body), Rows.keyLength(bodies, body));
+      Map<String, String> labels = Keys.decode(key);
+      assertThat(Keys.encode(labels)).isEqualTo(key);
+      assertThat(labels).doesNotContainKeys("", "__name__");
+      assertThat(rows.regions()[row]).isEqualTo(PARTITIONER.regionOf(key));
+      List<String> names = rows.schemas()[row].names();
+      assertThat(names).isNotEmpty().doesNotHaveDuplicates();
+      values.reset(bodies, key.end());
+      for (String name : names) {
+        points.add(new Point(name, labels, Rows.timestamp(bodies, body), next(values)));
+      }
+      body += Rows.length(bodies, body);
+      assertThat(values.position()).isEqualTo(body);
+    }
+    assertThat(body).isEqualTo(bodies.length);
+    assertThat(points).hasSize(rows.points());
+    return points;
+  }
+
+  private static Object next(ValueReader values) {
+    return switch (values.next()) {
+      case Values.INTEGER -> values.number();
+      case Values.UNSIGNED -> new BigInteger(Long.toUnsignedString(values.number()));
+      case Values.STRING -> new String(values.string().toArray(), UTF_8);
+      default -> values.floatValue();
+    };
+  }
+}

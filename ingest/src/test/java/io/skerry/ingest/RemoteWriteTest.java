@@ -1,0 +1,110 @@
+package io.skerry.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.RemoteWrites.Sample;
+import io.skerry.ingest.RemoteWrites.Series;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class RemoteWriteTest {
+  private static final String NAME = "__name__";
+  private static final long STALE = 0x7FF0000000000002L;
+
+  private final WriteParser parser = new WriteParser(Point.PARTITIONER);
+  private final boolean version2;
+
+  RemoteWriteTest(boolean version2) {
+    this.version2 = version2;
+  }
+
+  @Test
+  void sortsLabelsAndKeepsBits() {
+    List<Sample> samples =
+        List.of(new Sample(Double.longBitsToDouble(STALE), -1), new Sample(0, 0));
+    List<String> labels = List.of("z", "é", NAME, "up", "empty", "", "a", "1");
+    List<Point> points = Point.all(parse("grid", new Series(labels, samples, false)));
+    Map<String, String> expected = Map.of("a", "1", "db", "grid", "z", "é");
+    assertThat(points)
+        .containsExactly(
+            new Point("up", expected, -1_000_000, Double.NaN), new Point("up", expected, 0, 0.0));
+    assertThat(Double.doubleToRawLongBits((Double) points.getFirst().value())).isEqualTo(STALE);
+  }
+
+  @Test
+  void neighboursShareARowAndKeepTheirOrder() {
+    SplittableRandom random = new SplittableRandom(3);
+    List<Series> sent = new ArrayList<>();
+    List<Point> expected = new ArrayList<>();
+    for (int index = 0; index < 3000; index++) {
+      String metric = (random.nextInt(9) == 0 ? "n" : "m_") + random.nextInt(index < 500 ? 4 : 900);
+      String device = "d" + index / 150;
+      long millis = random.nextInt(100) / 99;
+      sent.add(Series.of(index / 8.0, millis, NAME, metric, "id", device));
+      expected.add(new Point(metric, Map.of("id", device), millis * 1_000_000, index / 8.0));
+    }
+    Parsed parsed = parse("", sent.toArray(Series[]::new));
+    assertThat(Point.all(parsed)).isEqualTo(expected);
+    assertThat(parsed.rows().count()).isLessThan(600);
+  }
+
+  @Test
+  void aSeriesThatCanNeverBeStoredCostsNoOther() {
+    Parsed parsed =
+        parse(
+            "grid",
+            Series.of(1, 1, "k", "v"),
+            Series.of(1, 1, NAME, "twice", "k", "v", "k", "w"),
+            Series.of(1, 1, NAME, "nameless", "", "v"),
+            Series.of(1, 1, NAME, "elsewhere", "db", "other"),
+            Series.of(1, Long.MAX_VALUE / 1000, NAME, "late"),
+            Series.of(1, 1, NAME, "huge", "k", "v".repeat(20_000)),
+            new Series(List.of(NAME, "native"), List.of(), true),
+            Series.of(1, 1, NAME, "good", "db", "grid"));
+    assertThat(Point.all(parsed)).extracting(Point::metric).containsExactly("good");
+    assertThat(parsed.rejected()).isEqualTo(7);
+    assertThat(parsed.causes().getLast()).contains("series 7 native", "histograms");
+  }
+
+  @Test
+  void aCutBodyYieldsNothingAndTheNextIsClean() {
+    byte[] plain = RemoteWrites.encode(version2, List.of(Series.of(1, 1, NAME, "m", "k", "value")));
+    Slice whole = RemoteWrites.snappy(plain);
+    List<Slice> cuts = new ArrayList<>();
+    cuts.add(RemoteWrites.snappy(Arrays.copyOf(plain, plain.length - 1)));
+    for (int length = 0; length < whole.length(); length++) {
+      cuts.add(whole.slice(0, length));
+    }
+    for (Slice cut : cuts) {
+      assertThatThrownBy(() -> parser.remoteWrite(cut, version2, ""))
+          .isInstanceOf(BodyException.class);
+      assertThat(Point.all(parser.remoteWrite(whole, version2, ""))).hasSize(1);
+    }
+    assertThatThrownBy(() -> parser.remoteWrite(whole, !version2, ""))
+        .hasMessageContaining("Content-Type");
+  }
+
+  @Test
+  void aSmallBodyCannotSpellOutUnboundedRows() {
+    List<Sample> samples = Stream.generate(() -> new Sample(0, 0)).limit(10_000).toList();
+    Series series = new Series(List.of(NAME, "m", "k", "v".repeat(10_000)), samples, false);
+    assertThatThrownBy(() -> parse("", series))
+        .isInstanceOfSatisfying(BodyException.class, bad -> assertThat(bad.tooLarge()).isTrue());
+  }
+
+  private Parsed parse(String database, Series... series) {
+    Slice body = RemoteWrites.snappy(RemoteWrites.encode(version2, List.of(series)));
+    return parser.remoteWrite(body, version2, database);
+  }
+}
