@@ -1,0 +1,54 @@
+package io.skerry.lsm;
+
+import io.skerry.lsm.file.FileImage;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What a manifest records of a file: enough to plan compaction, to skip the file by time, and to
+ * fetch and recognise its index.
+ *
+ * @param name the key in the object store, never used for other content
+ * @param indexBytes the length of the index, which ends the file
+ * @param medianNanos about half of the points are older than this
+ * @param spans up to three stretches of time, ascending, that cover all the points
+ */
+public record FileInfo(
+    String name,
+    long bytes,
+    int indexBytes,
+    int indexChecksum,
+    long points,
+    long medianNanos,
+    List<Span> spans) {
+
+  /** An inclusive range of time. */
+  public record Span(long minNanos, long maxNanos) {}
+
+  static FileInfo of(String name, FileImage image) {
+    Span[] spans = new Span[image.spans().length / 2];
+    Arrays.setAll(spans, index -> new Span(image.spans()[2 * index], image.spans()[2 * index + 1]));
+    return new FileInfo(
+        name,
+        image.content().length(),
+        image.indexBytes(),
+        image.indexChecksum(),
+        image.points(),
+        image.medianNanos(),
+        List.of(spans));
+  }
+
+  /** The time of the latest point. */
+  public long maxNanos() {
+    return spans.isEmpty() ? Long.MIN_VALUE : spans.getLast().maxNanos;
+  }
+
+  boolean overlaps(long minNanos, long maxNanos) {
+    for (int index = 0; index < spans.size(); index++) {
+      if (spans.get(index).minNanos <= maxNanos && spans.get(index).maxNanos >= minNanos) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

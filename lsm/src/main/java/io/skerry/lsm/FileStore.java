@@ -1,0 +1,98 @@
+package io.skerry.lsm;
+
+import io.skerry.base.env.Disk;
+import io.skerry.base.env.Metrics;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.lsm.cache.CachedObjects;
+import io.skerry.lsm.cache.DiskCache;
+import io.skerry.lsm.cache.MemoryCache;
+import io.skerry.lsm.file.FileImage;
+import io.skerry.lsm.file.FileMerge;
+import io.skerry.series.SeriesSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A node's way to the files of all its regions. Safe for any thread. It neither knows manifests nor
+ * deletes from the object store: which files count is its caller's business.
+ */
+public final class FileStore {
+  private final CachedObjects objects;
+  private final OpenFiles files;
+  private final Output flushed;
+  private final Output compacted;
+
+  private record Output(Metrics.Counter files, Metrics.Counter bytes, Metrics.Counter points) {
+    static Output of(Metrics metrics, String cause) {
+      return new Output(
+          metrics.counter("skerry_files_written_total", "Files written.", "by", cause),
+          metrics.counter(
+              "skerry_file_written_bytes_total", "Bytes of files written.", "by", cause),
+          metrics.counter("skerry_file_written_points_total", "Points written.", "by", cause));
+    }
+  }
+
+  /** Of {@code cacheDisk}, it uses only the files whose names start with {@code cache-}. */
+  public FileStore(ObjectStore store, Disk cacheDisk, Metrics metrics, LsmSettings settings) {
+    DiskCache disk = new DiskCache(cacheDisk, settings.diskCacheBytes(), size(metrics, "disk"));
+    objects = new CachedObjects(store, disk, metrics);
+    files =
+        new OpenFiles(
+            objects, new MemoryCache(settings.memoryCacheBytes(), size(metrics, "memory")));
+    flushed = Output.of(metrics, "flush");
+    compacted = Output.of(metrics, "compaction");
+  }
+
+  private static Metrics.Gauge size(Metrics metrics, String cache) {
+    return metrics.gauge("skerry_file_cache_bytes", "Bytes of cached files.", "cache", cache);
+  }
+
+  /** Writes a buffer as one file. Blocks. */
+  public FileInfo flush(BufferSnapshot buffer, String name) throws IOException {
+    return store(buffer.contents().toFile(), name, flushed);
+  }
+
+  /** Writes the merge of the inputs, unless all their points have expired. Blocks. */
+  public Optional<FileInfo> compact(Compaction compaction, String name) throws IOException {
+    FileImage merged;
+    try {
+      merged =
+          FileMerge.merge(
+              compaction.inputs().stream().map(files::readWhole).toList(),
+              compaction.retainFromNanos());
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    return merged.points() == 0 ? Optional.empty() : Optional.of(store(merged, name, compacted));
+  }
+
+  /** Drops the cached copies of a file. Blocks. */
+  public void forget(String name) {
+    files.forget(name);
+  }
+
+  /**
+   * A region's data, of which nothing is read until it is scanned. Both lists are oldest first, and
+   * a buffer's point replaces a file's.
+   *
+   * @param retainFromNanos earlier points are hidden
+   */
+  public SeriesSnapshot view(
+      List<FileInfo> regionFiles,
+      List<BufferSnapshot> buffers,
+      long retainFromNanos,
+      Runnable onClose) {
+    return new RegionView(
+        files, List.copyOf(regionFiles), List.copyOf(buffers), retainFromNanos, onClose);
+  }
+
+  private FileInfo store(FileImage image, String name, Output output) throws IOException {
+    objects.put(name, image.content());
+    output.files.increment();
+    output.bytes.add(image.content().length());
+    output.points.add(image.points());
+    return FileInfo.of(name, image);
+  }
+}

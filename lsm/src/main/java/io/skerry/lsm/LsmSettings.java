@@ -1,0 +1,49 @@
+package io.skerry.lsm;
+
+import java.time.Duration;
+
+/**
+ * A storage node's limits for files.
+ *
+ * @param memoryCacheBytes the heap for files' indexes and pages
+ * @param diskCacheBytes the local disk for copies of files
+ * @param window compaction keeps large files of different windows apart, so that retention can drop
+ *     them whole
+ * @param mergeFiles how many files of like size make a compaction worth its cost
+ * @param mergeBytesMax the most that one compaction reads, all of which it holds in memory
+ */
+public record LsmSettings(
+    long memoryCacheBytes,
+    long diskCacheBytes,
+    Duration window,
+    int mergeFiles,
+    long mergeBytesMax) {
+
+  public LsmSettings {
+    if (memoryCacheBytes < 0 || diskCacheBytes < 0 || window.toNanos() <= 0 || mergeFiles < 2) {
+      throw new IllegalArgumentException(
+          "cache sizes cannot be negative, a window must be positive, and a merge takes two files");
+    }
+  }
+
+  public static LsmSettings defaults() {
+    return new LsmSettings(256L << 20, 4L << 30, Duration.ofDays(1), 8, 64L << 20);
+  }
+
+  /** Limits under which a simulation compacts and evicts within seconds. */
+  public static LsmSettings tiny() {
+    return new LsmSettings(16 << 10, 16 << 10, Duration.ofSeconds(10), 3, 64 << 10);
+  }
+
+  public LsmSettings withMemoryCacheBytes(long bytes) {
+    return new LsmSettings(bytes, diskCacheBytes, window, mergeFiles, mergeBytesMax);
+  }
+
+  public LsmSettings withDiskCacheBytes(long bytes) {
+    return new LsmSettings(memoryCacheBytes, bytes, window, mergeFiles, mergeBytesMax);
+  }
+
+  public LsmSettings withWindow(Duration newWindow) {
+    return new LsmSettings(memoryCacheBytes, diskCacheBytes, newWindow, mergeFiles, mergeBytesMax);
+  }
+}

@@ -1,0 +1,92 @@
+package io.skerry.lsm.buffer;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.file.FileImage;
+import io.skerry.lsm.scan.Source;
+import io.skerry.lsm.scan.SourceScan;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import java.util.Optional;
+
+/**
+ * A {@link RowTable} at one moment. The arrays are shared with the writer, and the counts and the
+ * row limit say how much of them belongs to that moment.
+ */
+public final class BufferContents implements Source {
+  final RowLog rows;
+  final int rowLimit;
+  final int rowCount;
+  final byte[] keyBytes;
+  final int keyCount;
+  final int[] firstStreamOfKey;
+
+  /** A key's list of streams ends at the first number that is not under {@link #streamCount}. */
+  final int[] nextStreamOfKey;
+
+  final long[] records;
+  final int streamCount;
+  final String[][] metricsOfSchema;
+  final int schemaCount;
+  final LabelIndex labels;
+  private final long minNanos;
+  private final long maxNanos;
+
+  BufferContents(
+      RowLog rows,
+      int rowLimit,
+      int rowCount,
+      byte[] keyBytes,
+      int keyCount,
+      int[] firstStreamOfKey,
+      int[] nextStreamOfKey,
+      long[] records,
+      int streamCount,
+      String[][] metricsOfSchema,
+      int schemaCount,
+      LabelIndex labels,
+      long minNanos,
+      long maxNanos) {
+    this.rows = rows;
+    this.rowLimit = rowLimit;
+    this.rowCount = rowCount;
+    this.keyBytes = keyBytes;
+    this.keyCount = keyCount;
+    this.firstStreamOfKey = firstStreamOfKey;
+    this.nextStreamOfKey = nextStreamOfKey;
+    this.records = records;
+    this.streamCount = streamCount;
+    this.metricsOfSchema = metricsOfSchema;
+    this.schemaCount = schemaCount;
+    this.labels = labels;
+    this.minNanos = minNanos;
+    this.maxNanos = maxNanos;
+  }
+
+  public int rowCount() {
+    return rowCount;
+  }
+
+  @Override
+  public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
+    return rowCount == 0 || maxNanos < selection.minNanos() || minNanos > selection.maxNanos()
+        ? Optional.empty()
+        : BufferScan.open(this, selection, guard);
+  }
+
+  /** Sorts and codes the rows. */
+  public FileImage toFile() {
+    return new BufferFlush(this).write();
+  }
+
+  int keyStart(int key) {
+    return Streams.keyStart(records, firstStreamOfKey[key]);
+  }
+
+  int keyLength(int key) {
+    return Streams.keyLength(records, firstStreamOfKey[key]);
+  }
+
+  Slice key(int key) {
+    return new Slice(keyBytes, keyStart(key), keyLength(key));
+  }
+}

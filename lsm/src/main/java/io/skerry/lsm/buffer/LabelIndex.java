@@ -1,0 +1,184 @@
+package io.skerry.lsm.buffer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.lsm.coding.IntList;
+import io.skerry.series.ByteKeyTable;
+import io.skerry.series.LabelKeys;
+import io.skerry.series.Matcher;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a buffer's keys by label value. Readers build it, for the names they ask about and up to
+ * the keys they can see, so writing pays nothing for it and never waits for its lock.
+ */
+final class LabelIndex {
+  /** Each name takes 4 to 40 bytes a key. Further names are tested key by key. */
+  private static final int NAMES_MAX = 8;
+
+  /** With no more keys than this, testing each is as quick as a look-up. */
+  private static final int UNINDEXED_KEYS_MAX = 8;
+
+  private final List<Postings> indexed = new ArrayList<>();
+  private volatile long heapBytes;
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  /** The keys of {@code contents} that the selection's label matchers accept. */
+  IntList select(BufferContents contents, Selection selection, ScanGuard guard) {
+    IntList candidates =
+        contents.keyCount <= UNINDEXED_KEYS_MAX ? null : candidates(contents, selection);
+    int count = candidates == null ? contents.keyCount : candidates.size();
+    IntList selected = new IntList();
+    for (int index = 0; index < count; index++) {
+      int key = candidates == null ? index : candidates.get(index);
+      if (selection.matchesKey(
+          contents.keyBytes, contents.keyStart(key), contents.keyLength(key))) {
+        selected.add(key);
+      }
+      if ((index & 1023) == 1023) {
+        guard.check();
+      }
+    }
+    return selected;
+  }
+
+  /** A superset from the narrowest matcher that lists its values, or null if there is none. */
+  private synchronized @Nullable IntList candidates(BufferContents contents, Selection selection) {
+    Postings narrowest = null;
+    int[] narrowestHashes = new int[0];
+    long fewest = contents.keyCount;
+    for (Matcher matcher : selection.matchers()) {
+      List<String> values = matcher.onMetricName() ? null : matcher.requiredValues();
+      Postings postings = values == null ? null : postings(matcher.nameBytes(), contents);
+      if (postings != null) {
+        int[] hashes = hashes(Objects.requireNonNull(values));
+        long count = postings.estimate(hashes);
+        if (count < fewest) {
+          narrowest = postings;
+          narrowestHashes = hashes;
+          fewest = count;
+        }
+      }
+    }
+    return narrowest == null ? null : narrowest.keys(narrowestHashes, contents.keyCount);
+  }
+
+  private static int[] hashes(List<String> values) {
+    int[] hashes = new int[values.size()];
+    for (int index = 0; index < hashes.length; index++) {
+      byte[] value = values.get(index).getBytes(UTF_8);
+      hashes[index] = ByteKeyTable.hash(value, 0, value.length);
+    }
+    Arrays.sort(hashes);
+    return hashes;
+  }
+
+  private synchronized @Nullable Postings postings(byte[] name, BufferContents contents) {
+    Postings found = null;
+    for (Postings postings : indexed) {
+      found = Arrays.equals(postings.name, name) ? postings : found;
+    }
+    if (found == null && indexed.size() < NAMES_MAX) {
+      found = new Postings(name);
+      indexed.add(found);
+    }
+    if (found != null && found.earlierKey.size() < contents.keyCount) {
+      long before = found.heapBytes();
+      found.catchUp(contents);
+      long total = heapBytes + found.heapBytes() - before;
+      heapBytes = total;
+    }
+    return found;
+  }
+
+  /** For one name, a chain of keys for each hash of a value. */
+  private static final class Postings {
+    private static final int STRIDE = 3;
+
+    final byte[] name;
+
+    /** For each key, the previous one in its chain, or -1. */
+    final IntList earlierKey = new IntList();
+
+    /** Open addressing: a hash, the length of its chain (zero when free) and its newest key. */
+    private int[] table = new int[4 * STRIDE];
+
+    private int hashCount;
+
+    Postings(byte[] name) {
+      this.name = name;
+    }
+
+    long heapBytes() {
+      return earlierKey.heapBytes() + (long) Integer.BYTES * table.length;
+    }
+
+    void catchUp(BufferContents contents) {
+      byte[] bytes = contents.keyBytes;
+      for (int key = earlierKey.size(); key < contents.keyCount; key++) {
+        long span = LabelKeys.find(bytes, contents.keyStart(key), contents.keyLength(key), name);
+        int hash = ByteKeyTable.hash(bytes, LabelKeys.start(span), LabelKeys.end(span));
+        int at = find(table, hash);
+        boolean first = table[at + 1]++ == 0;
+        earlierKey.add(first ? -1 : table[at + 2]);
+        table[at] = hash;
+        table[at + 2] = key;
+        if (first && ++hashCount * 4L * STRIDE > 3L * table.length) {
+          grow();
+        }
+      }
+    }
+
+    long estimate(int[] hashes) {
+      long count = 0;
+      for (int hash : hashes) {
+        count += table[find(table, hash) + 1];
+      }
+      return count;
+    }
+
+    /** The keys under {@code keyCount} in the chains of sorted hashes, each once. */
+    IntList keys(int[] hashes, int keyCount) {
+      IntList keys = new IntList();
+      for (int index = 0; index < hashes.length; index++) {
+        int at = find(table, hashes[index]);
+        if (table[at + 1] > 0 && (index == 0 || hashes[index] != hashes[index - 1])) {
+          for (int key = table[at + 2]; key >= 0; key = earlierKey.get(key)) {
+            if (key < keyCount) {
+              keys.add(key);
+            }
+          }
+        }
+      }
+      return keys;
+    }
+
+    private static int find(int[] table, int hash) {
+      int mask = table.length / STRIDE - 1;
+      int slot = hash & mask;
+      while (table[slot * STRIDE + 1] != 0 && table[slot * STRIDE] != hash) {
+        slot = (slot + 1) & mask;
+      }
+      return slot * STRIDE;
+    }
+
+    private void grow() {
+      int[] grown = new int[2 * table.length];
+      for (int at = 0; at < table.length; at += STRIDE) {
+        if (table[at + 1] != 0) {
+          System.arraycopy(table, at, grown, find(grown, table[at]), STRIDE);
+        }
+      }
+      table = grown;
+    }
+  }
+}

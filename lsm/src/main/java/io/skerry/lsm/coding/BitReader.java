@@ -1,0 +1,129 @@
+package io.skerry.lsm.coding;
+
+import static io.skerry.lsm.coding.BitWriter.STEP_BITS;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
+
+/** A reusable cursor over bits. Reading past the array's end throws {@link MalformedException}. */
+public final class BitReader {
+  private byte[] array = Slice.EMPTY.array();
+  private long position;
+
+  public BitReader() {}
+
+  public BitReader(Slice source) {
+    reset(source.array(), 8L * source.offset());
+  }
+
+  public void reset(byte[] source, long bitPosition) {
+    array = source;
+    position = bitPosition;
+  }
+
+  /** Reads up to {@link BitWriter#STEP_BITS} bits. */
+  public long read(int width) {
+    long value = peek() & mask(width);
+    position += width;
+    return value;
+  }
+
+  long readWide(int width) {
+    return width > STEP_BITS
+        ? read(Integer.SIZE) | read(width - Integer.SIZE) << Integer.SIZE
+        : read(width);
+  }
+
+  public long readNumber() {
+    long word = peek();
+    int zeros = Long.numberOfTrailingZeros(word | 1 << 7);
+    int length = (int) (1L << zeros | (word >>> (zeros + 1) & mask(zeros))) - 1;
+    int prefixBits = 2 * zeros + 1;
+    position += prefixBits;
+    if (length == 0) {
+      return 0;
+    }
+    if (prefixBits + length <= STEP_BITS) {
+      position += length - 1;
+      return 1L << (length - 1) | (word >>> prefixBits & mask(length - 1));
+    }
+    if (length > Long.SIZE) {
+      throw new MalformedException("a number is over 64 bits");
+    }
+    return 1L << (length - 1) | readWide(length - 1);
+  }
+
+  public long readSigned() {
+    return Bytes.unzigzag(readNumber());
+  }
+
+  /** Reads a number that must be from 0 to {@code max}. */
+  public int readAtMost(int max) {
+    long value = readNumber();
+    if (value < 0 || value > max) {
+      throw new MalformedException("found " + value + " where at most " + max + " fits");
+    }
+    return (int) value;
+  }
+
+  /** A count of things that take a bit or more each, so it is safe to allocate for. */
+  public int readCount() {
+    return readAtMost(Math.clamp(8L * array.length - position, 0, Integer.MAX_VALUE - 16));
+  }
+
+  /** Appends what {@link BitWriter#writeBytes} wrote, and returns its length. */
+  public int readBytes(ByteWriter out) {
+    int length = readCount();
+    for (int index = 0; index < length; index++) {
+      out.writeByte((int) read(Byte.SIZE));
+    }
+    return length;
+  }
+
+  /** Reads values of {@code width} bits and adds {@code base} to each. */
+  void readPacked(long[] values, int from, int to, long base, int width) {
+    long end = position + (long) (to - from) * width;
+    if (width > STEP_BITS || (end >>> 3) > array.length - Long.BYTES) {
+      for (int index = from; index < to; index++) {
+        values[index] = base + readWide(width);
+      }
+      return;
+    }
+    byte[] source = array;
+    long mask = mask(width);
+    long at = position;
+    for (int index = from; index < to; index++) {
+      values[index] = base + (Bytes.getLong(source, (int) (at >>> 3)) >>> (at & 7) & mask);
+      at += width;
+    }
+    position = end;
+  }
+
+  /** The next {@link BitWriter#STEP_BITS} bits or more, with zeros for those past the end. */
+  long peek() {
+    long index = position >>> 3;
+    long word = index <= array.length - Long.BYTES ? Bytes.getLong(array, (int) index) : tail();
+    return word >>> (position & 7);
+  }
+
+  void skip(int bits) {
+    position += bits;
+  }
+
+  private long tail() {
+    if (position < 0 || position > 8L * array.length) {
+      throw new MalformedException("the bits end early");
+    }
+    long word = 0;
+    for (int index = array.length - 1; index >= position >>> 3; index--) {
+      word = word << Byte.SIZE | (array[index] & 0xFF);
+    }
+    return word;
+  }
+
+  static long mask(int width) {
+    return (1L << width) - 1;
+  }
+}

@@ -1,0 +1,152 @@
+package io.skerry.lsm.coding;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.rows.ValueReader;
+import io.skerry.rows.Values;
+import java.util.Arrays;
+
+/**
+ * A reusable list of one series' points in stored form: each value is a tag and a number as {@link
+ * ValueReader} gives them, so a decimal never passes through a double. A string's number is its
+ * offset in {@link #text} in the high half and its length in the low half.
+ */
+public final class Column {
+  /** The most points that are coded together. */
+  public static final int CHUNK_POINTS = 256;
+
+  private final ByteWriter text = new ByteWriter(0);
+  private final LastWrites lastWrites = new LastWrites();
+  private long[] times = new long[16];
+  private long[] numbers = new long[16];
+  private byte[] tags = new byte[16];
+  private long[] spareLongs = new long[0];
+  private byte[] spareTags = new byte[0];
+  private int size;
+
+  public int size() {
+    return size;
+  }
+
+  /** Like the other arrays, valid until the column grows or is resolved. */
+  public long[] times() {
+    return times;
+  }
+
+  public long[] numbers() {
+    return numbers;
+  }
+
+  public byte[] tags() {
+    return tags;
+  }
+
+  public ByteWriter text() {
+    return text;
+  }
+
+  public static long textSpan(int offset, int length) {
+    return (long) offset << Integer.SIZE | length;
+  }
+
+  public static int textOffset(long number) {
+    return (int) (number >>> Integer.SIZE);
+  }
+
+  public static int textLength(long number) {
+    return (int) number;
+  }
+
+  public void clear() {
+    size = 0;
+    text.reset();
+  }
+
+  /** Adds points for the caller to fill in, and returns the index of the first. */
+  public int extend(int count) {
+    int first = size;
+    size += count;
+    if (size > times.length) {
+      int capacity = Math.max(size, 2 * times.length);
+      times = Arrays.copyOf(times, capacity);
+      numbers = Arrays.copyOf(numbers, capacity);
+      tags = Arrays.copyOf(tags, capacity);
+    }
+    return first;
+  }
+
+  /** Sets a point's value to the next one of a reader over {@code source}. */
+  public void setValue(int index, ValueReader reader, byte[] source) {
+    int tag = reader.next();
+    long number = reader.number();
+    if (tag == Values.STRING) {
+      number = addText(source, reader.position() - (int) number, (int) number);
+    }
+    tags[index] = (byte) tag;
+    numbers[index] = number;
+  }
+
+  /** Appends one of another column's points. */
+  public void addFrom(Column other, int otherIndex) {
+    int index = extend(1);
+    long number = other.numbers[otherIndex];
+    times[index] = other.times[otherIndex];
+    tags[index] = other.tags[otherIndex];
+    numbers[index] =
+        tags[index] == Values.STRING
+            ? addText(other.text.array(), textOffset(number), textLength(number))
+            : number;
+  }
+
+  /** Drops the points outside an inclusive range from an ascending tail that starts at an index. */
+  public void trimTail(int from, long minNanos, long maxNanos) {
+    while (size > from && times[size - 1] > maxNanos) {
+      size--;
+    }
+    int first = from;
+    while (first < size && times[first] < minNanos) {
+      first++;
+    }
+    if (first > from) {
+      System.arraycopy(times, first, times, from, size - first);
+      System.arraycopy(numbers, first, numbers, from, size - first);
+      System.arraycopy(tags, first, tags, from, size - first);
+      size -= first - from;
+    }
+  }
+
+  /** Sorts by time and keeps, of the points with one time, the one that was added last. */
+  public void resolve() {
+    if (LastWrites.strictlyAscending(times, size)) {
+      return;
+    }
+    size = lastWrites.choose(times, size);
+    int[] winners = lastWrites.winners();
+    if (spareLongs.length != times.length) {
+      spareLongs = new long[times.length];
+      spareTags = new byte[times.length];
+    }
+    times = gather(times, winners);
+    numbers = gather(numbers, winners);
+    byte[] gathered = spareTags;
+    for (int index = 0; index < size; index++) {
+      gathered[index] = tags[winners[index]];
+    }
+    spareTags = tags;
+    tags = gathered;
+  }
+
+  private long[] gather(long[] source, int[] winners) {
+    long[] gathered = spareLongs;
+    for (int index = 0; index < size; index++) {
+      gathered[index] = source[winners[index]];
+    }
+    spareLongs = source;
+    return gathered;
+  }
+
+  private long addText(byte[] source, int offset, int length) {
+    long span = textSpan(text.size(), length);
+    text.write(source, offset, length);
+    return span;
+  }
+}

@@ -1,0 +1,61 @@
+package io.skerry.lsm.file;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.BitReader;
+
+/** The directory of one metric's blocks, as {@link ColumnWriter} writes it. */
+final class Blocks {
+  /** The directory of a metric that a file lacks: the code for a count of zero. */
+  static final Blocks NONE = new Blocks(Slice.of(new byte[] {1}), 0);
+
+  private static final int STRIDE = 3;
+
+  /** For each block: its first key, its first run and its offset in the file. */
+  private final int[] records;
+
+  private final int endOffset;
+
+  Blocks(Slice directory, int firstOffset) {
+    BitReader in = new BitReader(directory);
+    records =
+        new int
+            [Math.multiplyExact(
+                in.readAtMost(Math.clamp(8L * directory.length(), 0, Integer.MAX_VALUE)), STRIDE)];
+    int key = 0;
+    int run = 0;
+    int offset = firstOffset;
+    for (int at = 0; at < records.length; at += STRIDE) {
+      key += in.readAtMost(Integer.MAX_VALUE - key);
+      run += (int) in.readSigned();
+      records[at] = key;
+      records[at + 1] = run;
+      records[at + 2] = offset;
+      offset += in.readAtMost(Integer.MAX_VALUE - offset);
+    }
+    endOffset = offset;
+  }
+
+  int count() {
+    return records.length / STRIDE;
+  }
+
+  int firstKey(int block) {
+    return records[block * STRIDE];
+  }
+
+  int firstRun(int block) {
+    return records[block * STRIDE + 1];
+  }
+
+  int offset(int block) {
+    return records[block * STRIDE + 2];
+  }
+
+  int endOffset() {
+    return endOffset;
+  }
+
+  long heapBytes() {
+    return 40 + (long) Integer.BYTES * records.length;
+  }
+}

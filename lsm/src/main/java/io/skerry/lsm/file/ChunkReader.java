@@ -1,0 +1,33 @@
+package io.skerry.lsm.file;
+
+import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.coding.ValueDecoder;
+
+/** One thread's access to a file's chunks. */
+final class ChunkReader {
+  private final TimeRuns runs;
+  private final PageReader headerPages;
+  private final PageReader timePages;
+  private final PageReader valuePages;
+
+  ChunkReader(FileIndex index, PageSource pages) {
+    runs = index.runs();
+    headerPages = new PageReader(index, pages);
+    timePages = new PageReader(index, pages);
+    valuePages = new PageReader(index, pages);
+  }
+
+  /** A new cursor, which ends the use of the previous one. */
+  ChunkCursor cursor(Blocks blocks) {
+    return new ChunkCursor(runs, blocks, headerPages);
+  }
+
+  /** Appends those of a chunk's points that are in an inclusive range. */
+  void read(int run, long valuesBit, long minNanos, long maxNanos, Column into) {
+    int count = runs.count(run);
+    int first = into.extend(count);
+    runs.read(run, timePages, into.times(), first);
+    ValueDecoder.read(valuePages.at(valuesBit), into, first, count);
+    into.trimTail(first, minNanos, maxNanos);
+  }
+}

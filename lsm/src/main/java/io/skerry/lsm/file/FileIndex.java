@@ -1,0 +1,115 @@
+package io.skerry.lsm.file;
+
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.scan.SourceScan;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** A file's decoded index: all that a reader needs to find any chunk. Immutable. */
+public final class FileIndex {
+  private final int[] pageOffsets;
+  private final int[] pageChecksums;
+  private final KeyIndex keys;
+  private final TimeRuns runs;
+  private final Map<String, Blocks> metrics = new LinkedHashMap<>();
+  private final long heapBytes;
+
+  /** Throws {@link MalformedException} unless the bytes are the index with this checksum. */
+  public static FileIndex decode(Slice bytes, int expectedChecksum) {
+    StoredIndex stored = StoredIndex.FORMAT.decode(bytes);
+    if (checksumOf(bytes) != expectedChecksum) {
+      throw new MalformedException("it is not the file that the manifest describes");
+    }
+    try {
+      return new FileIndex(stored);
+    } catch (IndexOutOfBoundsException | ArithmeticException e) {
+      throw new MalformedException("its index contradicts itself: " + e.getMessage());
+    }
+  }
+
+  /** The checksum that ends a stored index. */
+  static int checksumOf(Slice index) {
+    return Bytes.getInt(index.array(), index.end() - Integer.BYTES);
+  }
+
+  private FileIndex(StoredIndex stored) {
+    pageChecksums = stored.pageChecksums();
+    pageOffsets = new int[stored.pageLengths().length + 1];
+    pageOffsets[0] = StoredIndex.FIRST_PAGE_OFFSET;
+    for (int page = 0; page < stored.pageLengths().length; page++) {
+      pageOffsets[page + 1] = pageOffsets[page] + stored.pageLengths()[page];
+      if (pageOffsets[page + 1] <= pageOffsets[page]) {
+        throw new MalformedException("page " + page + " has no valid length");
+      }
+    }
+    keys = new KeyIndex(stored.keys());
+    runs = new TimeRuns(stored.runs(), StoredIndex.FIRST_PAGE_OFFSET);
+    int offset = StoredIndex.FIRST_PAGE_OFFSET + runs.bodyBytes();
+    long bytes = 512 + 12L * pageOffsets.length + keys.heapBytes() + runs.heapBytes();
+    for (StoredIndex.Metric metric : stored.metrics()) {
+      Blocks blocks = new Blocks(metric.blocks(), offset);
+      metrics.put(metric.name(), blocks);
+      offset = blocks.endOffset();
+      bytes += 96 + metric.name().length() + blocks.heapBytes();
+    }
+    if (offset != pageOffsets[pageCount()] || pageChecksums.length != pageCount()) {
+      throw new MalformedException("the blocks do not fill the pages");
+    }
+    heapBytes = bytes;
+  }
+
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  public int pageCount() {
+    return pageOffsets.length - 1;
+  }
+
+  public int pageOffset(int page) {
+    return pageOffsets[page];
+  }
+
+  public int pageLength(int page) {
+    return pageOffsets[page + 1] - pageOffsets[page];
+  }
+
+  /** Returns the bytes if they are this page's, or throws {@link MalformedException}. */
+  public Slice checkPage(int page, Slice bytes) {
+    if (Bytes.crc32c(bytes.array(), bytes.offset(), bytes.length()) != pageChecksums[page]) {
+      throw new MalformedException("the checksum of page " + page + " does not match");
+    }
+    return bytes;
+  }
+
+  /** Starts this file's share of a scan. Empty means that nothing here can match. */
+  public Optional<SourceScan> scan(PageSource pages, Selection selection, ScanGuard guard) {
+    return FileScan.open(this, pages, selection, guard);
+  }
+
+  int pageAt(long offset) {
+    if (offset < pageOffsets[0] || offset >= pageOffsets[pageCount()]) {
+      throw new MalformedException("offset " + offset + " is in no page");
+    }
+    int found = Arrays.binarySearch(pageOffsets, (int) offset);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  KeyIndex keys() {
+    return keys;
+  }
+
+  TimeRuns runs() {
+    return runs;
+  }
+
+  Map<String, Blocks> metrics() {
+    return metrics;
+  }
+}

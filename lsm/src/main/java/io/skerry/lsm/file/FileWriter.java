@@ -1,0 +1,97 @@
+package io.skerry.lsm.file;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.coding.ValueEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Builds a file in memory. Each metric's chunks must come in order of key rank and then of time,
+ * and only a series' last chunk may be short. Metrics may interleave in any way.
+ */
+public final class FileWriter {
+  private final int[] keyAtRank;
+  private final Slice keySection;
+  private final Map<String, Integer> metricNumbers = new TreeMap<>();
+  private final List<ColumnWriter> columns = new ArrayList<>();
+  private final TimeRunsWriter runs = new TimeRunsWriter();
+  private final ValueEncoder encoder = new ValueEncoder();
+
+  /** Starts a file with these distinct keys, in any order. */
+  public FileWriter(Slice[] keys) {
+    keyAtRank = KeyIndexWriter.sort(keys);
+    keySection = KeyIndexWriter.write(keys, keyAtRank);
+  }
+
+  /** The position among the given keys of the one with this rank. */
+  public int keyAtRank(int rank) {
+    return keyAtRank[rank];
+  }
+
+  public int metricNumber(String metric) {
+    return metricNumbers.computeIfAbsent(
+        metric,
+        _ -> {
+          columns.add(new ColumnWriter());
+          return columns.size() - 1;
+        });
+  }
+
+  public int metricCount() {
+    return columns.size();
+  }
+
+  /** Returns the run for a chunk's strictly ascending times. */
+  public int addTimes(long[] times, int from, int count) {
+    return runs.add(times, from, count);
+  }
+
+  /** Adds a chunk of values, whose times are those of the run. */
+  public void addChunk(int metric, int keyRank, int run, Column values, int from, int count) {
+    runs.countPoints(run, count);
+    columns.get(metric).add(keyRank, run, values, from, count, encoder);
+  }
+
+  /** Adds the first {@code count} of a resolved column's points. */
+  public void addPoints(int metric, int keyRank, Column points, int count) {
+    for (int from = 0; from < count; from += Column.CHUNK_POINTS) {
+      int size = Math.min(Column.CHUNK_POINTS, count - from);
+      addChunk(metric, keyRank, addTimes(points.times(), from, size), points, from, size);
+    }
+  }
+
+  public FileImage finish() {
+    long columnBytes = columns.stream().mapToLong(ColumnWriter::endBlock).sum();
+    long estimate = columnBytes + columnBytes / 32 + runs.bytesBound() + keySection.length();
+    ByteWriter out = new ByteWriter(Math.toIntExact(estimate + 64L * (columns.size() + 1)));
+    out.writeInt(0);
+    PageWriter pages = new PageWriter(out);
+    Slice runSection = runs.finish(pages);
+    List<StoredIndex.Metric> metrics = new ArrayList<>();
+    metricNumbers.forEach(
+        (name, number) -> {
+          ColumnWriter column = columns.get(number);
+          if (column.endBlock() > 0) {
+            metrics.add(new StoredIndex.Metric(name, column.finish(pages)));
+          }
+        });
+    pages.endPage();
+    Bytes.putInt(out.array(), 0, out.size());
+    Slice index =
+        StoredIndex.FORMAT.encode(
+            new StoredIndex(pages.lengths(), pages.checksums(), keySection, runSection, metrics));
+    out.write(index);
+    return new FileImage(
+        out.slice(),
+        index.length(),
+        FileIndex.checksumOf(index),
+        runs.points(),
+        runs.medianNanos(),
+        runs.spans());
+  }
+}

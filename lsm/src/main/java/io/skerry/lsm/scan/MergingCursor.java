@@ -1,0 +1,224 @@
+package io.skerry.lsm.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.coding.IntList;
+import io.skerry.rows.Values;
+import io.skerry.series.ByteKeyTable;
+import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * Yields each series of several sources once, a metric at a time. The sources' keys are matched up
+ * once, at the start, and from then on a series is a number.
+ */
+public final class MergingCursor implements SeriesCursor {
+  private static final SeriesCursor EMPTY =
+      new SeriesCursor() {
+        @Override
+        public boolean next() {
+          return false;
+        }
+
+        @Override
+        public SeriesKey key() {
+          throw new IllegalStateException("no current series");
+        }
+
+        @Override
+        public Points points() {
+          throw new IllegalStateException("no current series");
+        }
+      };
+
+  private final List<SourceScan> scans;
+  private final Selection.Need need;
+  private final ScanGuard guard;
+  private final Iterator<String> metrics;
+
+  /** The keys of all scans. Unused when there is one scan, whose own numbers then serve. */
+  private final ByteKeyTable keys = new ByteKeyTable();
+
+  private final int[][] seriesOfKey;
+  private final Pieces pieces;
+  private final IntList chain = new IntList();
+  private final Column column = new Column();
+  private final SeriesKey key = new SeriesKey();
+  private final Points points = new Points();
+  private String metric = "";
+  private int nextSeries;
+
+  /** Opens a scan over sources given oldest first: a later source's point replaces an earlier's. */
+  public static SeriesCursor open(List<Source> sources, Selection selection, ScanGuard guard) {
+    List<SourceScan> scans = new ArrayList<>();
+    for (Source source : sources) {
+      source.scan(selection, guard).ifPresent(scans::add);
+    }
+    return scans.isEmpty() ? EMPTY : new MergingCursor(scans, selection.need(), guard);
+  }
+
+  private MergingCursor(List<SourceScan> scans, Selection.Need need, ScanGuard guard) {
+    this.scans = scans;
+    this.need = need;
+    this.guard = guard;
+    TreeSet<String> names = new TreeSet<>();
+    seriesOfKey = new int[scans.size()][];
+    for (int source = 0; source < scans.size(); source++) {
+      names.addAll(scans.get(source).metrics());
+      if (scans.size() > 1) {
+        seriesOfKey[source] = numberKeys(scans.get(source));
+      }
+    }
+    metrics = names.iterator();
+    pieces = new Pieces(scans.size() == 1 ? scans.getFirst().keyCount() : keys.size());
+  }
+
+  private int[] numberKeys(SourceScan scan) {
+    guard.check();
+    int[] numbers = new int[scan.keyCount()];
+    for (int index = 0; index < numbers.length; index++) {
+      scan.key(index, metric, key);
+      numbers[index] = keys.intern(key.bytes(), key.offset(), key.offset() + key.length());
+    }
+    return numbers;
+  }
+
+  @Override
+  public boolean next() {
+    while (true) {
+      while (nextSeries < pieces.series().size()) {
+        int series = pieces.series().get(nextSeries++);
+        if (load(series)) {
+          if (scans.size() == 1) {
+            scans.getFirst().key(series, metric, key);
+          } else {
+            key.set(
+                metric, keys.arena(), keys.start(series), keys.end(series) - keys.start(series));
+          }
+          return true;
+        }
+      }
+      if (!metrics.hasNext()) {
+        return false;
+      }
+      startMetric(metrics.next());
+    }
+  }
+
+  private void startMetric(String name) {
+    metric = name;
+    nextSeries = 0;
+    pieces.clear();
+    for (int index = 0; index < scans.size(); index++) {
+      guard.check();
+      int source = index;
+      int[] numbers = seriesOfKey[source];
+      scans
+          .get(source)
+          .listPieces(
+              name,
+              (number, handle, maxNanos) ->
+                  pieces.add(numbers == null ? number : numbers[number], source, handle, maxNanos));
+    }
+  }
+
+  /** Fills in the points, and says whether the series is to be yielded. */
+  private boolean load(int series) {
+    points.clear();
+    switch (need) {
+      case ALL_POINTS -> loadAll(series);
+      case LATEST_NUMBER -> loadLatest(series);
+      case LABELS -> {
+        return true;
+      }
+    }
+    return points.size() > 0;
+  }
+
+  private void loadAll(int series) {
+    chain.clear();
+    for (int piece = pieces.newest(series); piece != Pieces.NONE; piece = pieces.earlier(piece)) {
+      chain.add(piece);
+    }
+    column.clear();
+    for (int index = chain.size() - 1; index >= 0; index--) {
+      int piece = chain.get(index);
+      scans.get(pieces.source(piece)).read(pieces.handle(piece), column);
+      if ((index & 63) == 63) {
+        guard.check();
+      }
+    }
+    column.resolve();
+    emit(0, column.size());
+  }
+
+  /**
+   * Reads pieces from the newest write back, and skips those that cannot hold a later point. A
+   * string on top may hide a number in any older piece, so it sends the series the long way.
+   */
+  private void loadLatest(int series) {
+    for (int piece = pieces.newest(series); piece != Pieces.NONE; piece = pieces.earlier(piece)) {
+      boolean found = points.size() > 0;
+      if (found && pieces.maxNanos(piece) <= points.timestamps()[0]) {
+        continue;
+      }
+      column.clear();
+      scans.get(pieces.source(piece)).readLatest(pieces.handle(piece), column);
+      column.resolve();
+      int last = column.size() - 1;
+      if (last >= 0 && (!found || column.times()[last] > points.timestamps()[0])) {
+        if (column.tags()[last] == Values.STRING) {
+          loadAll(series);
+          return;
+        }
+        emit(last, 1);
+      }
+    }
+  }
+
+  private void emit(int from, int count) {
+    points.reserve(count);
+    points.setSize(count);
+    System.arraycopy(column.times(), from, points.timestamps(), 0, count);
+    long[] numbers = column.numbers();
+    byte[] tags = column.tags();
+    long[] values = points.values();
+    byte[] kinds = points.kinds();
+    for (int index = 0; index < count; index++) {
+      int tag = tags[from + index];
+      long number = numbers[from + index];
+      if (tag <= Values.MAX_SCALE) {
+        kinds[index] = Points.FLOAT;
+        values[index] = Double.doubleToRawLongBits(Values.toDouble(number, tag));
+      } else if (tag == Values.STRING) {
+        byte[] text = column.text().array();
+        points.setString(
+            index, new String(text, Column.textOffset(number), Column.textLength(number), UTF_8));
+      } else {
+        kinds[index] =
+            tag == Values.INTEGER
+                ? Points.INTEGER
+                : tag == Values.DOUBLE ? Points.FLOAT : Points.UNSIGNED;
+        values[index] = number;
+      }
+    }
+  }
+
+  @Override
+  public SeriesKey key() {
+    return key;
+  }
+
+  @Override
+  public Points points() {
+    return points;
+  }
+}

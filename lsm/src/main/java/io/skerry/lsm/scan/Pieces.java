@@ -1,0 +1,72 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.lsm.coding.IntList;
+import java.util.Arrays;
+
+/** The pieces of one metric from all sources, grouped by series and kept in order of arrival. */
+final class Pieces {
+  /** Ends a chain. Pieces are numbered from 1. */
+  static final int NONE = 0;
+
+  private static final int STRIDE = 3;
+
+  private final IntList series = new IntList();
+  private final int[] newestOfSeries;
+
+  /** For each piece: its handle, its latest time, and its source above the piece before it. */
+  private long[] records = new long[8 * STRIDE];
+
+  private int count;
+
+  Pieces(int seriesCount) {
+    newestOfSeries = new int[seriesCount];
+  }
+
+  void clear() {
+    for (int index = 0; index < series.size(); index++) {
+      newestOfSeries[series.get(index)] = NONE;
+    }
+    series.clear();
+    count = 0;
+  }
+
+  void add(int seriesNumber, int source, long handle, long maxNanos) {
+    int at = ++count * STRIDE;
+    if (at == records.length) {
+      records = Arrays.copyOf(records, 2 * at);
+    }
+    int earlier = newestOfSeries[seriesNumber];
+    if (earlier == NONE) {
+      series.add(seriesNumber);
+    }
+    newestOfSeries[seriesNumber] = count;
+    records[at] = handle;
+    records[at + 1] = maxNanos;
+    records[at + 2] = (long) source << Integer.SIZE | earlier;
+  }
+
+  /** The series that have a piece. */
+  IntList series() {
+    return series;
+  }
+
+  int newest(int seriesNumber) {
+    return newestOfSeries[seriesNumber];
+  }
+
+  int earlier(int piece) {
+    return (int) records[piece * STRIDE + 2];
+  }
+
+  int source(int piece) {
+    return (int) (records[piece * STRIDE + 2] >>> Integer.SIZE);
+  }
+
+  long handle(int piece) {
+    return records[piece * STRIDE];
+  }
+
+  long maxNanos(int piece) {
+    return records[piece * STRIDE + 1];
+  }
+}

@@ -1,0 +1,40 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.lsm.coding.Column;
+import io.skerry.series.SeriesKey;
+import java.util.Collection;
+
+/**
+ * One source's share of a scan. Its selected keys are numbered from 0. A <em>piece</em> is some of
+ * one series' points, named by a handle that only this scan understands.
+ */
+public interface SourceScan {
+  int keyCount();
+
+  /** Points {@code into} at a selected key. The bytes are valid until the next call. */
+  void key(int number, String metric, SeriesKey into);
+
+  /** The selected metrics that may have points here. */
+  Collection<String> metrics();
+
+  /**
+   * Reports every piece of a metric that may overlap the time range. The pieces of one series come
+   * in the order in which they were written, if they can share a timestamp.
+   */
+  void listPieces(String metric, PieceSink sink);
+
+  /** Appends a piece's points in the time range, so that of equal times the last write is last. */
+  void read(long handle, Column into);
+
+  /** Like {@link #read}, but may leave out any point older than a number that it does append. */
+  default void readLatest(long handle, Column into) {
+    read(handle, into);
+  }
+
+  /** Receives pieces. */
+  @FunctionalInterface
+  interface PieceSink {
+    /** No point of the piece is later than {@code maxNanos}. */
+    void accept(int keyNumber, long handle, long maxNanos);
+  }
+}

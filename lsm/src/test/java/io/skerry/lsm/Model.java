@@ -1,0 +1,111 @@
+package io.skerry.lsm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.series.Labels;
+import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesSnapshot;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** What a region must hold, kept the plainest way: a map in which the last put wins. */
+final class Model {
+  /** A float by its bits, so that every NaN and both zeros are told apart. */
+  record FloatBits(long bits) {}
+
+  private final Map<Labels, NavigableMap<Long, Object>> series = new TreeMap<>();
+
+  void put(Labels labels, long nanos, Object written) {
+    Object value =
+        switch (written) {
+          case Double number -> new FloatBits(Double.doubleToRawLongBits(number));
+          case BigDecimal number ->
+              new FloatBits(Double.doubleToRawLongBits(Double.parseDouble(number.toString())));
+          default -> written;
+        };
+    series.computeIfAbsent(labels, _ -> new TreeMap<>()).put(nanos, value);
+  }
+
+  Model copy() {
+    Model copy = new Model();
+    series.forEach((labels, points) -> copy.series.put(labels, new TreeMap<>(points)));
+    return copy;
+  }
+
+  void dropBefore(long nanos) {
+    series.values().forEach(points -> points.headMap(nanos).clear());
+  }
+
+  /** Checks all three kinds of read. */
+  void check(SeriesSnapshot snapshot, Selection selection) {
+    Map<Labels, NavigableMap<Long, Object>> expected = new TreeMap<>();
+    series.forEach(
+        (labels, points) -> {
+          var inRange = points.subMap(selection.minNanos(), true, selection.maxNanos(), true);
+          if (!inRange.isEmpty() && matches(selection, labels)) {
+            expected.put(labels, inRange);
+          }
+        });
+    var all = read(snapshot, selection);
+    assertThat(all.keySet()).as("%s", selection).isEqualTo(expected.keySet());
+    expected.forEach((labels, points) -> assertThat(all.get(labels)).isEqualTo(points));
+    var latest = read(snapshot, selection.withNeed(Selection.Need.LATEST_NUMBER));
+    assertThat(latestNumbers(latest)).as("%s", selection).isEqualTo(latestNumbers(expected));
+    var named = read(snapshot, selection.withNeed(Selection.Need.LABELS)).keySet();
+    assertThat(named.containsAll(expected.keySet())).as("%s", selection).isTrue();
+    assertThat(named).allMatch(labels -> series.containsKey(labels) && matches(selection, labels));
+  }
+
+  private static boolean matches(Selection selection, Labels labels) {
+    return selection.matchers().stream().allMatch(matcher -> matcher.matches(labels));
+  }
+
+  private static Map<Labels, Object> latestNumbers(Map<Labels, NavigableMap<Long, Object>> all) {
+    Map<Labels, Object> latest = new TreeMap<>();
+    all.forEach(
+        (labels, points) ->
+            points.descendingMap().entrySet().stream()
+                .filter(point -> !(point.getValue() instanceof String))
+                .findFirst()
+                .ifPresent(
+                    point -> latest.put(labels, Map.entry(point.getKey(), point.getValue()))));
+    return latest;
+  }
+
+  static Map<Labels, NavigableMap<Long, Object>> read(
+      SeriesSnapshot snapshot, Selection selection) {
+    Map<Labels, NavigableMap<Long, Object>> found = new TreeMap<>();
+    try (SeriesCursor cursor = snapshot.open(selection, ScanGuard.NONE)) {
+      while (cursor.next()) {
+        Points points = cursor.points();
+        NavigableMap<Long, Object> values = new TreeMap<>();
+        for (int index = 0; index < points.size(); index++) {
+          if (index > 0 && points.timestamps()[index] <= points.timestamps()[index - 1]) {
+            throw new AssertionError("times do not ascend in " + cursor.key());
+          }
+          values.put(points.timestamps()[index], value(points, index));
+        }
+        if (found.put(cursor.key().toLabels(), values) != null) {
+          throw new AssertionError(cursor.key() + " came twice");
+        }
+      }
+    }
+    return found;
+  }
+
+  private static Object value(Points points, int index) {
+    long bits = points.values()[index];
+    return switch (points.kinds()[index]) {
+      case Points.FLOAT -> new FloatBits(bits);
+      case Points.INTEGER -> bits;
+      case Points.UNSIGNED -> new BigInteger(Long.toUnsignedString(bits));
+      default -> points.string(index);
+    };
+  }
+}
