@@ -192,8 +192,11 @@ final class Admin {
               .filter(other -> !other.equals(node) && !other.down() && !other.evacuating())
               .count();
       if (others < needed && !Views.empty(node, views.topics())) {
-        String cause = "draining %s needs %d other %s node(s) up and not drained, and there are %d";
-        answer(id, conflict(cause.formatted(name, needed, node.role().label(), others)));
+        answer(
+            id,
+            conflict(
+                "draining %s needs %s other %s node(s) up and not drained, and there are %s"
+                    .formatted(name, needed, node.role().label(), others)));
       } else {
         roster.setDrained(node, true, () -> drains.put(id, node));
       }

@@ -144,7 +144,7 @@ final class Moves {
 
   List<MoveView> views() {
     List<MoveView> views = new ArrayList<>();
-    running.forEach((region, move) -> views.add(view(region, move, phase(region, move), 0, "")));
+    running.forEach((region, move) -> views.add(view(region, move, phase(region), 0, "")));
     Collections.reverse(views);
     views.addAll(history);
     return views;
@@ -248,7 +248,7 @@ final class Moves {
             outcome);
   }
 
-  private static String phase(Region region, Running move) {
+  private static String phase(Region region) {
     if (region.uncommitted > 0) {
       return "recording";
     }

@@ -149,7 +149,9 @@ final class RegionKeeper {
 
   /** Gives each node one run of consecutive regions, which lie in as few topics as can be. */
   private boolean placeAll(long quietTicks) {
-    List<Member> nodes = roster.usable(Role.STORAGE);
+    List<Member> nodes = new ArrayList<>(roster.usable(Role.STORAGE));
+    nodes.sort(
+        Comparator.<Member>comparingInt(node -> node.id().length()).thenComparing(Member::id));
     int count = regions.all().size();
     boolean crowded = count > CROWDED_REGIONS_PER_NODE * nodes.size();
     if (nodes.isEmpty() || quietTicks < (crowded ? CROWDED_QUIET_TICKS : FOUNDING_QUIET_TICKS)) {

@@ -1,5 +1,6 @@
 package io.skerry.cli.node;
 
+import io.skerry.api.admin.AdminApi;
 import io.skerry.api.write.WriteApi;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
@@ -67,6 +68,7 @@ public final class GatewayOptions implements RoleOptions {
             context, DEFAULTS.withMemoryBytes(buffer.bytes()).withCoalesce(coalesce.duration()));
     List<Route> routes = new ArrayList<>();
     routes.addAll(new WriteApi(context, gateway).routes());
+    routes.addAll(new AdminApi(context, gateway.controlLink()).routes());
     return new Built(gateway, routes);
   }
 }

@@ -1,0 +1,145 @@
+package io.skerry.api.admin;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Loop;
+import io.skerry.control.GatewayLink;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.syntax.Parser;
+import io.skerry.rows.Partitioner;
+import io.skerry.runtime.http.HttpException;
+import io.skerry.runtime.http.HttpExchange;
+import io.skerry.runtime.http.Route;
+import io.skerry.runtime.security.Access;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Serves {@code /admin}. A request goes on when its caller leaves. */
+public final class AdminApi {
+  private final NodeContext context;
+  private final GatewayLink link;
+  private final Partitioner partitioner;
+
+  /** Built on first use, since that takes longer than the rest of a gateway's start. */
+  private static final class Json {
+    static final JsonMapper MAPPER =
+        JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+  }
+
+  record MoveResult(long epoch, double pauseMs) {}
+
+  public AdminApi(NodeContext context, GatewayLink link) {
+    this.context = context;
+    this.link = link;
+    partitioner = new Partitioner(context.cluster());
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        listing("/admin/regions", new AdminRequest.ListRegions()),
+        listing("/admin/nodes", new AdminRequest.ListNodes()),
+        listing("/admin/topics", new AdminRequest.ListTopics()),
+        listing("/admin/moves", new AdminRequest.ListMoves()),
+        Route.get("/admin/locate", Access.ADMIN, this::locate),
+        action("/admin/regions/{id}/move", AdminApi::move),
+        action("/admin/nodes/{id}/drain", http -> new AdminRequest.Drain(http.pathVariable("id"))),
+        action(
+            "/admin/nodes/{id}/undrain", http -> new AdminRequest.Undrain(http.pathVariable("id"))),
+        action("/admin/flush", _ -> new AdminRequest.FlushAll()));
+  }
+
+  private Route listing(String path, AdminRequest request) {
+    return Route.get(path, Access.ADMIN, exchange -> call(request, exchange));
+  }
+
+  private Route action(String path, Function<HttpExchange, AdminRequest> request) {
+    return Route.post(path, Access.ADMIN, exchange -> call(request.apply(exchange), exchange));
+  }
+
+  private static AdminRequest move(HttpExchange exchange) {
+    String region = exchange.pathVariable("id");
+    String to = required(exchange, "to", "the storage node to move the region to");
+    try {
+      return new AdminRequest.Move(Integer.parseInt(region), to);
+    } catch (NumberFormatException _) {
+      throw new HttpException(404, "there is no region " + region + "; a region's id is a number");
+    }
+  }
+
+  private void locate(HttpExchange exchange) {
+    String series = required(exchange, "series", "a series, such as m_f{k=\"v\"}");
+    Map<String, String> labels = new HashMap<>();
+    try {
+      for (var matcher : Parser.parseSelector(series)) {
+        if (matcher.type() != io.skerry.series.Matcher.Type.EQUAL) {
+          throw new HttpException(400, "series must give each label with =, unlike " + matcher);
+        } else if (!matcher.onMetricName()) {
+          String earlier = labels.put(matcher.name(), matcher.value());
+          if (earlier != null && !earlier.equals(matcher.value())) {
+            throw new HttpException(400, "series gives the label " + matcher.name() + " twice");
+          }
+        }
+      }
+      respond(exchange, Map.of("region", partitioner.regionOf(labels)));
+    } catch (QueryException | IllegalArgumentException e) {
+      throw new HttpException(400, "series is not valid: " + e.getMessage());
+    }
+  }
+
+  private static String required(HttpExchange exchange, String name, String meaning) {
+    String value = exchange.parameter(name);
+    if (value == null || value.isEmpty()) {
+      throw new HttpException(400, "the parameter " + name + " is missing: " + meaning);
+    }
+    return value;
+  }
+
+  private void call(AdminRequest request, HttpExchange exchange) {
+    context.loop().post(() -> link.call(request, reply -> answerOffLoop(exchange, reply)));
+  }
+
+  /** A listing can be megabytes of JSON, and writes must not wait for it. */
+  private void answerOffLoop(HttpExchange exchange, AdminReply reply) {
+    context
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> {
+              answer(exchange, reply);
+              return reply;
+            },
+            _ -> {},
+            failure -> exchange.fail(500, failure.toString()));
+  }
+
+  private static void answer(HttpExchange exchange, AdminReply reply) {
+    switch (reply) {
+      case AdminReply.Done() -> respond(exchange, Map.of("status", "done"));
+      case AdminReply.Moved(long epoch, long pauseMicros) ->
+          respond(exchange, new MoveResult(epoch, (double) pauseMicros / 1000));
+      case AdminReply.Regions(var regions) -> respond(exchange, regions);
+      case AdminReply.Nodes(var nodes) -> respond(exchange, nodes);
+      case AdminReply.Topics(var topics) -> respond(exchange, topics);
+      case AdminReply.Moves(var moves) -> respond(exchange, moves);
+      case AdminReply.Failed(var kind, String cause) -> exchange.fail(status(kind), cause);
+    }
+  }
+
+  private static int status(AdminReply.Failed.Kind kind) {
+    return switch (kind) {
+      case UNKNOWN -> 404;
+      case CONFLICT -> 409;
+      case UNAVAILABLE -> 503;
+      case TIMED_OUT -> 504;
+    };
+  }
+
+  private static void respond(HttpExchange exchange, Object body) {
+    exchange.respond(200, HttpExchange.JSON, Json.MAPPER.writeValueAsString(body) + "\n");
+  }
+}

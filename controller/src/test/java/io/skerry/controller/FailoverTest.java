@@ -1,0 +1,140 @@
+package io.skerry.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FailoverTest {
+  private static final ControllerSettings STILL = ControllerSettings.defaults().withBalance(false);
+
+  @Test
+  void placesEvenlyWhenNodesStartOneByOne() {
+    var cluster = new ModelCluster(1, SimWorld.spec(62, 2, 3), STILL, 1);
+    for (int i = 0; i < 6; i++) {
+      cluster.addStorage(1);
+      cluster.run(3_000);
+    }
+    cluster.awaitServed(5_000);
+    assertThat(cluster.counts()).containsOnly(10, 11);
+  }
+
+  @Test
+  void replacesAKilledNodeAtOnceAndSpreadsItsRegions() {
+    var cluster = ModelCluster.running(2, 60, 4, STILL);
+    cluster.world.host("s2").kill();
+    assertThat(cluster.awaitServed(2_000)).isLessThan(100);
+    assertThat(cluster.counts()).allMatch(count -> count == 0 || (count >= 19 && count <= 21));
+    assertThat(cluster.stateOf("s2")).isEqualTo("down");
+  }
+
+  @Test
+  void replacesAFrozenNodeWhichClaimsNothingWhenItWakes() {
+    var cluster = ModelCluster.running(3, 12, 3, STILL);
+    cluster.world.host("s1").pause();
+    assertThat(cluster.awaitServed(2_000)).isBetween(700L, 1_200L);
+    long epochs = cluster.epochs();
+    cluster.run(15_000);
+    cluster.world.host("s1").resume();
+    cluster.run(3_000);
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+    assertThat(cluster.storage.get("s1").orders).isEmpty();
+    assertThat(cluster.stateOf("s1")).isEqualTo("up");
+  }
+
+  @Test
+  void isAsQuickWhenTheControllerLosesPowerWithTheNode() {
+    for (int seed = 0; seed < 20; seed++) {
+      var cluster = ModelCluster.running(seed, 12, 3, STILL);
+      cluster.run(seed * 37L);
+      cluster.activeController().losePower();
+      cluster.world.host("s1").losePower();
+      assertThat(cluster.awaitServed(5_000)).as("seed %d", seed).isLessThan(1_400);
+    }
+  }
+
+  @Test
+  void prefersAFollowerAndThenReplacesIt() {
+    var cluster = ModelCluster.running(4, 12, 4, STILL.withFollowers(1));
+    var before = cluster.listRegions();
+    cluster.world.host("s1").kill();
+    cluster.awaitServed(1_000);
+    cluster.run(500);
+    for (var region : cluster.listRegions()) {
+      var old = before.get(region.id());
+      assertThat(region.leader())
+          .isEqualTo(old.leader().equals("s1") ? old.followers().getFirst() : old.leader());
+      assertThat(region.followers()).hasSize(1).doesNotContain("s1", region.leader());
+      assertThat(cluster.gateway.routes().followers(region.id())).hasSize(1);
+    }
+  }
+
+  @Test
+  void blamesNobodyForItsOwnPauseOrPartition() {
+    var cluster = new ModelCluster(5, SimWorld.spec(12, 1, 3), STILL, 1);
+    cluster.addStorage(3);
+    cluster.awaitServed(5_000);
+    long epochs = cluster.epochs();
+    cluster.world.host("c1").pause();
+    cluster.run(20_000);
+    cluster.world.host("c1").resume();
+    cluster.run(2_000);
+    cluster.world.host("c1").jumpClock(Duration.ofHours(1));
+    cluster.run(2_000);
+    cluster.world.network().isolate("c1");
+    cluster.run(30_000);
+    cluster.world.network().heal();
+    cluster.run(10_000);
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+  }
+
+  @Test
+  void changingControllerMovesNothing() {
+    var cluster = ModelCluster.running(6, 12, 3, STILL.withFollowers(1).withSnapshotEvery(2));
+    long epochs = cluster.epochs();
+    var before = cluster.listRegions();
+    for (int i = 0; i < 4; i++) {
+      SimHost active = cluster.activeController();
+      active.kill();
+      cluster.await("a successor", 100, () -> !cluster.activeController().equals(active));
+      cluster.start(active);
+      cluster.run(2_000);
+      assertThat(cluster.stateOf(active.id())).isEqualTo("standby");
+    }
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+    assertThat(cluster.listRegions()).isEqualTo(before);
+  }
+
+  @Test
+  void aRestartOfEverythingKeepsThePlacementAndRaisesTheGeneration() {
+    var cluster = ModelCluster.running(7, 30, 5, STILL.withSnapshotEvery(1));
+    List<Integer> second = cluster.ledBy("s2");
+    List<SimHost> hosts = cluster.world.hosts();
+    hosts.removeIf(host -> host.info().role() == Role.LOG);
+    hosts.forEach(SimHost::kill);
+    for (SimHost host : hosts) {
+      cluster.start(host);
+      cluster.run(1_000);
+    }
+    cluster.awaitServed(5_000);
+    assertThat(cluster.counts()).containsOnly(6);
+    assertThat(cluster.ledBy("s2")).isEqualTo(second);
+    assertThat(cluster.identities)
+        .containsExactly(new GatewayIdentity(0, 1), new GatewayIdentity(0, 2));
+  }
+
+  @Test
+  void givesUpOnANodeThatCannotHear() {
+    var cluster = ModelCluster.running(8, 12, 3, STILL);
+    cluster.controllers.keySet().forEach(id -> cluster.world.network().cut(id, "s2"));
+    cluster.world.host("s1").kill();
+    cluster.awaitServed(8_000);
+    cluster.world.network().heal();
+    cluster.await("s2 to be back", 10_000, () -> cluster.stateOf("s2").equals("up"));
+  }
+}

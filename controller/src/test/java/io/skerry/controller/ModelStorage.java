@@ -1,0 +1,166 @@
+package io.skerry.controller;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.control.StorageLink;
+import io.skerry.control.wire.RegionOrder;
+import io.skerry.control.wire.RegionReport;
+import io.skerry.control.wire.RegionReport.Phase;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.Log;
+import io.skerry.logclient.LogClient;
+import io.skerry.logclient.RegionState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A storage node with no data: it obeys orders, claims in the log, and shows a made-up load. */
+final class ModelStorage implements StorageLink.Listener {
+  static final long BUFFER_LIMIT = 1 << 20;
+
+  private final class Held implements Log.WriterListener {
+    final int id;
+    Log.@Nullable RegionWriter writer;
+    Log.Call pending = () -> {};
+    Checkpoint checkpoint = Checkpoint.NONE;
+    long committed;
+    boolean publishing;
+
+    Held(int id) {
+      this.id = id;
+    }
+
+    void claim(long epoch) {
+      pending =
+          log.claim(
+              id,
+              epoch - 1,
+              this,
+              result -> {
+                switch (result) {
+                  case Log.ClaimResult.Won won -> {
+                    writer = won.writer();
+                    checkpoint = won.state().checkpoint();
+                    committed = won.state().nextSequence() - 1;
+                    link.report(RegionReport.leading(id, epoch, 1500));
+                  }
+                  case Log.ClaimResult.Lost lost -> onFenced(lost.state());
+                }
+              });
+    }
+
+    void close() {
+      pending.cancel();
+      publishing = false;
+      if (writer != null) {
+        writer.close();
+        writer = null;
+      }
+    }
+
+    @Override
+    public void onCommitted(long sequence) {
+      committed = sequence;
+    }
+
+    @Override
+    public void onFenced(RegionState state) {
+      close();
+      link.report(RegionReport.of(id, Phase.DEPOSED, state.epoch()));
+    }
+
+    @Override
+    public void onFlushWanted() {}
+  }
+
+  final StorageLink link;
+  final Map<Integer, RegionOrder> orders = new TreeMap<>();
+  boolean declining;
+  private final ModelCluster cluster;
+  private final NodeContext context;
+  private final Log log;
+  private final Map<Integer, Held> held = new TreeMap<>();
+
+  ModelStorage(ModelCluster cluster, NodeContext context) {
+    this.cluster = cluster;
+    this.context = context;
+    log = new LogClient(context);
+    link = new StorageLink(context, this);
+    link.setReady(true);
+  }
+
+  long epochOf(int region) {
+    Held one = held.get(region);
+    return one == null || one.writer == null ? 0 : one.writer.epoch();
+  }
+
+  /** Appends to every region that it leads, which is also how it learns of a fence. */
+  void write() {
+    for (Held region : held.values()) {
+      if (region.writer != null) {
+        region.writer.append(Slice.of(new byte[1]));
+      }
+    }
+  }
+
+  @Override
+  public void onOrder(RegionOrder order) {
+    int id = order.region();
+    orders.put(id, order);
+    if (order instanceof RegionOrder.Lead lead && epochOf(id) >= lead.epoch()) {
+      return;
+    }
+    Held region = held.computeIfAbsent(id, Held::new);
+    region.close();
+    switch (order) {
+      case RegionOrder.Drop _ -> {
+        held.remove(id);
+        orders.remove(id);
+      }
+      case RegionOrder.Follow _ -> link.report(RegionReport.of(id, Phase.FOLLOWING, 0));
+      case RegionOrder.Lead lead when lead.from().isEmpty() -> region.claim(lead.epoch());
+      case RegionOrder.Lead lead when declining ->
+          link.report(RegionReport.declined(id, lead.epoch(), "no room"));
+      case RegionOrder.Lead lead -> {
+        link.report(RegionReport.of(id, Phase.CATCHING_UP, 0));
+        region.pending =
+            context.loop().after(cluster.catchUp, () -> region.claim(lead.epoch()))::cancel;
+      }
+    }
+  }
+
+  @Override
+  public void onFlushWanted(int id, long sequence) {
+    Held region = held.get(id);
+    if (region != null
+        && region.writer != null
+        && !region.publishing
+        && region.checkpoint.sequence() < sequence) {
+      Checkpoint next =
+          region.checkpoint.next(region.committed, "m" + context.loop().random().nextLong());
+      region.publishing = true;
+      region.writer.publish(
+          next,
+          () -> {
+            region.checkpoint = next;
+            region.publishing = false;
+          });
+    }
+  }
+
+  @Override
+  public StorageLink.Usage usage() {
+    List<StorageLink.RegionUsage> regions = new ArrayList<>();
+    long buffer = 0;
+    for (Held region : held.values()) {
+      if (region.writer != null) {
+        long written = cluster.written(region.id);
+        regions.add(new StorageLink.RegionUsage(region.id, written, cluster.buffers[region.id]));
+        buffer += cluster.buffers[region.id];
+      }
+    }
+    return new StorageLink.Usage(buffer, BUFFER_LIMIT, regions);
+  }
+}
