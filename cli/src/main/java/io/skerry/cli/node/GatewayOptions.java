@@ -1,6 +1,7 @@
 package io.skerry.cli.node;
 
 import io.skerry.api.admin.AdminApi;
+import io.skerry.api.read.ReadApi;
 import io.skerry.api.write.WriteApi;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
@@ -8,6 +9,7 @@ import io.skerry.cli.options.ByteSize;
 import io.skerry.cli.options.TimeSpan;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.GatewaySettings;
+import io.skerry.query.ReadSettings;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.http.Route;
 import java.util.ArrayList;
@@ -69,6 +71,9 @@ public final class GatewayOptions implements RoleOptions {
     List<Route> routes = new ArrayList<>();
     routes.addAll(new WriteApi(context, gateway).routes());
     routes.addAll(new AdminApi(context, gateway.controlLink()).routes());
+    ReadSettings reads =
+        ReadSettings.defaults().withMemoryBytes(Runtime.getRuntime().maxMemory() / 4);
+    routes.addAll(new ReadApi(context, gateway.routes(), reads).routes());
     return new Built(gateway, routes);
   }
 }

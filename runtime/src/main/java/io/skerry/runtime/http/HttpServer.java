@@ -95,14 +95,14 @@ public final class HttpServer implements AutoCloseable {
 
   /**
    * Stops listening, tells each client with its next answer to go elsewhere, and waits until no
-   * request has been open for a short while, or the time is up.
+   * request has been open for a second, or the time is up.
    */
   public void drain(Duration patience) {
     closing = true;
     listener.close().awaitUninterruptibly();
     long deadline = System.nanoTime() + patience.toNanos();
     int quietRounds = 0;
-    while (quietRounds < 50 && connections.get() > 0 && System.nanoTime() - deadline < 0) {
+    while (quietRounds < 100 && connections.get() > 0 && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
       quietRounds = requests.get() == 0 ? quietRounds + 1 : 0;
     }

@@ -1,0 +1,65 @@
+package io.skerry.cli.options;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.cli.node.StorageOptions;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class SettingsTest {
+  @TempDir Path directory;
+
+  private List<String> resolve(String file, Map<String, String> environment, String flag)
+      throws Exception {
+    StorageOptions options = new StorageOptions();
+    CommandLine root = new CommandLine(CommandLine.Model.CommandSpec.create());
+    CommandLine storage = new CommandLine(options);
+    Settings.registerTypes(root.addSubcommand("storage", storage));
+    Path config = Files.writeString(directory.resolve("conf"), file);
+    storage.setDefaultValueProvider(
+        Settings.load(root, environment, List.of("--config=" + config)));
+    root.parseArgs("storage", flag);
+    return Settings.asFlags(options);
+  }
+
+  @Test
+  void flagsWinOverTheEnvironmentAndThatOverTheFile() throws Exception {
+    assertThat(
+            resolve(
+                "\uFEFFwrite-buffer = 1MiB\r\ncache = 1MiB\r\n# note\r\nretention = 36h \r\n",
+                Map.of("SKERRY_WRITE_BUFFER", "2MiB", "SKERRY_CACHE", "2MiB"),
+                "--write-buffer=3MiB"))
+        .containsSequence("--write-buffer", "3MiB")
+        .containsSequence("--cache", "2MiB")
+        .containsSequence("--retention", "36h");
+  }
+
+  @Test
+  void aMistypedKeyIsNamed() {
+    assertThatThrownBy(() -> resolve("write-bufer = 1MiB", Map.of(), ""))
+        .hasMessageContaining("'write-bufer'");
+  }
+
+  @Test
+  void readsSizesAndTimesAsPeopleWriteThem() {
+    assertThat(Map.of("64MiB", 64L << 20, "512m", 512L << 20, "1.5GB", 1_500_000_000L, "7", 7L))
+        .allSatisfy(
+            (text, bytes) -> {
+              assertThat(ByteSize.parse(text).bytes()).isEqualTo(bytes);
+              assertThat(ByteSize.parse(new ByteSize(bytes).toString()).bytes()).isEqualTo(bytes);
+            });
+    assertThat(TimeSpan.parse("1h30m250ms").duration()).isEqualTo(Duration.parse("PT1H30M0.25S"));
+    assertThat(HostPort.parse("[::1]:80")).isEqualTo(new HostPort("::1", 80));
+    for (String bad : List.of("", "0", "-1m", "1x", "99999999999999TiB", "9999y")) {
+      assertThatThrownBy(() -> ByteSize.parse(bad)).hasMessageContaining("not a size");
+      assertThatThrownBy(() -> TimeSpan.parse(bad)).hasMessageContaining("not a time");
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.skerry.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows the deploying guide: nodes started one by one, on S3, with a secret, tokens and TLS. */
+class DeploymentTest {
+  private static final String S3_KEY = "deployment-test";
+  private static final String WRITE = "write-token-for-a-test";
+  private static final String READ = "read-token-for-a-test";
+  private static final String ADMIN = "admin-token-for-a-test";
+
+  @TempDir Path dir;
+
+  private final List<Programs.Running> running = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    running.forEach(Programs.Running::close);
+  }
+
+  @Test
+  void aSecuredClusterOnS3KeepsPointsWhenItsStorageNodeIsReplaced() throws Exception {
+    assumeTrue(Stream.of("minio", "openssl", "curl").allMatch(Programs::isInstalled));
+    writeSettings(startMinio());
+    Programs.run(skerry("init", "--log-nodes=l1@a,l2@b,l3@c", "--regions=4"));
+    start("log", "l1", "--zone=a");
+    start("log", "l2", "--zone=b");
+    start("log", "l3", "--zone=c");
+    start("controller", "c1");
+    String gateway = start("gateway", "g1");
+    start("storage", "s1");
+    Await.until("the gateway is ready", () -> curl(gateway + "/ready").endsWith("200"));
+
+    String line = "--data-binary=meter,site=a volts=230.5 1800000000000000000";
+    String export = gateway + "/api/v1/export?match%5B%5D=meter_volts";
+    assertThat(curl(gateway + "/write", line)).endsWith("401");
+    assertThat(curl(gateway + "/write", line, "--oauth2-bearer=" + READ)).endsWith("403");
+    assertThat(curl(gateway + "/write", line, "--user=telegraf:" + WRITE)).endsWith("204");
+    assertThat(curl(export, "--oauth2-bearer=" + WRITE)).endsWith("403");
+    assertThat(curl(gateway + "/metrics")).endsWith("401");
+    assertThat(curl(gateway + "/admin/flush", "--data=", "--oauth2-bearer=" + READ))
+        .endsWith("403");
+    assertThat(curl(gateway + "/admin/flush", "--data=", "--oauth2-bearer=" + ADMIN))
+        .matches("(?s).*20[04]");
+
+    running.removeLast().close();
+    start("storage", "s2");
+    Await.until(
+        "s2 serves the point", () -> curl(export, "--oauth2-bearer=" + READ).contains("[230.5]"));
+    assertThat(Programs.run(skerry("status", "--url=" + gateway, "--token=" + ADMIN)))
+        .containsPattern("l2 +log +up +b");
+  }
+
+  private String startMinio() throws Exception {
+    Files.createDirectories(dir.resolve("s3/bucket"));
+    String address = "127.0.0.1:" + Programs.freePort();
+    List<String> command =
+        List.of(
+            "env",
+            "MINIO_ROOT_USER=" + S3_KEY,
+            "MINIO_ROOT_PASSWORD=" + S3_KEY,
+            "MINIO_UPDATE=off",
+            "MINIO_BROWSER=off",
+            "MINIO_CALLHOME_ENABLE=off",
+            "minio",
+            "server",
+            "--certs-dir=" + dir.resolve("minio-certs"),
+            "--address=" + address,
+            dir.resolve("s3").toString());
+    running.add(Programs.start(dir.resolve("minio.log"), command));
+    String url = "http://" + address;
+    Await.until("MinIO is up", () -> curl(url + "/minio/health/cluster").endsWith("200"));
+    return url;
+  }
+
+  private void writeSettings(String s3Endpoint) throws Exception {
+    Programs.run(
+        "sh",
+        "-c",
+        "cd \"$0\" && openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=skerry"
+            + " -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out cert.pem",
+        dir.toString());
+    Files.writeString(dir.resolve("secret"), "a secret for this test only\n");
+    Files.writeString(
+        dir.resolve("tokens"), "write %s\nread %s\nadmin %s\n".formatted(WRITE, READ, ADMIN));
+    Files.writeString(
+        dir.resolve("skerry.conf"),
+        """
+        store = s3://bucket/skerry
+        s3-endpoint = %2$s
+        small = true
+        secret-file = %1$s/secret
+        tokens-file = %1$s/tokens
+        tls-cert = %1$s/cert.pem
+        tls-key = %1$s/key.pem
+        tls-ca = %1$s/cert.pem
+        """
+            .formatted(dir, s3Endpoint));
+  }
+
+  /**
+   * Starts a node and returns its URL once it listens, so that no later node is given its ports.
+   */
+  private String start(String role, String id, String... more) throws Exception {
+    int port = Programs.freePort();
+    List<String> command =
+        new ArrayList<>(List.of(skerry(role, "--id=" + id, "--dir=" + dir.resolve(id))));
+    command.addAll(List.of("--listen=" + port, "--peer-listen=" + Programs.freePort()));
+    command.addAll(List.of(more));
+    Path log = dir.resolve(id + ".log");
+    running.add(Programs.start(log, command));
+    Await.until(id + " listens", () -> Files.readString(log).contains("serves HTTP"));
+    return "https://127.0.0.1:" + port;
+  }
+
+  private String[] skerry(String... arguments) {
+    return Stream.concat(
+            Stream.of(
+                "env",
+                "AWS_ACCESS_KEY_ID=" + S3_KEY,
+                "AWS_SECRET_ACCESS_KEY=" + S3_KEY,
+                "SKERRY_CONFIG=" + dir.resolve("skerry.conf"),
+                Programs.skerry()),
+            Stream.of(arguments))
+        .toArray(String[]::new);
+  }
+
+  /** The body, then the status. Options are written {@code --name=value}. */
+  private String curl(String url, String... options) throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(List.of("curl", "-sS", "--noproxy", "*", "-w", "%{http_code}", url));
+    command.addAll(List.of("--cacert", dir.resolve("cert.pem").toString()));
+    for (String option : options) {
+      command.addAll(List.of(option.split("=", 2)));
+    }
+    return Programs.run(command.toArray(String[]::new));
+  }
+}
