@@ -9,6 +9,7 @@ import io.skerry.bench.wire.Encoder;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -89,14 +90,9 @@ public final class Writer implements Runnable {
   }
 
   private Outcome attempt(Body body) {
-    Connection open = connection;
+    Connection open = null;
     try {
-      if (open == null) {
-        URI url = shared.client.urls().get(urlIndex % shared.client.urls().size());
-        String headers = encoder.headers() + shared.client.authorizationHeader();
-        open = new Connection(url, encoder.path(), headers);
-        connection = open;
-      }
+      open = connect();
       Connection.Reply reply = open.post(body.array(), body.length());
       shared.tally.attempt(Integer.toString(reply.status()), reply.text());
       if (!reply.keepAlive()) {
@@ -112,6 +108,28 @@ public final class Writer implements Runnable {
       disconnect();
       urlIndex++;
       return open == null ? Outcome.REFUSED : Outcome.IN_DOUBT;
+    }
+  }
+
+  /** Like a client behind several addresses, it fails only if none of them takes a connection. */
+  private Connection connect() throws IOException {
+    Connection open = connection;
+    if (open != null && !open.isStale()) {
+      return open;
+    }
+    disconnect();
+    List<URI> urls = shared.client.urls();
+    String headers = encoder.headers() + shared.client.authorizationHeader();
+    for (int tried = 1; ; tried++, urlIndex++) {
+      try {
+        open = new Connection(urls.get(urlIndex % urls.size()), encoder.path(), headers);
+        connection = open;
+        return open;
+      } catch (IOException e) {
+        if (tried == urls.size()) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -11,6 +11,8 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.util.Locale;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -26,10 +28,14 @@ public final class Connection implements AutoCloseable {
   /** Longer than the 30 s within which a store has to answer a write. */
   private static final int READ_TIMEOUT_MILLIS = 40_000;
 
-  private final Socket socket = new Socket();
+  private static final long IDLE_NANOS = 100_000_000;
+
+  private final SocketChannel channel = SocketChannel.open();
+  private final Socket socket = channel.socket();
   private final InputStream in;
   private final OutputStream out;
   private final String head;
+  private long lastUsedNanos = System.nanoTime();
 
   /** A status, and the text that came with it. */
   public record Reply(int status, String text, boolean keepAlive) {}
@@ -64,6 +70,21 @@ public final class Connection implements AutoCloseable {
     return tls;
   }
 
+  /** Returns whether the server has closed the connection while it lay idle. */
+  public boolean isStale() {
+    if (System.nanoTime() - lastUsedNanos < IDLE_NANOS) {
+      return false;
+    }
+    try {
+      channel.configureBlocking(false);
+      boolean ended = channel.read(ByteBuffer.allocate(1)) != 0;
+      channel.configureBlocking(true);
+      return ended;
+    } catch (IOException reset) {
+      return true;
+    }
+  }
+
   /** Posts a body. If this fails, the store may or may not have taken it. */
   public Reply post(byte[] body, int length) throws IOException {
     out.write((head + length + "\r\n\r\n").getBytes(ISO_8859_1));
@@ -90,6 +111,7 @@ public final class Connection implements AutoCloseable {
       keepAlive &= !header.equals("connection: close");
     }
     String text = chunked && status != 204 ? readChunks() : readText(contentLength);
+    lastUsedNanos = System.nanoTime();
     return new Reply(status, text, keepAlive);
   }
 
