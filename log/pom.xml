@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>io.skerry</groupId>
+      <artifactId>skerry-control-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.skerry</groupId>
       <artifactId>skerry-testkit</artifactId>
       <scope>test</scope>
     </dependency>

@@ -2,18 +2,195 @@ package io.skerry.log;
 
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Metrics;
+import io.skerry.base.env.Network;
+import io.skerry.control.LogLink;
+import io.skerry.control.wire.TopicStatus;
+import io.skerry.log.raft.Directory;
+import io.skerry.log.raft.Host;
+import io.skerry.log.raft.PeerMessage;
+import io.skerry.log.raft.Replica;
+import io.skerry.log.store.DiskContents;
+import io.skerry.log.store.LogStore;
+import io.skerry.logclient.LogMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** A log node. It does not serve yet, and is never ready. */
+/** A log node: it loads its disk, reads which topics it holds, and routes messages to them. */
 public final class LogNode implements Node {
-  public LogNode(NodeContext context, LogSettings settings) {}
+  private static final int TICKS_PER_GAUGE_UPDATE = 10;
+
+  private final NodeContext context;
+  private final LogSettings settings;
+  private final Replicas replicas = new Replicas();
+  private final Directory directory;
+  private final Network.Channel<PeerMessage.Envelope> peers;
+  private final Network.Channel<LogMessage> clients;
+  private final LogLink link;
+  private final TopicGauges gauges;
+  private final List<Runnable> onHandedOver = new ArrayList<>();
+
+  /** Null until the disk is loaded. */
+  private @Nullable Host host;
+
+  private boolean stopping;
+  private long ticks;
+
+  public LogNode(NodeContext context, LogSettings settings) {
+    this.context = context;
+    this.settings = settings;
+    directory = new Directory(context, this::reconcile);
+    peers = context.network().open(PeerMessage.PROTOCOL, new PeerInbox());
+    clients = context.network().open(LogMessage.PROTOCOL, this::onClientMessage);
+    link = new LogLink(context, new Orders());
+    gauges = new TopicGauges(context.metrics());
+    context.loop().every(Duration.ofMillis(Replica.TICK_MILLIS), this::tick);
+    directory.refresh();
+    context
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> DiskContents.load(context.disk(), context.cluster(), settings),
+            this::start,
+            failure -> {
+              throw new IllegalStateException("cannot load the log: " + failure, failure);
+            });
+  }
+
+  private void start(DiskContents contents) {
+    Metrics metrics = context.metrics();
+    host =
+        new Host(
+            context,
+            settings,
+            new LogStore(context, settings, contents, replicas),
+            directory,
+            peers,
+            clients,
+            metrics.counter(
+                "skerry_log_fenced_total", "Appends and checkpoints refused for their epoch"),
+            metrics.counter("skerry_log_elections_total", "Elections that this node has won"),
+            link::statusChanged);
+    reconcile();
+  }
+
+  private void reconcile() {
+    if (host != null && directory.known()) {
+      replicas.reconcile(host);
+    }
+  }
 
   @Override
   public boolean ready() {
-    return false;
+    return host != null && directory.known() && replicas.all().stream().allMatch(Replica::ready);
+  }
+
+  /** How each of this node's replicas sees its topic. */
+  public List<TopicStatus> topics() {
+    return replicas.all().stream().map(Replica::status).toList();
+  }
+
+  /** Steps a topic that this node leads toward these three voters. To be repeated until met. */
+  public void reconfigure(int topic, List<NodeInfo> voters) {
+    Replica replica = replicas.of(topic);
+    if (replica != null) {
+      voters.forEach(voter -> directory.learn(voter.id(), voter.address()));
+      replica.reconfigure(voters.stream().map(NodeInfo::id).toList());
+    }
+  }
+
+  /** Hands a topic that this node leads to another voter, if that one is in sync. */
+  public void transferLeader(int topic, String to) {
+    Replica replica = replicas.of(topic);
+    if (replica != null) {
+      replica.handOverTo(to);
+    }
   }
 
   @Override
   public void prepareToStop(Runnable done) {
-    done.run();
+    stopping = true;
+    link.leave(() -> {});
+    onHandedOver.add(done);
+    replicas.all().forEach(Replica::retire);
+  }
+
+  private void tick() {
+    directory.tick();
+    if (host == null) {
+      return;
+    }
+    host.store().tick();
+    replicas.all().forEach(Replica::tick);
+    link.setReady(ready());
+    if (++ticks % TICKS_PER_GAUGE_UPDATE == 0) {
+      gauges.update(topics());
+    }
+    if (stopping && replicas.all().stream().filter(Replica::retire).toList().isEmpty()) {
+      onHandedOver.forEach(context.loop()::post);
+      onHandedOver.clear();
+    }
+  }
+
+  private boolean exists(int topic) {
+    return topic >= 0 && topic < context.cluster().topics();
+  }
+
+  private void onClientMessage(Address from, LogMessage message) {
+    if (!(message instanceof LogMessage.Request request) || !exists(request.topic())) {
+      return;
+    }
+    Replica replica = replicas.of(request.topic());
+    if (replica != null) {
+      replica.onRequest(from, request);
+    } else {
+      List<Address> voters = directory.addressesOf(directory.membership(request.topic()).voters());
+      clients.send(
+          from, new LogMessage.Redirect(request.topic(), request.id(), Optional.empty(), voters));
+    }
+  }
+
+  private final class PeerInbox implements Network.Receiver<PeerMessage.Envelope> {
+    @Override
+    public void onMessage(Address from, PeerMessage.Envelope envelope) {
+      if (!envelope.to().equals(context.self().id()) || !exists(envelope.topic())) {
+        return;
+      }
+      directory.learn(envelope.from(), from);
+      Replica replica = replicas.of(envelope.topic());
+      if (replica == null) {
+        directory.refresh();
+      } else {
+        replica.onPeerMessage(envelope.from(), envelope.body());
+      }
+    }
+
+    @Override
+    public void onDisconnect(Address peer) {
+      replicas.all().forEach(replica -> replica.onDisconnect(peer));
+    }
+  }
+
+  private final class Orders implements LogLink.Listener {
+    @Override
+    public List<TopicStatus> topics() {
+      return LogNode.this.topics();
+    }
+
+    @Override
+    public void onReconfigure(int topic, List<NodeInfo> voters) {
+      reconfigure(topic, voters);
+    }
+
+    @Override
+    public void onTransferLeader(int topic, String to) {
+      transferLeader(topic, to);
+    }
   }
 }

@@ -1,0 +1,40 @@
+package io.skerry.log;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.log.raft.StoredMembership;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The operator's override for a topic that has lost its quorum for good. It goes through the object
+ * store alone, since the controller's own state may be in the lost topic.
+ */
+public final class ForcedRecovery {
+  private ForcedRecovery() {}
+
+  /**
+   * Makes the given members a topic's only voters. They go on from the best log among them, so
+   * whatever only the others held is lost. The others must be stopped. Blocks.
+   *
+   * @throws IllegalArgumentException if the topic is unknown or a survivor is not a member of it
+   */
+  public static void force(ObjectStore store, int topic, List<String> survivors)
+      throws IOException {
+    StoredMembership current = StoredMembership.latest(store, Map.of()).get(topic);
+    if (current == null) {
+      throw new IllegalArgumentException("topic " + topic + " does not exist or has never started");
+    }
+    List<String> voters = survivors.stream().distinct().toList();
+    List<String> members = current.membership().members();
+    if (voters.isEmpty() || voters.size() > ClusterSpec.REPLICAS || !members.containsAll(voters)) {
+      throw new IllegalArgumentException(
+          "the survivors of topic %d must be one to three of its members: %s"
+              .formatted(topic, String.join(", ", members)));
+    }
+    if (!current.forcedTo(voters).store(store, topic)) {
+      throw new IOException("the members of topic " + topic + " have just changed; look again");
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.skerry.log.raft;
+
+import io.skerry.log.state.Position;
+import io.skerry.log.store.TopicLog;
+
+/**
+ * Copies the best peer's log during a {@link Recovery}.
+ *
+ * <p>It need not be atomic. That peer's log holds all that was committed, and keeps it for as long
+ * as its process lives, so any entry that conflicts with it may go.
+ */
+final class Adoption {
+  private static final int TICKS_PER_RESEND = 3;
+  private static final int TICKS_UNTIL_FAILED = 20;
+
+  private final Replica replica;
+  private final TopicLog log;
+  private final String source;
+  private final PeerMessage.Standing standing;
+
+  /** The two logs agree up to here. */
+  private Position agreed;
+
+  private int silentTicks;
+  private boolean reachedEnd;
+  private boolean failed;
+
+  Adoption(Replica replica, String source, PeerMessage.Standing standing) {
+    this.replica = replica;
+    this.source = source;
+    this.standing = standing;
+    log = replica.log();
+    agreed = log.state().applied();
+    pull();
+  }
+
+  String source() {
+    return source;
+  }
+
+  boolean failed() {
+    return failed || silentTicks >= TICKS_UNTIL_FAILED;
+  }
+
+  /** Entries past the end that the source first reported were not committed before our start. */
+  boolean done() {
+    return reachedEnd;
+  }
+
+  void tick() {
+    if (++silentTicks % TICKS_PER_RESEND == 0) {
+      pull();
+    }
+  }
+
+  void restartFromCommitted() {
+    agreed = log.state().applied();
+    reachedEnd = agreed.index() >= standing.last().index();
+    pull();
+  }
+
+  private void pull() {
+    if (!reachedEnd && !replica.host().store().backlogged()) {
+      replica.send(source, new PeerMessage.Pull(standing.nonce(), agreed));
+    }
+  }
+
+  void onMessage(String from, PeerMessage message) {
+    if (!from.equals(source)) {
+      return;
+    }
+    if (message instanceof PeerMessage.Offer offer) {
+      silentTicks = 0;
+      replica.backfill().reach(offer.snapshot(), source);
+    } else if (message instanceof PeerMessage.Pulled pulled
+        && pulled.nonce() == standing.nonce()
+        && pulled.after().equals(agreed)) {
+      take(pulled);
+    }
+  }
+
+  private void take(PeerMessage.Pulled pulled) {
+    if (!pulled.found() || pulled.incarnation() != standing.incarnation()) {
+      failed = true;
+      return;
+    }
+    silentTicks = 0;
+    log.accept(agreed.index(), pulled.entries());
+    agreed = log.positionAt(agreed.index() + pulled.entries().size());
+    log.commit(Math.min(pulled.committed(), agreed.index()), TopicLog.Listener.NONE);
+    log.forget(0, replica.host().settings().tailBytes());
+    reachedEnd = agreed.index() >= Math.min(standing.last().index(), pulled.lastIndex());
+    pull();
+  }
+}

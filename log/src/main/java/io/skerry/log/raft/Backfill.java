@@ -1,0 +1,188 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Metrics;
+import io.skerry.log.state.Snapshot;
+import io.skerry.log.store.LogStore;
+import io.skerry.log.store.RegionIndex;
+import io.skerry.log.store.TopicLog;
+import io.skerry.logclient.RegionState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the committed entries that a replica lacks, region by region, from any peer: those that a
+ * snapshot implies, before it is installed, and those that were lost or damaged on disk.
+ */
+final class Backfill {
+  private static final int MAX_FETCHES = 4;
+  private static final int TICKS_UNTIL_RETRY = 5;
+  private static final int TICKS_PER_SEARCH = 10;
+
+  private static final class Fetch {
+    final long from;
+    int ticks;
+    boolean storing;
+
+    Fetch(long from) {
+      this.from = from;
+    }
+  }
+
+  private final Replica replica;
+  private final TopicLog log;
+  private final Map<Integer, Fetch> fetches = new TreeMap<>();
+
+  /** Regions that a peer could not supply in this tick. */
+  private final Set<Integer> resting = new HashSet<>();
+
+  private final Metrics.Counter fetchedBytes;
+  private @Nullable Snapshot target;
+  private String source = "";
+  private boolean complete;
+  private long ticks;
+
+  Backfill(Replica replica, TopicLog log, Metrics metrics) {
+    this.replica = replica;
+    this.log = log;
+    fetchedBytes =
+        metrics.counter("skerry_log_fetched_bytes_total", "Bytes fetched to catch up or repair");
+  }
+
+  /** Whether the replica holds every unflushed entry, as far as it knows. */
+  boolean complete() {
+    return complete;
+  }
+
+  boolean transferring() {
+    return target != null;
+  }
+
+  /** Works toward a peer's snapshot, unless it is already working toward an earlier one. */
+  void reach(Snapshot snapshot, String offeredBy) {
+    log.raiseFloors(snapshot);
+    if (target == null && snapshot.position().index() > log.committed()) {
+      if (log.contains(snapshot.position())) {
+        replica.take(snapshot);
+        return;
+      }
+      target = snapshot;
+      source = offeredBy;
+    }
+    search();
+  }
+
+  void abandonSnapshot() {
+    target = null;
+  }
+
+  void tick() {
+    resting.clear();
+    if (fetches.values().removeIf(fetch -> !fetch.storing && ++fetch.ticks >= TICKS_UNTIL_RETRY)) {
+      turnToNextPeer();
+    }
+    if (ticks++ % TICKS_PER_SEARCH == 0 || !complete) {
+      search();
+    }
+  }
+
+  /** Looks for missing entries and asks for them. */
+  void search() {
+    if (target != null && target.position().index() <= log.committed()) {
+      target = null;
+    }
+    complete = true;
+    List<RegionIndex> regions = log.regions();
+    for (int place = 0; place < regions.size(); place++) {
+      RegionIndex region = regions.get(place);
+      RegionState state =
+          target == null ? log.state().region(region.region()) : target.regions().get(place);
+      long from = region.firstMissing();
+      if (from < state.nextSequence()) {
+        complete = false;
+        if (fetches.size() >= MAX_FETCHES) {
+          return;
+        }
+        ask(region.region(), from, state.nextSequence() - 1);
+      }
+    }
+    Snapshot reached = target;
+    if (complete && reached != null) {
+      target = null;
+      replica.take(reached);
+    }
+  }
+
+  private void ask(int region, long from, long until) {
+    if (source.isEmpty()) {
+      turnToNextPeer();
+    }
+    if (!source.isEmpty() && !resting.contains(region) && !fetches.containsKey(region)) {
+      fetches.put(region, new Fetch(from));
+      replica.send(source, new PeerMessage.Fetch(region, from, until));
+    }
+  }
+
+  private void turnToNextPeer() {
+    List<String> peers = replica.peers();
+    source = peers.isEmpty() ? "" : peers.get((peers.indexOf(source) + 1) % peers.size());
+  }
+
+  void onFetched(String from, PeerMessage.Fetched fetched) {
+    Fetch fetch = fetches.get(fetched.region());
+    RegionIndex region = log.region(fetched.region());
+    if (fetch == null || region == null || fetch.storing || fetch.from != fetched.from()) {
+      return;
+    }
+    region.raiseFloor(fetched.floor());
+    if (fetched.entries().length() > 0) {
+      fetch.storing = true;
+      fetchedBytes.add(fetched.entries().length());
+      LogStore store = replica.host().store();
+      store.keepCopy(region, fetch.from, fetched.entries(), kept -> finish(region, kept));
+      return;
+    }
+    boolean flushed = region.floor() >= fetch.from;
+    if (!flushed && from.equals(source)) {
+      turnToNextPeer();
+    }
+    finish(region, flushed);
+  }
+
+  private void finish(RegionIndex region, boolean progressed) {
+    fetches.remove(region.region());
+    if (!progressed) {
+      resting.add(region.region());
+    }
+    if (!replica.closed()) {
+      search();
+    }
+  }
+
+  /** Answers a peer from what is indexed here, all of which is committed. */
+  void serve(String peer, PeerMessage.Fetch fetch) {
+    RegionIndex region = log.region(fetch.region());
+    if (region == null) {
+      return;
+    }
+    Consumer<Slice> answer =
+        entries -> {
+          if (!replica.closed()) {
+            replica.send(
+                peer,
+                new PeerMessage.Fetched(fetch.region(), fetch.from(), region.floor(), entries));
+          }
+        };
+    if (fetch.from() <= region.floor()) {
+      answer.accept(Slice.EMPTY);
+    } else {
+      Host host = replica.host();
+      host.store().read(region, fetch.from(), fetch.until(), host.settings().pageBytes(), answer);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.skerry.log.raft;
+
+import io.skerry.log.state.Position;
+import io.skerry.log.store.TopicLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's votes. They are not stored: after a restart it abstains in every term that its {@link
+ * Recovery} heard of.
+ */
+final class Ballot {
+  private final Replica replica;
+  private final TopicLog log;
+  private long votedTerm;
+  private String votedFor = "";
+
+  /** A vote that has been granted, and is sent once its term is durable. */
+  private PeerMessage.@Nullable Vote unsent;
+
+  Ballot(Replica replica, TopicLog log) {
+    this.replica = replica;
+    this.log = log;
+  }
+
+  /** Votes for no other replica in the current term. */
+  void abstain() {
+    votedTerm = log.term();
+    votedFor = replica.id();
+    unsent = null;
+  }
+
+  void onTrial(String candidate, PeerMessage.AskTrialVote request, boolean loyal) {
+    boolean granted = !loyal && request.proposedTerm() > log.term() && fit(request.last());
+    replica.send(candidate, new PeerMessage.Vote(request.nonce(), log.term(), granted));
+  }
+
+  void onRequest(String candidate, PeerMessage.AskVote request) {
+    if (request.term() == log.term()
+        && (votedTerm < log.term() || votedFor.equals(candidate))
+        && fit(request.last())) {
+      votedTerm = log.term();
+      votedFor = candidate;
+      unsent = new PeerMessage.Vote(request.nonce(), log.term(), true);
+      onDurable();
+    } else {
+      replica.send(candidate, new PeerMessage.Vote(request.nonce(), log.term(), false));
+    }
+  }
+
+  void onDurable() {
+    if (unsent != null && log.termDurable()) {
+      replica.send(votedFor, unsent);
+      unsent = null;
+    }
+  }
+
+  /** The stored position keeps a new, empty learner from electing a member removed long ago. */
+  private boolean fit(Position last) {
+    StoredMembership stored = replica.stored();
+    return !last.isBefore(log.last()) && stored != null && !last.isBefore(stored.committed());
+  }
+}

@@ -1,0 +1,108 @@
+package io.skerry.log.raft;
+
+import io.skerry.log.store.TopicLog;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Stands for election: first on trial, so that a replica that cannot win disturbs nobody. */
+final class Candidate implements Phase {
+  private static final int TICKS_PER_REFRESH = 20;
+
+  private final Replica replica;
+  private final TopicLog log;
+  private final boolean invited;
+  private final Set<String> votes = new HashSet<>();
+  private long nonce;
+  private boolean trial;
+  private boolean asked;
+  private int ticksLeft;
+  private int ticks;
+
+  /** One that the leader has invited skips the trial. */
+  Candidate(Replica replica, boolean invited) {
+    this.replica = replica;
+    this.invited = invited;
+    log = replica.log();
+  }
+
+  @Override
+  public void enter() {
+    replica.backfill().abandonSnapshot();
+    begin(!invited);
+  }
+
+  private void begin(boolean onTrial) {
+    trial = onTrial;
+    nonce = replica.random().nextLong();
+    votes.clear();
+    asked = false;
+    if (!trial) {
+      log.raiseTerm(log.term() + 1);
+      replica.abstain();
+      ticksLeft = replica.electionTicks();
+    }
+    ask();
+  }
+
+  private void ask() {
+    if (!log.termDurable()) {
+      return;
+    }
+    asked = true;
+    for (String voter : replica.othersAmong(replica.membership().voters())) {
+      replica.send(
+          voter,
+          trial
+              ? new PeerMessage.AskTrialVote(nonce, log.term() + 1, log.last())
+              : new PeerMessage.AskVote(nonce, log.term(), log.last()));
+    }
+    count(replica.id());
+  }
+
+  @Override
+  public void tick() {
+    if (++ticks % TICKS_PER_REFRESH == 0) {
+      replica.host().directory().refresh();
+    }
+    if (!trial && asked && --ticksLeft <= 0) {
+      begin(true);
+    } else {
+      ask();
+    }
+  }
+
+  @Override
+  public void onDurable() {
+    if (!asked) {
+      ask();
+    }
+  }
+
+  @Override
+  public void onMessage(String from, PeerMessage message) {
+    if (message instanceof PeerMessage.Vote vote && vote.nonce() == nonce && vote.granted()) {
+      count(from);
+    } else if (message instanceof PeerMessage.Replicate) {
+      Follower follower = Follower.expectant(replica);
+      replica.become(follower);
+      follower.onMessage(from, message);
+    }
+  }
+
+  private void count(String voter) {
+    votes.add(voter);
+    if (votes.size() < replica.membership().quorum()) {
+      return;
+    }
+    if (trial) {
+      begin(false);
+    } else {
+      replica.become(new Leader(replica));
+    }
+  }
+
+  @Override
+  public String waiting() {
+    return "no leader: standing for election";
+  }
+}

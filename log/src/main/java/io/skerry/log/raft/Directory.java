@@ -1,0 +1,147 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.log.state.Membership;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a log node has read from the object store: each topic's members, and where they listen. */
+public final class Directory {
+  private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
+  private static final int TICKS_BETWEEN_READS = 5;
+
+  private record Reading(Map<Integer, StoredMembership> memberships, List<NodeInfo> nodes) {}
+
+  private final NodeContext context;
+  private final Runnable onRead;
+  private final Map<String, Address> addresses = new HashMap<>();
+  private final Set<Integer> publishing = new HashSet<>();
+  private Map<Integer, StoredMembership> memberships = Map.of();
+  private boolean known;
+  private boolean wanted;
+  private boolean urgent;
+  private boolean reading;
+  private boolean failing;
+  private int ticksSinceRead = TICKS_BETWEEN_READS;
+
+  /** Calls back after each reading. Readings never overlap, so each began after the last ended. */
+  public Directory(NodeContext context, Runnable onRead) {
+    this.context = context;
+    this.onRead = onRead;
+  }
+
+  /** Whether the store has been read since this process started. */
+  public boolean known() {
+    return known;
+  }
+
+  /** Null if the topic has not been born. */
+  public @Nullable StoredMembership stored(int topic) {
+    return memberships.get(topic);
+  }
+
+  /** The stored membership, or the founders of a topic yet to be born. */
+  public Membership membership(int topic) {
+    StoredMembership stored = stored(topic);
+    return stored == null ? Membership.founding(context.cluster(), topic) : stored.membership();
+  }
+
+  public @Nullable Address addressOf(String node) {
+    return addresses.get(node);
+  }
+
+  public List<Address> addressesOf(List<String> nodes) {
+    return nodes.stream().flatMap(node -> Stream.ofNullable(addresses.get(node))).toList();
+  }
+
+  public void learn(String node, Address address) {
+    addresses.put(node, address);
+  }
+
+  /** Reads the store again soon, but at most twice a second. */
+  public void refresh() {
+    wanted = true;
+    proceed();
+  }
+
+  public void tick() {
+    ticksSinceRead++;
+    proceed();
+  }
+
+  /** Tries once to store a membership, and reads the outcome back. */
+  void publish(int topic, StoredMembership membership) {
+    if (!publishing.add(topic)) {
+      return;
+    }
+    context
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> membership.store(context.store(), topic),
+            _ -> {
+              publishing.remove(topic);
+              urgent = true;
+              refresh();
+            },
+            failure -> {
+              publishing.remove(topic);
+              report(failure);
+            });
+  }
+
+  private void proceed() {
+    if (!wanted || reading || (!urgent && ticksSinceRead < TICKS_BETWEEN_READS)) {
+      return;
+    }
+    wanted = false;
+    urgent = false;
+    reading = true;
+    ticksSinceRead = 0;
+    Map<Integer, StoredMembership> before = memberships;
+    ObjectStore store = context.store();
+    context
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () ->
+                new Reading(
+                    StoredMembership.latest(store, before), NodeDirectory.list(store, Role.LOG)),
+            this::finish,
+            failure -> {
+              reading = false;
+              wanted = true;
+              report(failure);
+            });
+  }
+
+  private void finish(Reading result) {
+    reading = false;
+    failing = false;
+    known = true;
+    memberships = result.memberships;
+    result.nodes.forEach(node -> learn(node.id(), node.address()));
+    onRead.run();
+    proceed();
+  }
+
+  private void report(Exception failure) {
+    if (!failing) {
+      LOG.warn("cannot reach the log's members in the object store: {}", failure.toString());
+    }
+    failing = true;
+  }
+}

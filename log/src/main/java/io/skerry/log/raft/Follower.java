@@ -1,0 +1,197 @@
+package io.skerry.log.raft;
+
+import io.skerry.log.state.Entry;
+import io.skerry.log.state.Position;
+import io.skerry.log.store.TopicLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a leader's entries, acknowledges them once they are synced, and notices its silence. */
+final class Follower implements Phase {
+  /** For this long after hearing a leader, a follower helps nobody to depose it. */
+  private static final int LOYAL_TICKS = 6;
+
+  private static final int MIN_TIMEOUT_TICKS = 8;
+  private static final int TICKS_PER_SNAPSHOT_REQUEST = 3;
+  private static final int TICKS_PER_REFRESH = 20;
+
+  private final Replica replica;
+  private final TopicLog log;
+  private @Nullable String leader;
+  private int timeoutTicks;
+  private int silentTicks;
+  private int ticksSinceSnapshotRequest = TICKS_PER_SNAPSHOT_REQUEST;
+  private long session;
+  private long round;
+
+  /** The index up to which the log is known to be this term's leader's. */
+  private long matched;
+
+  private long acknowledged;
+  private boolean caughtUp;
+
+  private Follower(Replica replica, int timeoutTicks) {
+    this.replica = replica;
+    this.timeoutTicks = timeoutTicks;
+    log = replica.log();
+  }
+
+  /** A follower that expects a leader to appear. */
+  static Follower expectant(Replica replica) {
+    return new Follower(replica, MIN_TIMEOUT_TICKS + replica.random().nextInt(4));
+  }
+
+  /** Voters stand in an order that differs by topic, which spreads the leaders. */
+  static Follower recovered(Replica replica) {
+    return new Follower(replica, 3 * replica.rankAmong(replica.membership().voters()));
+  }
+
+  @Nullable String leader() {
+    return leader;
+  }
+
+  boolean loyal() {
+    return leader != null && silentTicks < LOYAL_TICKS;
+  }
+
+  @Override
+  public void enter() {
+    standIfDue();
+  }
+
+  @Override
+  public void tick() {
+    ticksSinceSnapshotRequest++;
+    if (leader != null && replica.host().store().failing()) {
+      // The snapshot tells of checkpoints that cannot be logged here, and those free the disk.
+      askForSnapshot(leader);
+    }
+    if (++silentTicks % TICKS_PER_REFRESH == 0) {
+      replica.host().directory().refresh();
+    }
+    standIfDue();
+  }
+
+  private void standIfDue() {
+    if (silentTicks >= timeoutTicks && replica.mayStand()) {
+      replica.become(new Candidate(replica, false));
+    }
+  }
+
+  /** The two survivors stand one after the other, so as not to split the vote. */
+  @Override
+  public void onPeerLost(String peer) {
+    if (peer.equals(leader)) {
+      leader = null;
+      List<String> rest =
+          replica.membership().voters().stream().filter(voter -> !voter.equals(peer)).toList();
+      silentTicks = 0;
+      timeoutTicks = 2 * replica.rankAmong(rest);
+      standIfDue();
+    }
+  }
+
+  @Override
+  public void onMessage(String from, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Replicate replicate -> replicate(from, replicate);
+      case PeerMessage.Offer offer -> replica.backfill().reach(offer.snapshot(), from);
+      case PeerMessage.TakeOver(long term) when term == log.term() && replica.mayStand() ->
+          replica.become(new Candidate(replica, true));
+      default -> {}
+    }
+  }
+
+  private void replicate(String from, PeerMessage.Replicate message) {
+    hear(from);
+    session = Math.max(session, message.session());
+    round = Math.max(round, message.round());
+    Position previous = message.previous();
+    if (previous.index() > log.committed() && !log.contains(previous)) {
+      caughtUp &= !message.oldest();
+      long hint = previous.index() > log.lastIndex() ? log.lastIndex() : log.committed();
+      answer(from, message.session(), false, hint);
+      if (message.oldest() && !replica.backfill().transferring()) {
+        askForSnapshot(from);
+      }
+      return;
+    }
+    List<Entry> entries = busy() ? List.of() : message.entries();
+    log.accept(previous.index(), entries);
+    matched = Math.max(matched, previous.index() + entries.size());
+    log.commit(Math.min(message.committed(), matched), TopicLog.Listener.NONE);
+    log.forget(message.settled(), replica.host().settings().tailBytes());
+    caughtUp |= matched >= message.committed();
+    if (entries.isEmpty() || durable() > acknowledged) {
+      answer(from, session, true, matched);
+    }
+  }
+
+  private void hear(String from) {
+    silentTicks = 0;
+    if (leader == null) {
+      leader = from;
+      List<String> rest =
+          replica.membership().voters().stream().filter(voter -> !voter.equals(from)).toList();
+      timeoutTicks = MIN_TIMEOUT_TICKS + 2 * replica.rankAmong(rest);
+      replica.onLeaderKnown();
+    }
+  }
+
+  private void askForSnapshot(String from) {
+    if (ticksSinceSnapshotRequest >= TICKS_PER_SNAPSHOT_REQUEST) {
+      ticksSinceSnapshotRequest = 0;
+      replica.send(from, new PeerMessage.WantSnapshot());
+    }
+  }
+
+  /** Tells the leader at once, before its tail moves on. */
+  void onSnapshotTaken() {
+    ticksSinceSnapshotRequest = TICKS_PER_SNAPSHOT_REQUEST;
+    if (leader != null) {
+      answer(leader, session, false, log.committed());
+    }
+  }
+
+  @Override
+  public void onDurable() {
+    if (leader != null && durable() > acknowledged) {
+      answer(leader, session, true, matched);
+    }
+  }
+
+  private long durable() {
+    return log.termDurable() ? Math.min(matched, log.durableIndex()) : 0;
+  }
+
+  private boolean busy() {
+    return replica.host().store().backlogged();
+  }
+
+  private void answer(String to, long inSession, boolean accepted, long index) {
+    if (accepted) {
+      acknowledged = durable();
+    }
+    replica.send(
+        to,
+        new PeerMessage.Replicated(
+            log.term(),
+            inSession,
+            round,
+            replica.incarnation(),
+            accepted,
+            index,
+            durable(),
+            replica.host().store().room(),
+            busy(),
+            replica.stopping()));
+  }
+
+  @Override
+  public String waiting() {
+    if (leader == null || silentTicks >= timeoutTicks) {
+      return "no leader";
+    }
+    return caughtUp ? "" : "catching up with " + leader;
+  }
+}

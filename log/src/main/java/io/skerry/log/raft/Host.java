@@ -1,0 +1,25 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Metrics;
+import io.skerry.base.env.Network;
+import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogStore;
+import io.skerry.logclient.LogMessage;
+
+/**
+ * What the replicas on one node share.
+ *
+ * @param fenced counts what a leader here has refused for its epoch
+ * @param onChange told when a replica's role or members have changed
+ */
+public record Host(
+    NodeContext context,
+    LogSettings settings,
+    LogStore store,
+    Directory directory,
+    Network.Channel<PeerMessage.Envelope> peers,
+    Network.Channel<LogMessage> clients,
+    Metrics.Counter fenced,
+    Metrics.Counter elections,
+    Runnable onChange) {}

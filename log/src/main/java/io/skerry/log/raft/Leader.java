@@ -1,0 +1,256 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.Invariant;
+import io.skerry.log.state.Command;
+import io.skerry.log.state.Entry;
+import io.skerry.log.state.Membership;
+import io.skerry.log.store.LogStore;
+import io.skerry.log.store.Room;
+import io.skerry.log.store.TopicLog;
+import io.skerry.logclient.LogMessage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Orders a topic's entries and replicates them, while its own write runs in parallel. */
+final class Leader implements Phase {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+  /** Writes pause during a hand-over, so one that takes longer than this is given up. */
+  private static final int HAND_OVER_TICKS = 5;
+
+  private final Replica replica;
+  private final TopicLog log;
+  private final Map<String, Progress> followers = new TreeMap<>();
+  private final Requests requests;
+  private final Reconfiguration reconfiguration;
+  private long round;
+
+  /** Entries up to here are part of a group commit; later ones wait for the next. */
+  private long released;
+
+  private @Nullable Progress successor;
+  private int handOverTicks;
+
+  Leader(Replica replica) {
+    this.replica = replica;
+    log = replica.log();
+    requests = new Requests(replica, this);
+    reconfiguration = new Reconfiguration(replica, this);
+  }
+
+  @Override
+  public void enter() {
+    LOG.info("leading topic {} in term {}", log.topic(), log.term());
+    replica.host().elections().increment();
+    replica.onLeaderKnown();
+    trackMembers();
+    propose(new Command.Begin());
+    replica.tellOwners(new LogMessage.Leading(log.topic()));
+  }
+
+  @Override
+  public void leave() {
+    LOG.info("no longer leading topic {}", log.topic());
+    requests.abandon();
+  }
+
+  Requests requests() {
+    return requests;
+  }
+
+  Reconfiguration reconfiguration() {
+    return reconfiguration;
+  }
+
+  long round() {
+    return round;
+  }
+
+  long released() {
+    return released;
+  }
+
+  /** Whether an entry of this term is committed, so that the state holds all earlier ones. */
+  boolean established() {
+    return log.state().applied().term() == log.term();
+  }
+
+  boolean handingOver() {
+    return successor != null;
+  }
+
+  /** Logs a command and returns its index. */
+  long propose(Command command) {
+    log.append(new Entry(log.term(), command));
+    return log.lastIndex();
+  }
+
+  void configure(Membership next) {
+    LOG.info("topic {} changes to {}", log.topic(), next);
+    // A learner's recovery tells nobody, so what it acknowledged as one may be gone.
+    Optional<Progress> learner = replica.membership().learner().map(followers::get);
+    learner.filter(peer -> next.voters().contains(peer.peer())).ifPresent(Progress::distrust);
+    propose(new Command.Configure(next));
+    trackMembers();
+  }
+
+  private void trackMembers() {
+    List<String> others = replica.othersAmong(replica.membership().members());
+    followers.keySet().retainAll(others);
+    // A node that leaves and returns within one term must not meet a session number twice.
+    long session = replica.membership().version() << 32;
+    others.forEach(id -> followers.computeIfAbsent(id, _ -> new Progress(replica, id, session)));
+  }
+
+  /** A group commit begins. */
+  void onBatch() {
+    released = log.lastIndex();
+    for (Progress follower : followers.values()) {
+      follower.sendEntries(this);
+    }
+  }
+
+  /** Asks the followers whether this is still their leader. */
+  void beginRound() {
+    round++;
+    followers.values().forEach(follower -> follower.sendHeartbeat(this));
+  }
+
+  long confirmedRound() {
+    return reachedByQuorum(round, Progress::round);
+  }
+
+  /** The highest value that a quorum of the voters has reached. */
+  private long reachedByQuorum(long own, ToLongFunction<Progress> ofFollower) {
+    Membership membership = replica.membership();
+    long[] values = new long[membership.voters().size()];
+    for (int i = 0; i < values.length; i++) {
+      Progress follower = followers.get(membership.voters().get(i));
+      values[i] = follower == null ? own : ofFollower.applyAsLong(follower);
+    }
+    Arrays.sort(values);
+    return values[values.length - membership.quorum()];
+  }
+
+  private boolean holdsForQuorum(boolean own, Predicate<Progress> ofFollower) {
+    return reachedByQuorum(own ? 1 : 0, follower -> ofFollower.test(follower) ? 1 : 0) == 1;
+  }
+
+  /** Whether a quorum of the disks has at least this much room. */
+  boolean quorumHas(Room room) {
+    return holdsForQuorum(
+        replica.host().store().room().compareTo(room) <= 0,
+        follower -> follower.present() && follower.room().compareTo(room) <= 0);
+  }
+
+  long settled() {
+    long settled = log.committed();
+    for (Progress follower : followers.values()) {
+      settled = Math.min(settled, follower.durable());
+    }
+    return settled;
+  }
+
+  boolean inSync(String member) {
+    Progress follower = followers.get(member);
+    return follower == null ? member.equals(replica.id()) : follower.inSync();
+  }
+
+  @Override
+  public void tick() {
+    followers.values().forEach(follower -> follower.tick(this));
+    if (!holdsForQuorum(true, Progress::present)) {
+      LOG.warn("topic {} has heard from no quorum for a second", log.topic());
+      replica.become(Follower.expectant(replica));
+      return;
+    }
+    if (successor != null && ++handOverTicks > HAND_OVER_TICKS) {
+      successor = null;
+      replica.tellOwners(new LogMessage.Leading(log.topic()));
+    }
+    LogStore store = replica.host().store();
+    if (replica.stopping() || store.failing() || store.backlogged()) {
+      handOverToAny();
+    }
+    requests.tick();
+    reconfiguration.proceed();
+    inviteSuccessor();
+  }
+
+  @Override
+  public void onMessage(String from, PeerMessage message) {
+    Invariant.check(!(message instanceof PeerMessage.Replicate), "a term has one leader");
+    Progress follower = followers.get(from);
+    if (follower != null
+        && message instanceof PeerMessage.Replicated answer
+        && answer.term() == log.term()) {
+      follower.onAnswer(this, answer);
+      advance();
+    }
+  }
+
+  @Override
+  public void onDurable() {
+    advance();
+  }
+
+  private void advance() {
+    long reached = reachedByQuorum(log.durableIndex(), Progress::durable);
+    if (reached > log.committed() && log.positionAt(reached).term() == log.term()) {
+      log.commit(reached, requests);
+      requests.onCommitted();
+    }
+    log.forget(settled(), replica.host().settings().tailBytes());
+    requests.answerConfirms();
+    inviteSuccessor();
+  }
+
+  /** The follower has restarted, so it may have lost what it acknowledged. */
+  void onRestarted(String peer) {
+    Progress follower = followers.get(peer);
+    if (follower != null) {
+      follower.distrust();
+    }
+  }
+
+  /** Begins to hand over to some voter, and says whether there is one fit for it. */
+  boolean handOverToAny() {
+    List<String> voters = new ArrayList<>(replica.othersAmong(replica.membership().voters()));
+    Collections.rotate(voters, log.topic());
+    voters.forEach(this::handOverTo);
+    return handingOver();
+  }
+
+  void handOverTo(String voter) {
+    Progress follower = followers.get(voter);
+    if (successor == null
+        && follower != null
+        && follower.fitToLead()
+        && replica.membership().voters().contains(voter)) {
+      successor = follower;
+      handOverTicks = 0;
+      inviteSuccessor();
+    }
+  }
+
+  private void inviteSuccessor() {
+    if (successor != null && successor.durable() == log.lastIndex()) {
+      replica.send(successor.peer(), new PeerMessage.TakeOver(log.term()));
+    }
+  }
+
+  @Override
+  public String waiting() {
+    return established() ? "" : "elected, and waiting for a quorum to sync";
+  }
+}

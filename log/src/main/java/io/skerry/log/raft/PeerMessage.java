@@ -1,0 +1,142 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.codec.Tag;
+import io.skerry.base.env.Protocol;
+import io.skerry.log.state.Entry;
+import io.skerry.log.state.Position;
+import io.skerry.log.state.Snapshot;
+import io.skerry.log.store.Room;
+import java.util.List;
+
+/** What the replicas of a topic say to each other. */
+public sealed interface PeerMessage {
+  Protocol<Envelope> PROTOCOL = Protocol.of(2, Envelope.class);
+
+  /** A message with its ends named by id, since an address may pass to another node. */
+  record Envelope(String from, String to, int topic, PeerMessage body) {}
+
+  /** A message that tells its sender's term. A receiver with a lower term takes it on. */
+  sealed interface Termed extends PeerMessage {
+    long term();
+  }
+
+  /**
+   * The leader's entries, or with none its heartbeat.
+   *
+   * @param session rises whenever the leader ceases to trust this follower's earlier answers
+   * @param round the latest round of confirmation that the leader has begun
+   * @param settled the index up to which every member has the log
+   * @param oldest whether the leader holds no entry before these
+   */
+  @Tag(1)
+  record Replicate(
+      long term,
+      long session,
+      long round,
+      Position previous,
+      long committed,
+      long settled,
+      boolean oldest,
+      List<Entry> entries)
+      implements Termed {}
+
+  /**
+   * A follower's answer.
+   *
+   * @param matched if accepted, the index up to which its log is the leader's; otherwise an index
+   *     to try next
+   * @param durable the index up to which its log is the leader's and is synced
+   * @param busy whether it takes no entries for now
+   * @param stopping whether its process is about to end, so that it should not lead
+   */
+  @Tag(2)
+  record Replicated(
+      long term,
+      long session,
+      long round,
+      long incarnation,
+      boolean accepted,
+      long matched,
+      long durable,
+      Room room,
+      boolean busy,
+      boolean stopping)
+      implements Termed {}
+
+  /** Asks whether a vote for the term would be granted, and changes nothing. */
+  @Tag(3)
+  record AskTrialVote(long nonce, long proposedTerm, Position last) implements PeerMessage {}
+
+  /** Sent only once the term is durable at the candidate, which recoveries rely on. */
+  @Tag(4)
+  record AskVote(long nonce, long term, Position last) implements Termed {}
+
+  /** The answer to either request. */
+  @Tag(5)
+  record Vote(long nonce, long term, boolean granted) implements Termed {}
+
+  /** From a leader to a follower with its whole log: stand for election now. */
+  @Tag(6)
+  record TakeOver(long term) implements Termed {}
+
+  /** From a replica that has started: forget what it acknowledged, and say where you stand. */
+  @Tag(10)
+  record Recover(long nonce) implements PeerMessage {}
+
+  /**
+   * Where a replica stands, recovering or not.
+   *
+   * @param whole false if its disk is new or known to have lost entries
+   * @param storedVersion the latest membership that it has seen in the object store
+   */
+  @Tag(11)
+  record Standing(
+      long nonce, long incarnation, long term, Position last, boolean whole, long storedVersion)
+      implements PeerMessage {}
+
+  /** From a recovering replica to the peer with the best log: send what follows this position. */
+  @Tag(12)
+  record Pull(long nonce, Position after) implements PeerMessage {}
+
+  /**
+   * The entries that were pulled.
+   *
+   * @param found false if the log does not hold the position
+   */
+  @Tag(13)
+  record Pulled(
+      long nonce,
+      long incarnation,
+      long term,
+      Position after,
+      boolean found,
+      long committed,
+      long lastIndex,
+      List<Entry> entries)
+      implements Termed {}
+
+  /** From a replica that is behind the entries that its peer still holds. */
+  @Tag(20)
+  record WantSnapshot() implements PeerMessage {}
+
+  /** The sender's committed state. */
+  @Tag(21)
+  record Offer(long term, Snapshot snapshot) implements Termed {}
+
+  /** Asks any replica for committed entries of one region. */
+  @Tag(22)
+  record Fetch(int region, long from, long until) implements PeerMessage {}
+
+  /**
+   * Some of the entries asked for, or none.
+   *
+   * @param floor a sequence that a committed checkpoint covers
+   */
+  @Tag(23)
+  record Fetched(int region, long from, long floor, Slice entries) implements PeerMessage {}
+
+  /** A hint that the object store has a new membership. */
+  @Tag(30)
+  record MembershipChanged() implements PeerMessage {}
+}

@@ -1,0 +1,24 @@
+package io.skerry.log.raft;
+
+/** What a replica is doing. Each phase holds only its own data, which ends with it. */
+sealed interface Phase permits Recovery, Follower, Candidate, Leader {
+  /** Runs once the phase is the replica's. */
+  default void enter() {}
+
+  default void leave() {}
+
+  /** Runs ten times a second. Timeouts count ticks, so a process that stalls blames nobody. */
+  void tick();
+
+  /** A message whose term, if it has one, is not above the replica's. */
+  void onMessage(String from, PeerMessage message);
+
+  /** More of the journal is durable. */
+  void onDurable();
+
+  /** The peer has restarted, or its connection has broken. */
+  default void onPeerLost(String peer) {}
+
+  /** Why the replica cannot take its full part yet; empty if it can. */
+  String waiting();
+}

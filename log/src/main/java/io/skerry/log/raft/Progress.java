@@ -1,0 +1,159 @@
+package io.skerry.log.raft;
+
+import io.skerry.log.LogSettings;
+import io.skerry.log.state.Entry;
+import io.skerry.log.store.Room;
+import io.skerry.log.store.TopicLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader knows of one follower, and the sending of entries to it. */
+final class Progress {
+  /** A follower that has been silent for this long counts as away. */
+  private static final int TICKS_UNTIL_AWAY = 10;
+
+  private final Replica replica;
+  private final TopicLog log;
+  private final String peer;
+  private long session;
+
+  /** The incarnation that has answered in this session; 0 if none has. */
+  private long incarnation;
+
+  private long sent;
+  private long durable;
+  private long round;
+
+  /** Whether entries wait until the follower is known to hold all that counts as sent. */
+  private boolean probing;
+
+  private int silentTicks;
+  private @Nullable Room room;
+  private boolean stopping;
+
+  Progress(Replica replica, String peer, long session) {
+    this.replica = replica;
+    this.peer = peer;
+    this.session = session;
+    log = replica.log();
+    sent = log.lastIndex();
+  }
+
+  String peer() {
+    return peer;
+  }
+
+  long durable() {
+    return durable;
+  }
+
+  long round() {
+    return round;
+  }
+
+  /** {@link Room#PLENTY} until the follower has said otherwise. */
+  Room room() {
+    return room == null ? Room.PLENTY : room;
+  }
+
+  boolean present() {
+    return silentTicks < TICKS_UNTIL_AWAY;
+  }
+
+  boolean inSync() {
+    return present()
+        && !probing
+        && durable > 0
+        && durable >= log.base().index()
+        && log.weightBetween(durable, log.committed()) <= replica.host().settings().pageBytes();
+  }
+
+  boolean fitToLead() {
+    return inSync() && !stopping && room() != Room.NONE;
+  }
+
+  /** Voids all that the follower has acknowledged, even in answers that are still on their way. */
+  void distrust() {
+    session++;
+    incarnation = 0;
+    durable = 0;
+    probing = true;
+  }
+
+  void tick(Leader leader) {
+    silentTicks++;
+    sendHeartbeat(leader);
+  }
+
+  /** The follower refuses this if an earlier message was lost, so it needs no timer of its own. */
+  void sendHeartbeat(Leader leader) {
+    send(leader, List.of());
+  }
+
+  void sendEntries(Leader leader) {
+    LogSettings settings = replica.host().settings();
+    probing |= sent < log.base().index();
+    while (!probing
+        && sent < log.lastIndex()
+        && log.weightBetween(durable, sent) < settings.tailBytes() / 2) {
+      send(leader, log.entriesAfter(sent, settings.pageBytes()));
+    }
+  }
+
+  private void send(Leader leader, List<Entry> entries) {
+    if (sent < log.base().index()) {
+      sent = log.base().index();
+      probing = true;
+    }
+    replica.send(
+        peer,
+        new PeerMessage.Replicate(
+            log.term(),
+            session,
+            leader.round(),
+            log.positionAt(sent),
+            log.committed(),
+            leader.settled(),
+            sent == log.base().index(),
+            entries));
+    sent += entries.size();
+  }
+
+  void onAnswer(Leader leader, PeerMessage.Replicated answer) {
+    silentTicks = 0;
+    round = Math.max(round, answer.round());
+    if (answer.session() != session) {
+      return;
+    }
+    if (incarnation != 0 && incarnation != answer.incarnation()) {
+      distrust();
+      return;
+    }
+    incarnation = answer.incarnation();
+    room = answer.room();
+    stopping = answer.stopping();
+    durable = Math.max(durable, answer.durable());
+    if (!answer.accepted()) {
+      stepBack(leader, answer.matched());
+    } else if (answer.busy()) {
+      probing = true;
+    } else if (probing && answer.matched() >= sent) {
+      probing = false;
+      sent = answer.matched();
+      sendEntries(leader);
+    } else if (sent < leader.released()) {
+      sendEntries(leader);
+    }
+  }
+
+  private void stepBack(Leader leader, long hint) {
+    long before = sent;
+    boolean wasProbing = probing;
+    session++;
+    probing = true;
+    sent = Math.clamp(Math.max(hint, durable), log.base().index(), log.lastIndex());
+    if (!wasProbing || sent != before) {
+      sendHeartbeat(leader);
+    }
+  }
+}

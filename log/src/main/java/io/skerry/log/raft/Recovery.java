@@ -1,0 +1,187 @@
+package io.skerry.log.raft;
+
+import io.skerry.log.state.Position;
+import io.skerry.log.store.TopicLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The phase in which every replica starts, since it cannot tell whether its disk is old.
+ *
+ * <p>Whatever it promised in an earlier life, it promised to one of its witnesses, and at most one
+ * disk among them all is bad. So once each has answered a fresh nonce, the highest term bounds its
+ * votes, the best log holds all that it helped to commit, and no leader still counts its old
+ * acknowledgements. It takes on that term and that log, durably, before it votes or acknowledges.
+ */
+final class Recovery implements Phase {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+  private static final int TICKS_PER_REFRESH = 10;
+  private static final int TICKS_PER_COMPLAINT = 100;
+
+  private final Replica replica;
+  private final TopicLog log;
+  private final long nonce;
+  private final @Nullable StoredMembership stored;
+  private final List<String> witnesses;
+  private final Map<String, PeerMessage.Standing> standings = new TreeMap<>();
+  private @Nullable Adoption adoption;
+  private boolean adopted;
+  private String obstacle = "";
+  private int ticks;
+
+  Recovery(Replica replica) {
+    this.replica = replica;
+    log = replica.log();
+    nonce = replica.random().nextLong();
+    stored = replica.stored();
+    List<String> all = replica.host().directory().membership(log.topic()).witnesses();
+    witnesses = all.contains(replica.id()) ? replica.othersAmong(all) : List.of();
+  }
+
+  @Override
+  public void enter() {
+    if (stored == null) {
+      log.markWhole();
+    } else {
+      log.raiseTerm(stored.term());
+    }
+    ask();
+    decide();
+  }
+
+  @Override
+  public void tick() {
+    if (++ticks % TICKS_PER_REFRESH == 0) {
+      replica.host().directory().refresh();
+    }
+    if (ticks % TICKS_PER_COMPLAINT == TICKS_PER_COMPLAINT / 2) {
+      LOG.warn("topic {} is {}", log.topic(), waiting());
+    }
+    if (adoption != null) {
+      adoption.tick();
+      proceed();
+    } else if (!adopted) {
+      ask();
+      decide();
+    }
+  }
+
+  private void ask() {
+    witnesses.forEach(witness -> replica.send(witness, new PeerMessage.Recover(nonce)));
+  }
+
+  @Override
+  public void onMessage(String from, PeerMessage message) {
+    if (adoption != null) {
+      adoption.onMessage(from, message);
+      proceed();
+    } else if (!adopted
+        && message instanceof PeerMessage.Standing standing
+        && standing.nonce() == nonce
+        && witnesses.contains(from)) {
+      if (standing.storedVersion() > (stored == null ? 0 : stored.version())) {
+        replica.host().directory().refresh();
+      } else {
+        standings.put(from, standing);
+        decide();
+      }
+    }
+  }
+
+  private void decide() {
+    if (standings.size() < witnesses.size()) {
+      return;
+    }
+    List<String> blank = new ArrayList<>(log.whole() ? List.of() : List.of(replica.id()));
+    String source = replica.id();
+    Position best = log.last();
+    for (Map.Entry<String, PeerMessage.Standing> peer : standings.entrySet()) {
+      if (!peer.getValue().whole()) {
+        blank.add(peer.getKey());
+      }
+      if (best.isBefore(peer.getValue().last())) {
+        source = peer.getKey();
+        best = peer.getValue().last();
+      }
+    }
+    if (stored == null) {
+      giveBirth(blank);
+    } else if (blank.size() > 1 && !stored.forced()) {
+      obstacle = "the disks of " + String.join(" and ", blank) + " are empty or damaged";
+    } else if (!witnesses.isEmpty() && best.isBefore(stored.committed())) {
+      obstacle = "every replica's disk is older than the last change of members";
+    } else {
+      adopt(source);
+    }
+  }
+
+  /** The birth is stored only once no founder's disk is blank, so later blanks are losses. */
+  private void giveBirth(List<String> blank) {
+    obstacle = "the topic's birth is not yet in the object store";
+    if (blank.isEmpty()) {
+      Host host = replica.host();
+      host.directory()
+          .publish(log.topic(), StoredMembership.birth(host.context().cluster(), log.topic()));
+    }
+  }
+
+  private void adopt(String source) {
+    standings.values().forEach(standing -> log.raiseTerm(standing.term()));
+    PeerMessage.Standing best = standings.get(source);
+    if (best == null) {
+      adopted = true;
+    } else {
+      adoption = new Adoption(replica, source, best);
+    }
+    proceed();
+  }
+
+  void onSnapshotTaken() {
+    if (adoption != null) {
+      adoption.restartFromCommitted();
+      proceed();
+    }
+  }
+
+  @Override
+  public void onDurable() {
+    proceed();
+  }
+
+  private void proceed() {
+    if (adoption != null && adoption.failed()) {
+      replica.become(new Recovery(replica));
+      return;
+    }
+    if (adoption != null && adoption.done()) {
+      adoption = null;
+      adopted = true;
+    }
+    if (adopted) {
+      log.markWhole();
+      if (log.whole() && log.termDurable() && log.durableIndex() == log.lastIndex()) {
+        LOG.info("topic {} has recovered, at {} in term {}", log.topic(), log.last(), log.term());
+        replica.abstain();
+        replica.become(Follower.recovered(replica));
+      }
+    }
+  }
+
+  @Override
+  public String waiting() {
+    if (adopted) {
+      return "recovering: syncing its log";
+    }
+    if (adoption != null) {
+      return "recovering: copying the log of " + adoption.source();
+    }
+    List<String> silent = witnesses.stream().filter(id -> !standings.containsKey(id)).toList();
+    return "recovering: "
+        + (silent.isEmpty() ? obstacle : "no answer from " + String.join(" and ", silent));
+  }
+}

@@ -1,0 +1,128 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Metrics;
+import io.skerry.log.store.RegionIndex;
+import io.skerry.log.store.TopicLog;
+import io.skerry.logclient.LogMessage;
+import io.skerry.logclient.RegionState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** A leader's replay of single regions, for readers that catch up and readers that tail. */
+final class RegionReads {
+  private static final int MAX_WAITING = 1 << 14;
+  private static final int MAX_WAIT_TICKS = 100;
+  private static final int MAX_PAGE_BYTES = 8 << 20;
+
+  /**
+   * How long a read of a missing entry waits for its repair, before the client has to ask again.
+   */
+  private static final int REPAIR_TICKS = 4;
+
+  private static final class Waiting {
+    final Address client;
+    final LogMessage.Read read;
+    int ticksLeft;
+    boolean awaitsRepair;
+
+    Waiting(Address client, LogMessage.Read read) {
+      this.client = client;
+      this.read = read;
+      ticksLeft =
+          Math.clamp(Math.ceilDiv(read.waitMillis(), Replica.TICK_MILLIS), 0, MAX_WAIT_TICKS);
+    }
+  }
+
+  private final Replica replica;
+  private final Leader leader;
+  private final TopicLog log;
+  private final Metrics.Counter replayedBytes;
+  private List<Waiting> waiting = new ArrayList<>();
+
+  RegionReads(Replica replica, Leader leader) {
+    this.replica = replica;
+    this.leader = leader;
+    log = replica.log();
+    Metrics metrics = replica.host().context().metrics();
+    replayedBytes =
+        metrics.counter("skerry_log_replayed_bytes_total", "Entry bytes sent to readers");
+  }
+
+  void onRead(Address client, LogMessage.Read read) {
+    if (waiting.size() < MAX_WAITING) {
+      answerOrWait(new Waiting(client, read));
+    }
+  }
+
+  void tick() {
+    waiting.removeIf(reader -> --reader.ticksLeft < -REPAIR_TICKS);
+    waiting.forEach(reader -> reader.awaitsRepair = false);
+    answerWaiting();
+  }
+
+  void answerWaiting() {
+    if (!waiting.isEmpty()) {
+      List<Waiting> readers = waiting;
+      waiting = new ArrayList<>(readers.size());
+      readers.forEach(this::answerOrWait);
+    }
+  }
+
+  private void answerOrWait(Waiting reader) {
+    LogMessage.Read read = reader.read;
+    RegionState state = log.state().region(read.region());
+    RegionIndex region = log.region(read.region());
+    boolean flushed = read.fromSequence() <= state.checkpoint().sequence();
+    boolean news =
+        flushed
+            || read.fromSequence() < state.nextSequence()
+            || state.epoch() != read.knownEpoch()
+            || state.checkpoint().version() != read.knownCheckpointVersion();
+    if (!leader.established() || reader.awaitsRepair || (!news && reader.ticksLeft > 0)) {
+      waiting.add(reader);
+    } else if (region == null
+        || flushed
+        || read.maxBytes() <= 0
+        || read.fromSequence() >= state.nextSequence()) {
+      answer(reader, state, Slice.EMPTY);
+    } else {
+      replay(reader, region, state);
+    }
+  }
+
+  private void replay(Waiting reader, RegionIndex region, RegionState state) {
+    replica
+        .host()
+        .store()
+        .read(
+            region,
+            reader.read.fromSequence(),
+            state.nextSequence() - 1,
+            Math.min(reader.read.maxBytes(), MAX_PAGE_BYTES),
+            entries -> {
+              if (entries.length() > 0) {
+                answer(reader, state, entries);
+              } else if (!replica.closed()) {
+                // A gap is never skipped: the reader waits until a peer has filled it.
+                reader.awaitsRepair = true;
+                waiting.add(reader);
+                replica.backfill().search();
+              }
+            });
+  }
+
+  private void answer(Waiting reader, RegionState state, Slice entries) {
+    replayedBytes.add(entries.length());
+    replica
+        .host()
+        .clients()
+        .send(reader.client, new LogMessage.Entries(log.topic(), reader.read.id(), state, entries));
+  }
+
+  void forEachWaiting(BiConsumer<Address, Long> action) {
+    waiting.forEach(reader -> action.accept(reader.client, reader.read.id()));
+  }
+}

@@ -1,0 +1,390 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.env.Address;
+import io.skerry.control.wire.TopicStatus;
+import io.skerry.log.state.Membership;
+import io.skerry.log.state.Position;
+import io.skerry.log.state.Snapshot;
+import io.skerry.log.store.TopicLog;
+import io.skerry.logclient.LogMessage;
+import io.skerry.logclient.Owner;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's part in one topic. It deals with what is the same in every {@link Phase}, and passes
+ * the rest on.
+ */
+public final class Replica {
+  /** The time between calls of {@link #tick}. */
+  public static final int TICK_MILLIS = 100;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final int TICKS_PER_FLUSH_REQUEST = 5;
+
+  private final Host host;
+  private final TopicLog log;
+  private final long incarnation;
+  private final Ballot ballot;
+  private final Backfill backfill;
+  private @Nullable StoredMembership stored;
+  private Phase phase;
+  private int failedElections;
+  private int ticksSinceFlushRequest;
+  private long flushHorizon;
+  private boolean stopping;
+  private boolean closed;
+
+  /** The host's directory must have been read since any earlier replica of the topic ended. */
+  public Replica(Host host, TopicLog log) {
+    this.host = host;
+    this.log = log;
+    incarnation = host.context().loop().random().nextLong(1, Long.MAX_VALUE);
+    stored = host.directory().stored(log.topic());
+    ballot = new Ballot(this, log);
+    backfill = new Backfill(this, log, host.context().metrics());
+    phase = new Recovery(this);
+    phase.enter();
+  }
+
+  public void tick() {
+    phase.tick();
+    backfill.tick();
+    askForFlushes();
+  }
+
+  public void onBatch() {
+    if (phase instanceof Leader leader) {
+      leader.onBatch();
+    }
+    if (flushHorizon < host.store().horizon()) {
+      askForFlushes();
+    }
+  }
+
+  public void onDurable() {
+    ballot.onDurable();
+    phase.onDurable();
+  }
+
+  public void onRequest(Address client, LogMessage.Request request) {
+    if (phase instanceof Leader leader) {
+      leader.requests().onRequest(client, request);
+    } else {
+      redirect(client, request.id());
+    }
+  }
+
+  public void onPeerMessage(String from, PeerMessage message) {
+    if (stored != null && stored.forced() && !stored.survivors().contains(from)) {
+      return;
+    }
+    if (message instanceof PeerMessage.Termed termed && termed.term() > log.term()) {
+      log.raiseTerm(termed.term());
+      if (!(phase instanceof Recovery)) {
+        become(Follower.expectant(this));
+      }
+    }
+    switch (message) {
+      case PeerMessage.Recover(long nonce) -> answerRecovery(from, nonce);
+      case PeerMessage.Pull pull -> answerPull(from, pull);
+      case PeerMessage.WantSnapshot _ -> offerSnapshot(from);
+      case PeerMessage.Fetch fetch -> backfill.serve(from, fetch);
+      case PeerMessage.Fetched fetched -> backfill.onFetched(from, fetched);
+      case PeerMessage.MembershipChanged _ -> host.directory().refresh();
+      case PeerMessage.AskTrialVote request when !(phase instanceof Recovery) ->
+          answerTrial(from, request);
+      case PeerMessage.AskVote request when !(phase instanceof Recovery) ->
+          ballot.onRequest(from, request);
+      case PeerMessage.Replicate stale when stale.term() < log.term() ->
+          send(from, new PeerMessage.Vote(0, log.term(), false));
+      default -> phase.onMessage(from, message);
+    }
+  }
+
+  private void answerRecovery(String from, long nonce) {
+    if (phase instanceof Leader leader) {
+      leader.onRestarted(from);
+    }
+    long version = stored == null ? 0 : stored.version();
+    send(
+        from,
+        new PeerMessage.Standing(nonce, incarnation, log.term(), log.last(), log.whole(), version));
+    phase.onPeerLost(from);
+  }
+
+  private void answerPull(String from, PeerMessage.Pull pull) {
+    Position after = pull.after();
+    if (after.index() < log.base().index()) {
+      offerSnapshot(from);
+      return;
+    }
+    boolean found = log.contains(after);
+    send(
+        from,
+        new PeerMessage.Pulled(
+            pull.nonce(),
+            incarnation,
+            log.term(),
+            after,
+            found,
+            log.committed(),
+            log.lastIndex(),
+            found ? log.entriesAfter(after.index(), host.settings().pageBytes()) : List.of()));
+  }
+
+  private void offerSnapshot(String to) {
+    send(to, new PeerMessage.Offer(log.term(), log.state().snapshot()));
+  }
+
+  private void answerTrial(String from, PeerMessage.AskTrialVote request) {
+    boolean loyal = phase instanceof Follower follower ? follower.loyal() : phase instanceof Leader;
+    ballot.onTrial(from, request, loyal);
+    if (!loyal && phase instanceof Follower && request.last().isBefore(log.last()) && mayStand()) {
+      // The topic has no leader and that peer cannot win, so there is nothing to wait for.
+      become(new Candidate(this, false));
+    }
+  }
+
+  public void onDisconnect(Address peer) {
+    for (String member : peers()) {
+      if (peer.equals(host.directory().addressOf(member))) {
+        phase.onPeerLost(member);
+      }
+    }
+  }
+
+  /** The directory has been read again, and this node is still a member. */
+  public void onDirectoryRead() {
+    StoredMembership before = stored;
+    StoredMembership now = host.directory().stored(log.topic());
+    if (now == null || (before != null && before.version() == now.version())) {
+      return;
+    }
+    stored = now;
+    if (before == null || phase instanceof Recovery || now.forcedVersion() > before.version()) {
+      backfill.abandonSnapshot();
+      become(new Recovery(this));
+    } else if (phase instanceof Leader) {
+      Stream.concat(before.membership().members().stream(), now.membership().members().stream())
+          .distinct()
+          .filter(member -> !member.equals(id()))
+          .forEach(member -> send(member, new PeerMessage.MembershipChanged()));
+    }
+  }
+
+  /** Moves to a peer's committed state, all of whose unflushed entries are held here. */
+  void take(Snapshot snapshot) {
+    if (log.contains(snapshot.position())) {
+      log.commit(snapshot.position().index(), TopicLog.Listener.NONE);
+    } else {
+      LOG.info("topic {} jumps from {} to {}", log.topic(), log.last(), snapshot.position());
+      host.store().install(log, snapshot);
+    }
+    switch (phase) {
+      case Recovery recovery -> recovery.onSnapshotTaken();
+      case Follower follower -> follower.onSnapshotTaken();
+      case Candidate _, Leader _ -> Invariant.check(false, "only a follower takes a snapshot");
+    }
+  }
+
+  /** Every replica speaks for its own disk, unless it lags and so may not know of a flush. */
+  private void askForFlushes() {
+    long horizon = host.store().horizon();
+    if (++ticksSinceFlushRequest < TICKS_PER_FLUSH_REQUEST && horizon == flushHorizon) {
+      return;
+    }
+    ticksSinceFlushRequest = 0;
+    flushHorizon = horizon;
+    if (phase.waiting().isEmpty()) {
+      Map<Address, List<Integer>> byOwner = new LinkedHashMap<>();
+      for (int region : host.store().pinnedBy(log.topic())) {
+        Address owner = log.state().region(region).owner().address();
+        byOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(region);
+      }
+      byOwner.remove(Owner.NONE.address());
+      byOwner.forEach(
+          (owner, regions) -> {
+            int[] ids = regions.stream().mapToInt(Integer::intValue).toArray();
+            host.clients().send(owner, new LogMessage.FlushWanted(log.topic(), ids));
+          });
+    }
+  }
+
+  public void reconfigure(List<String> voters) {
+    if (phase instanceof Leader leader) {
+      leader.reconfiguration().want(voters);
+    }
+  }
+
+  public void handOverTo(String voter) {
+    if (phase instanceof Leader leader) {
+      leader.handOverTo(voter);
+    }
+  }
+
+  /** Stops standing for election, and says whether the lead is still being handed over. */
+  public boolean retire() {
+    stopping = true;
+    return phase instanceof Leader leader && leader.handOverToAny();
+  }
+
+  /** Ends the replica, which is no longer a member. */
+  public void close() {
+    closed = true;
+    phase.leave();
+  }
+
+  public boolean ready() {
+    return waiting().isEmpty();
+  }
+
+  private String waiting() {
+    String reason = phase.waiting();
+    if (reason.isEmpty() && host.store().failing()) {
+      return "its disk refuses writes";
+    }
+    return reason.isEmpty() && !backfill.complete() ? "fetching missing entries" : reason;
+  }
+
+  public TopicStatus status() {
+    Membership committed = log.state().membership();
+    Membership shown =
+        stored != null && stored.version() > committed.version() ? stored.membership() : committed;
+    return new TopicStatus(
+        log.topic(),
+        log.term(),
+        phase instanceof Leader,
+        shown.voters(),
+        shown.learner().stream().toList(),
+        phase instanceof Leader leader
+            ? shown.voters().stream().filter(leader::inSync).toList()
+            : List.of(),
+        host.store().retainedBytes(log.topic()),
+        host.store().pinnedBy(log.topic()),
+        waiting());
+  }
+
+  void become(Phase next) {
+    Phase before = phase;
+    phase = next;
+    before.leave();
+    host.onChange().run();
+    next.enter();
+  }
+
+  void redirect(Address client, long id) {
+    Directory directory = host.directory();
+    String leader = phase instanceof Follower follower ? follower.leader() : null;
+    host.clients()
+        .send(
+            client,
+            new LogMessage.Redirect(
+                log.topic(),
+                id,
+                Optional.ofNullable(leader == null ? null : directory.addressOf(leader)),
+                directory.addressesOf(membership().voters())));
+  }
+
+  void tellOwners(LogMessage notice) {
+    log.state().ownerAddresses().forEach(owner -> host.clients().send(owner, notice));
+  }
+
+  void send(String to, PeerMessage message) {
+    Address address = host.directory().addressOf(to);
+    if (address == null) {
+      host.directory().refresh();
+    } else {
+      host.peers().send(address, new PeerMessage.Envelope(id(), to, log.topic(), message));
+    }
+  }
+
+  /** The membership in force: the latest in the log, unless an operator has forced a later one. */
+  Membership membership() {
+    Membership logged = log.membership();
+    return stored != null && stored.forcedVersion() > logged.version()
+        ? new Membership(stored.forcedVersion(), stored.survivors(), Optional.empty())
+        : logged;
+  }
+
+  /** The other members, by the log or the object store, whichever is ahead. */
+  List<String> peers() {
+    Membership logged = membership();
+    return othersAmong(
+        stored != null && stored.version() > logged.version()
+            ? stored.membership().members()
+            : logged.members());
+  }
+
+  List<String> othersAmong(List<String> nodes) {
+    return nodes.stream().filter(node -> !node.equals(id())).toList();
+  }
+
+  /** This node's turn, from 0, in an order of the nodes that differs from topic to topic. */
+  int rankAmong(List<String> nodes) {
+    return nodes.isEmpty() ? 0 : Math.floorMod(nodes.indexOf(id()) - log.topic(), nodes.size());
+  }
+
+  boolean mayStand() {
+    return !stopping && membership().voters().contains(id());
+  }
+
+  /** How long to wait for votes: longer after each failure, so that slow disks still elect. */
+  int electionTicks() {
+    int least = 2 << Math.min(failedElections++, 4);
+    return least + random().nextInt(least + 1);
+  }
+
+  void onLeaderKnown() {
+    failedElections = 0;
+  }
+
+  void abstain() {
+    ballot.abstain();
+  }
+
+  String id() {
+    return host.context().self().id();
+  }
+
+  RandomGenerator random() {
+    return host.context().loop().random();
+  }
+
+  Host host() {
+    return host;
+  }
+
+  TopicLog log() {
+    return log;
+  }
+
+  Backfill backfill() {
+    return backfill;
+  }
+
+  @Nullable StoredMembership stored() {
+    return stored;
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+
+  boolean stopping() {
+    return stopping;
+  }
+
+  boolean closed() {
+    return closed;
+  }
+}

@@ -1,0 +1,203 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
+import io.skerry.log.state.Command;
+import io.skerry.log.state.Entry;
+import io.skerry.log.state.TopicState;
+import io.skerry.log.store.Room;
+import io.skerry.log.store.TopicLog;
+import io.skerry.logclient.AppendRecords;
+import io.skerry.logclient.LogMessage;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A leader's dealings with clients: what they asked, and the answers that it owes. */
+final class Requests implements TopicLog.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Requests.class);
+  private static final int MAX_CONFIRMS = 1 << 14;
+  private static final int TICKS_PER_PRESSURE = 2;
+
+  /** An answer that is due when an entry is committed. */
+  private record Promise(long index, Address client, long id) {}
+
+  /** An answer that is due when a round, begun after the request came, has been confirmed. */
+  private record Confirmation(long round, Address client, LogMessage.Confirm request) {}
+
+  private final Replica replica;
+  private final Leader leader;
+  private final TopicLog log;
+  private final Host host;
+  private final RegionReads reads;
+  private final AppendRecords cursor = new AppendRecords();
+  private final ArrayDeque<Promise> promises = new ArrayDeque<>();
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+  private boolean roundScheduled;
+  private boolean abandoned;
+  private long ticks;
+
+  Requests(Replica replica, Leader leader) {
+    this.replica = replica;
+    this.leader = leader;
+    log = replica.log();
+    host = replica.host();
+    reads = new RegionReads(replica, leader);
+  }
+
+  /** Past a limit a request is dropped, and its client sends it again. */
+  void onRequest(Address client, LogMessage.Request request) {
+    switch (request) {
+      case LogMessage.Append append -> {
+        if (uncommitted() < host.settings().tailBytes()
+            && leader.quorumHas(Room.LOW)
+            && wellFormed(client, append.records())) {
+          propose(client, request, new Command.Records(append.records()));
+        }
+      }
+      case LogMessage.Claim claim ->
+          propose(
+              client,
+              request,
+              new Command.Claim(claim.region(), claim.expectedEpoch(), claim.owner()));
+      case LogMessage.Publish publish ->
+          propose(
+              client,
+              request,
+              new Command.Publish(publish.region(), publish.epoch(), publish.checkpoint()));
+      case LogMessage.Confirm confirm -> {
+        if (confirmations.size() < MAX_CONFIRMS) {
+          confirmations.addLast(new Confirmation(leader.round() + 1, client, confirm));
+          scheduleRound();
+        }
+      }
+      case LogMessage.Read read -> reads.onRead(client, read);
+    }
+  }
+
+  /** Checked before it is logged, since every replica would stop at a frame that it cannot read. */
+  private boolean wellFormed(Address client, Slice records) {
+    try {
+      cursor.reset(records);
+      while (cursor.next()) {
+        if (cursor.sequence() < 1) {
+          throw new MalformedException("sequences start at 1");
+        }
+      }
+      return true;
+    } catch (MalformedException e) {
+      LOG.warn("dropping a malformed append from {}: {}", client, e.getMessage());
+      return false;
+    }
+  }
+
+  private long uncommitted() {
+    return log.weightBetween(log.committed(), log.lastIndex());
+  }
+
+  private void propose(Address client, LogMessage.Request request, Command command) {
+    if (!leader.handingOver()
+        && !host.store().backlogged()
+        && uncommitted() < 2L * host.settings().tailBytes()) {
+      promises.addLast(new Promise(leader.propose(command), client, request.id()));
+    }
+  }
+
+  @Override
+  public void onApplied(Entry entry, TopicState.Verdict verdict) {
+    if (verdict.fenced() > 0) {
+      host.fenced().add(verdict.fenced());
+    }
+    if (entry.command() instanceof Command.Configure) {
+      host.onChange().run();
+    }
+    Promise promise = promises.peekFirst();
+    if (promise == null || promise.index != log.committed()) {
+      return;
+    }
+    promises.removeFirst();
+    TopicState state = log.state();
+    LogMessage.Reply reply =
+        switch (entry.command()) {
+          case Command.Claim claim ->
+              new LogMessage.State(log.topic(), promise.id, state.region(claim.region()));
+          case Command.Publish publish ->
+              new LogMessage.State(log.topic(), promise.id, state.region(publish.region()));
+          default -> new LogMessage.Appended(log.topic(), promise.id, refusals(verdict));
+        };
+    host.clients().send(promise.client, reply);
+  }
+
+  private List<LogMessage.Refusal> refusals(TopicState.Verdict verdict) {
+    if (verdict.refused().isEmpty()) {
+      return List.of();
+    }
+    return verdict.refused().stream()
+        .map(region -> new LogMessage.Refusal(region, log.state().region(region)))
+        .toList();
+  }
+
+  void onCommitted() {
+    reads.answerWaiting();
+  }
+
+  /** One round runs at a time, and serves all the requests that came before it began. */
+  private void scheduleRound() {
+    if (roundScheduled || leader.confirmedRound() < leader.round()) {
+      return;
+    }
+    roundScheduled = true;
+    host.context()
+        .loop()
+        .atTurnEnd(
+            () -> {
+              roundScheduled = false;
+              if (!abandoned) {
+                leader.beginRound();
+                answerConfirms();
+              }
+            });
+  }
+
+  void answerConfirms() {
+    if (confirmations.isEmpty() || !leader.established()) {
+      return;
+    }
+    long confirmed = leader.confirmedRound();
+    while (!confirmations.isEmpty() && confirmations.getFirst().round <= confirmed) {
+      Confirmation due = confirmations.removeFirst();
+      long[] epochs =
+          Arrays.stream(due.request.regions())
+              .mapToLong(region -> log.state().region(region).epoch())
+              .toArray();
+      host.clients()
+          .send(due.client, new LogMessage.Confirmed(log.topic(), due.request.id(), epochs));
+    }
+    if (!confirmations.isEmpty()) {
+      scheduleRound();
+    }
+  }
+
+  void tick() {
+    reads.tick();
+    if (ticks++ % TICKS_PER_PRESSURE == 0
+        && (!leader.quorumHas(Room.PLENTY) || uncommitted() > host.settings().tailBytes() / 2)) {
+      replica.tellOwners(new LogMessage.Pressure(log.topic()));
+    }
+  }
+
+  /** Sends each waiting client on to look for the next leader. */
+  void abandon() {
+    abandoned = true;
+    Map<Address, Long> waiting = new LinkedHashMap<>();
+    promises.forEach(promise -> waiting.put(promise.client, promise.id));
+    confirmations.forEach(due -> waiting.put(due.client, due.request.id()));
+    reads.forEachWaiting(waiting::put);
+    waiting.forEach(replica::redirect);
+  }
+}

@@ -1,0 +1,96 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.log.state.Membership;
+import io.skerry.log.state.Position;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * A committed membership, as the object store holds it. Each is stored before the next is proposed,
+ * and none is ever replaced. The first is the record of the topic's birth.
+ *
+ * @param term a term that the topic has reached
+ * @param committed a position that it has committed; no lesser log may lead
+ * @param forcedVersion the latest version that an operator forced; 0 if none was
+ * @param survivors the voters of that version, whose logs alone go on from before it
+ */
+public record StoredMembership(
+    Membership membership,
+    long term,
+    Position committed,
+    long forcedVersion,
+    List<String> survivors) {
+  private static final String PREFIX = "log/members/";
+  private static final StoredFormat<StoredMembership> FORMAT =
+      StoredFormat.of("skerry-log-members", 1, StoredMembership.class);
+
+  /** Far more terms than the lost replicas can have gone through. */
+  private static final long FORCED_TERM_JUMP = 1L << 32;
+
+  static StoredMembership birth(ClusterSpec cluster, int topic) {
+    return new StoredMembership(
+        Membership.founding(cluster, topic), 0, Position.START, 0, List.of());
+  }
+
+  StoredMembership followedBy(Membership next, Position reached) {
+    return new StoredMembership(next, reached.term(), reached, forcedVersion, survivors);
+  }
+
+  /** Skips a version, which the lost replicas may have logged without storing it. */
+  public StoredMembership forcedTo(List<String> voters) {
+    Membership next = new Membership(version() + 2, voters, Optional.empty());
+    return new StoredMembership(
+        next, forcedTerm() + FORCED_TERM_JUMP, Position.START, next.version(), voters);
+  }
+
+  public long version() {
+    return membership.version();
+  }
+
+  /** The term at which the latest forced recovery began. No lost replica has reached it. */
+  public long forcedTerm() {
+    return term - term % FORCED_TERM_JUMP;
+  }
+
+  boolean forced() {
+    return forcedVersion == version();
+  }
+
+  /** Blocks. Returns false if the version is taken. */
+  public boolean store(ObjectStore store, int topic) throws IOException {
+    return store.putIfAbsent(key(topic, version()), FORMAT.encode(this));
+  }
+
+  /** Blocks. The latest membership of each topic that has been born, reusing those known. */
+  public static Map<Integer, StoredMembership> latest(
+      ObjectStore store, Map<Integer, StoredMembership> known) throws IOException {
+    Map<Integer, Long> versions = new TreeMap<>();
+    for (String key : store.list(PREFIX)) {
+      int slash = key.lastIndexOf('/');
+      versions.merge(
+          Integer.parseInt(key.substring(PREFIX.length(), slash)),
+          Long.parseLong(key.substring(slash + 1)),
+          Math::max);
+    }
+    Map<Integer, StoredMembership> latest = new TreeMap<>(known);
+    for (Map.Entry<Integer, Long> newest : versions.entrySet()) {
+      StoredMembership have = known.get(newest.getKey());
+      if (have == null || have.version() < newest.getValue()) {
+        String key = key(newest.getKey(), newest.getValue());
+        byte[] bytes = store.get(key).orElseThrow(() -> new IOException(key + " has vanished"));
+        latest.put(newest.getKey(), FORMAT.decode(bytes));
+      }
+    }
+    return latest;
+  }
+
+  private static String key(int topic, long version) {
+    return PREFIX + topic + "/" + version;
+  }
+}

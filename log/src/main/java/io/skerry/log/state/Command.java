@@ -1,0 +1,31 @@
+package io.skerry.log.state;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.codec.Tag;
+import io.skerry.logclient.AppendRecords;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.LogMessage;
+import io.skerry.logclient.Owner;
+
+/** What a log entry asks for. It is logged as it came, and judged when it is committed. */
+public sealed interface Command {
+  /** A new leader's first entry, whose commit also commits all that came before. */
+  @Tag(1)
+  record Begin() implements Command {}
+
+  /** One client frame of {@link AppendRecords}. */
+  @Tag(2)
+  record Records(Slice records) implements Command {}
+
+  /** See {@link LogMessage.Claim}. */
+  @Tag(3)
+  record Claim(int region, long expectedEpoch, Owner owner) implements Command {}
+
+  /** See {@link LogMessage.Publish}. */
+  @Tag(4)
+  record Publish(int region, long epoch, Checkpoint checkpoint) implements Command {}
+
+  /** New members, in force on each replica from the moment it logs them. */
+  @Tag(5)
+  record Configure(Membership membership) implements Command {}
+}

@@ -1,0 +1,155 @@
+package io.skerry.log.state;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
+import io.skerry.logclient.AppendRecords;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.Owner;
+import io.skerry.logclient.RegionState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * The replicated state machine. Every replica judges the same committed entries in the same order,
+ * so no judgement is ever undone, and every answer tells of committed state alone.
+ */
+public final class TopicState {
+  private final TopicRegions regions;
+  private final long[] epochs;
+  private final long[] nextSequences;
+  private final Owner[] owners;
+  private final Checkpoint[] checkpoints;
+  private final AppendRecords cursor = new AppendRecords();
+  private Position applied;
+  private Membership membership;
+
+  /** What judging an entry does to the stored records. */
+  public interface Effects {
+    /** The record under the cursor is its region's next. */
+    void onStored(int place, AppendRecords record);
+
+    /** The region's entries up to this sequence are in files. */
+    void onFlushed(int place, long sequence);
+  }
+
+  /**
+   * How an entry was judged.
+   *
+   * @param refused the regions with a record that met another epoch or left a gap
+   * @param fenced how many records or checkpoints came from a deposed owner
+   */
+  public record Verdict(Set<Integer> refused, int fenced) {
+    static final Verdict CLEAN = new Verdict(Set.of(), 0);
+  }
+
+  public TopicState(TopicRegions regions, Snapshot snapshot) {
+    Invariant.check(snapshot.regions().size() == regions.count(), "a snapshot fits its topic");
+    this.regions = regions;
+    applied = snapshot.position();
+    membership = snapshot.membership();
+    List<RegionState> states = snapshot.regions();
+    epochs = states.stream().mapToLong(RegionState::epoch).toArray();
+    nextSequences = states.stream().mapToLong(RegionState::nextSequence).toArray();
+    owners = states.stream().map(RegionState::owner).toArray(Owner[]::new);
+    checkpoints = states.stream().map(RegionState::checkpoint).toArray(Checkpoint[]::new);
+  }
+
+  public Position applied() {
+    return applied;
+  }
+
+  /** The latest committed membership. */
+  public Membership membership() {
+    return membership;
+  }
+
+  /** A region's state. One of another topic looks as if it had never been claimed. */
+  public RegionState region(int region) {
+    int place = regions.placeOf(region);
+    return place < 0 ? RegionState.INITIAL : at(place);
+  }
+
+  private RegionState at(int place) {
+    return new RegionState(epochs[place], owners[place], nextSequences[place], checkpoints[place]);
+  }
+
+  /** Where the owners of the topic's regions listen, each once. */
+  public List<Address> ownerAddresses() {
+    return Arrays.stream(owners)
+        .filter(owner -> !owner.equals(Owner.NONE))
+        .map(Owner::address)
+        .distinct()
+        .toList();
+  }
+
+  public Snapshot snapshot() {
+    return new Snapshot(
+        applied, membership, IntStream.range(0, epochs.length).mapToObj(this::at).toList());
+  }
+
+  /** Judges the entry after {@link #applied}. */
+  public Verdict apply(Entry entry, Effects effects) {
+    applied = new Position(entry.term(), applied.index() + 1);
+    return switch (entry.command()) {
+      case Command.Records(Slice records) -> append(records, effects);
+      case Command.Claim claim -> claim(claim);
+      case Command.Publish publish -> publish(publish, effects);
+      case Command.Configure(Membership next) -> {
+        membership = next;
+        yield Verdict.CLEAN;
+      }
+      case Command.Begin _ -> Verdict.CLEAN;
+    };
+  }
+
+  private Verdict append(Slice records, Effects effects) {
+    Set<Integer> refused = null;
+    int fenced = 0;
+    cursor.reset(records);
+    while (cursor.next()) {
+      int place = regions.placeOf(cursor.region());
+      long epoch = place < 0 ? 0 : epochs[place];
+      if (epoch == 0 || cursor.epoch() != epoch || cursor.sequence() > nextSequences[place]) {
+        refused = refused == null ? new TreeSet<>() : refused;
+        refused.add(cursor.region());
+        fenced += cursor.epoch() < epoch ? 1 : 0;
+      } else if (cursor.sequence() == nextSequences[place]) {
+        nextSequences[place]++;
+        effects.onStored(place, cursor);
+      }
+    }
+    return refused == null ? Verdict.CLEAN : new Verdict(refused, fenced);
+  }
+
+  private Verdict claim(Command.Claim claim) {
+    int place = regions.placeOf(claim.region());
+    if (place >= 0 && epochs[place] == claim.expectedEpoch()) {
+      epochs[place]++;
+      owners[place] = claim.owner();
+    }
+    return Verdict.CLEAN;
+  }
+
+  private Verdict publish(Command.Publish publish, Effects effects) {
+    int place = regions.placeOf(publish.region());
+    if (place < 0 || epochs[place] == 0) {
+      return Verdict.CLEAN;
+    }
+    if (publish.epoch() != epochs[place]) {
+      return new Verdict(Set.of(), 1);
+    }
+    Checkpoint current = checkpoints[place];
+    Checkpoint next = publish.checkpoint();
+    if (next.version() == current.version() + 1
+        && next.sequence() >= current.sequence()
+        && next.sequence() < nextSequences[place]) {
+      checkpoints[place] = next;
+      effects.onFlushed(place, next.sequence());
+    }
+    return Verdict.CLEAN;
+  }
+}

@@ -1,0 +1,120 @@
+package io.skerry.log.store;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Loop;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's files, oldest first. It deletes those that nothing needs. */
+final class Catalog {
+  private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+
+  private final NodeContext context;
+  private final TreeSet<StoredFile> files = new TreeSet<>(StoredFile.OLDEST_FIRST);
+  private long generation;
+  private long serial;
+
+  /** A start would load this generation's index file, and replay its segment and all later ones. */
+  private long imageGeneration;
+
+  /** The segments that images, durable or queued, refer to for their unapplied entries. */
+  private final TreeMap<Long, Set<Long>> awaitedByImage = new TreeMap<>();
+
+  private boolean deleting;
+
+  Catalog(NodeContext context, DiskContents contents) {
+    this.context = context;
+    files.addAll(contents.files);
+    generation = files.isEmpty() ? 0 : files.getLast().generation;
+    imageGeneration = contents.imageGeneration;
+    awaitedByImage.put(imageGeneration, contents.segmentsAwaited);
+  }
+
+  Collection<StoredFile> files() {
+    return files;
+  }
+
+  /** That of the segment being written. */
+  long generation() {
+    return generation;
+  }
+
+  StoredFile nextSegment() {
+    generation++;
+    StoredFile segment = describe(StoredFile.Kind.JOURNAL);
+    files.add(segment);
+    return segment;
+  }
+
+  /** Names a new file of this generation, which is {@link #add added} once it is written. */
+  StoredFile describe(StoredFile.Kind kind) {
+    boolean numbered = kind == StoredFile.Kind.SIDE || kind == StoredFile.Kind.COPY;
+    return new StoredFile(kind, generation, numbered ? ++serial : 0, context.cluster().topics());
+  }
+
+  void add(StoredFile file, long size) {
+    file.size = size;
+    files.add(file);
+  }
+
+  void onImageTaken(long of, Image image) {
+    awaitedByImage.put(of, image.segmentsAwaited());
+  }
+
+  void onImageDurable(long of) {
+    imageGeneration = of;
+    awaitedByImage.headMap(of).clear();
+  }
+
+  long retainedBytes(int topic) {
+    return files.stream().mapToLong(file -> file.bytesOf(topic)).sum();
+  }
+
+  /**
+   * Needs no record of its own: the checkpoints that freed a file are committed, so a replica that
+   * restarts without knowing them learns them before it serves.
+   */
+  void deleteGarbage() {
+    List<StoredFile> garbage = deleting ? List.of() : files.stream().filter(this::dead).toList();
+    if (garbage.isEmpty()) {
+      return;
+    }
+    deleting = true;
+    context
+        .loop()
+        .offload(
+            Loop.Pool.BACKGROUND,
+            () -> {
+              for (StoredFile file : garbage) {
+                context.disk().delete(file.name());
+              }
+              return garbage;
+            },
+            deleted -> {
+              deleting = false;
+              deleted.forEach(files::remove);
+            },
+            failure -> {
+              deleting = false;
+              LOG.warn("cannot delete a trimmed file: {}", failure.toString());
+            });
+  }
+
+  private boolean dead(StoredFile file) {
+    if (!file.extents.isEmpty() || file.readers > 0) {
+      return false;
+    }
+    return switch (file.kind) {
+      case SIDE, COPY -> true;
+      case INDEX -> file.generation < imageGeneration;
+      case JOURNAL ->
+          file.generation < imageGeneration
+              && awaitedByImage.values().stream().noneMatch(set -> set.contains(file.generation));
+    };
+  }
+}

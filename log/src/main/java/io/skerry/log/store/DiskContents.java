@@ -1,0 +1,218 @@
+package io.skerry.log.store;
+
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.env.Disk;
+import io.skerry.base.env.DiskFile;
+import io.skerry.log.LogSettings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node finds on its disk at start. Damage is never fatal here: a replica that lost part of
+ * its log is marked as not whole, lost entries are left as holes, and its peers make both good.
+ */
+public final class DiskContents implements TopicLog.Recorder {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskContents.class);
+
+  final Map<Integer, TopicLog> topics = new TreeMap<>();
+  final List<StoredFile> files = new ArrayList<>();
+
+  /** The generation of the image that was loaded; 0 if none was. */
+  long imageGeneration;
+
+  Set<Long> segmentsAwaited = Set.of();
+  long nextBatch = 1;
+
+  private final Disk disk;
+  private final ClusterSpec cluster;
+  private final LogSettings settings;
+  private final Map<Long, StoredFile> segments = new TreeMap<>();
+
+  private DiskContents(Disk disk, ClusterSpec cluster, LogSettings settings) {
+    this.disk = disk;
+    this.cluster = cluster;
+    this.settings = settings;
+  }
+
+  /** Blocks. All that is loaded is durable on return, even what a killed process left unsynced. */
+  public static DiskContents load(Disk disk, ClusterSpec cluster, LogSettings settings)
+      throws IOException {
+    DiskContents contents = new DiskContents(disk, cluster, settings);
+    contents.listFiles();
+    contents.loadImage();
+    if (contents.imageGeneration > 0) {
+      contents.replay();
+      contents.loadExtents();
+    }
+    return contents;
+  }
+
+  private void listFiles() throws IOException {
+    for (String name : disk.list()) {
+      if (name.endsWith(IndexFile.UNFINISHED)) {
+        String finished = name.substring(0, name.length() - IndexFile.UNFINISHED.length());
+        if (StoredFile.parse(finished, 0).isPresent()) {
+          disk.delete(name);
+        }
+      }
+      StoredFile.parse(name, cluster.topics()).ifPresent(files::add);
+    }
+    disk.syncDirectory();
+    files.sort(StoredFile.OLDEST_FIRST);
+    for (StoredFile file : files) {
+      try (DiskFile open = disk.open(file.name())) {
+        file.size = open.size();
+      }
+      if (file.kind == StoredFile.Kind.JOURNAL) {
+        segments.put(file.generation, file);
+      }
+    }
+  }
+
+  private void loadImage() throws IOException {
+    List<StoredFile> indexes =
+        files.stream().filter(file -> file.kind == StoredFile.Kind.INDEX).toList();
+    if (indexes.isEmpty()) {
+      return;
+    }
+    StoredFile newest = indexes.getLast();
+    Optional<Image> found =
+        IndexFile.read(disk, newest.name()).flatMap(layout -> layout.header().image());
+    if (found.isEmpty()) {
+      LOG.warn("{} is damaged, so every topic will be fetched from its peers", newest.name());
+      return;
+    }
+    Image image = found.get();
+    imageGeneration = newest.generation;
+    segmentsAwaited = image.segmentsAwaited();
+    nextBatch = image.nextBatch();
+    for (Image.Topic topic : image.topics()) {
+      TopicLog log = new TopicLog(cluster, topic, this);
+      topics.put(topic.topic(), log);
+      for (Image.Located located : topic.unapplied()) {
+        StoredFile segment = segments.get(located.segment());
+        if (segment == null) {
+          log.restore(log.term(), false);
+          break;
+        }
+        log.put(log.lastIndex() + 1, located.entry(), segment, located.end(), 0);
+      }
+    }
+  }
+
+  private void replay() throws IOException {
+    for (StoredFile segment : segments.values()) {
+      if (segment.generation >= imageGeneration && !replay(segment)) {
+        LOG.warn("{} is damaged; the entries after the damage will be fetched", segment.name());
+        topics.values().forEach(log -> log.restore(log.term(), false));
+        return;
+      }
+    }
+  }
+
+  /** Replays a segment's sound batches, and says whether no later batch lies beyond them. */
+  private boolean replay(StoredFile segment) throws IOException {
+    byte[] bytes = new byte[Math.toIntExact(segment.size)];
+    try (DiskFile file = disk.open(segment.name())) {
+      file.sync();
+      file.read(0, bytes, 0, bytes.length);
+    }
+    for (int at = 0; at < bytes.length; ) {
+      BatchHeader header = BatchHeader.at(bytes, at);
+      if (header != null && header.number() > nextBatch) {
+        return false;
+      }
+      if (header == null || header.number() < nextBatch || !header.recordsIntact(bytes, at)) {
+        at++;
+        continue;
+      }
+      ByteReader in = new ByteReader(new Slice(bytes, at + BatchHeader.BYTES, header.length()));
+      while (in.hasRemaining()) {
+        int start = in.position();
+        JournalRecord record = JournalRecord.CODEC.read(in);
+        segment.charge(record.topic(), in.position() - start);
+        if (!replay(record, segment, in.position())) {
+          return false;
+        }
+      }
+      at = in.position();
+      nextBatch++;
+    }
+    return true;
+  }
+
+  private boolean replay(JournalRecord record, StoredFile segment, int end) {
+    TopicLog log =
+        topics.computeIfAbsent(
+            record.topic(), topic -> TopicLog.empty(cluster, topic, segment.generation, this));
+    switch (record) {
+      case JournalRecord.Standing standing -> log.restore(standing.term(), standing.whole());
+      case JournalRecord.Logged logged -> {
+        if (logged.index() > log.lastIndex() + 1) {
+          return false;
+        }
+        log.put(logged.index(), logged.entry(), segment, end, 0);
+        log.commit(logged.committed(), TopicLog.Listener.NONE);
+        log.forget(0, settings.tailBytes());
+      }
+    }
+    return true;
+  }
+
+  private void loadExtents() throws IOException {
+    for (StoredFile file : files) {
+      if (file.kind == StoredFile.Kind.JOURNAL) {
+        continue;
+      }
+      Optional<IndexFile.Layout> layout = IndexFile.read(disk, file.name());
+      if (layout.isEmpty()) {
+        LOG.warn("{} is damaged; its entries will be fetched from a peer", file.name());
+        continue;
+      }
+      long slotStart = layout.get().slotStart();
+      for (IndexFile.Run run : layout.get().header().runs()) {
+        loadExtent(run, file, slotStart);
+        slotStart += run.slotBytes();
+      }
+    }
+    topics.values().forEach(log -> log.regions().forEach(RegionIndex::dropMovedExtents));
+  }
+
+  private void loadExtent(IndexFile.Run run, StoredFile file, long slotStart) {
+    TopicLog log = topics.get(run.topic());
+    StoredFile data = file.standalone() ? file : segments.get(run.segment());
+    if (log != null && data != null && file.generation >= log.since()) {
+      LogStore.addExtent(
+          Objects.requireNonNull(log.region(run.region())), run, data, file, slotStart);
+      file.charge(run.topic(), run.slotBytes());
+      if (data.generation < imageGeneration) {
+        data.charge(run.topic(), run.bytes());
+      }
+    }
+  }
+
+  @Override
+  public long record(JournalRecord record) {
+    throw new IllegalStateException("nothing is recorded during a load");
+  }
+
+  @Override
+  public StoredFile segment() {
+    throw new IllegalStateException("nothing is recorded during a load");
+  }
+
+  @Override
+  public long durableBatch() {
+    return 0;
+  }
+}

@@ -1,0 +1,128 @@
+package io.skerry.log.store;
+
+import io.skerry.base.env.Disk;
+import io.skerry.base.env.DiskFile;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One job that reads and checks consecutive entries of a region from files. */
+final class DiskRead {
+  /** Entries this close are read in one call, which costs less than two. */
+  private static final int MAX_GAP_BYTES = 1024;
+
+  private static final int MAX_SPAN_BYTES = 1 << 20;
+
+  /**
+   * Part of an extent, as it was when the read was planned.
+   *
+   * @param slots the extent's slots if they are in memory, from its first entry on
+   * @param skipped how many of the extent's entries come before this part
+   */
+  record Piece(
+      StoredFile data,
+      long dataStart,
+      long dataSize,
+      byte @Nullable [] slots,
+      StoredFile slotFile,
+      long slotStart,
+      int skipped,
+      long first,
+      int count) {
+    static Piece of(Extent extent, long first, int count) {
+      return new Piece(
+          extent.data,
+          extent.dataStart,
+          extent.data.size,
+          extent.slots == null ? null : extent.slots.array(),
+          Objects.requireNonNullElse(extent.slotFile, extent.data),
+          extent.slotStart,
+          (int) (first - extent.first),
+          first,
+          count);
+    }
+  }
+
+  private final Disk disk;
+  private final PageBuilder page;
+  private final Slots checker = new Slots();
+  private byte[] span = new byte[0];
+  private long bytesRead;
+
+  DiskRead(Disk disk, PageBuilder page) {
+    this.disk = disk;
+    this.page = page;
+  }
+
+  /** Reads until the page is full or an entry is damaged, and returns the bytes read from disk. */
+  long run(List<Piece> pieces) throws IOException {
+    for (Piece piece : pieces) {
+      try (DiskFile file = disk.open(piece.data.name())) {
+        if (!read(piece, slotsOf(piece), file)) {
+          break;
+        }
+      }
+    }
+    return bytesRead;
+  }
+
+  private byte[] slotsOf(Piece piece) throws IOException {
+    int from = piece.skipped * Slots.BYTES;
+    int length = piece.count * Slots.BYTES;
+    if (piece.slots != null) {
+      return Arrays.copyOfRange(piece.slots, from, from + length);
+    }
+    byte[] slots = new byte[length];
+    try (DiskFile file = disk.open(piece.slotFile.name())) {
+      file.read(piece.slotStart + from, slots, 0, length);
+    }
+    bytesRead += length;
+    return slots;
+  }
+
+  private boolean read(Piece piece, byte[] slots, DiskFile file) throws IOException {
+    for (int slot = 0; slot < piece.count; ) {
+      if (!plausible(piece, slots, slot) || !page.fits(Slots.length(slots, slot))) {
+        return false;
+      }
+      int start = Slots.position(slots, slot);
+      int after = endOfSpan(piece, slots, slot);
+      int length = Slots.position(slots, after - 1) + Slots.length(slots, after - 1) - start;
+      span = span.length < length ? new byte[length] : span;
+      file.read(piece.dataStart + start, span, 0, length);
+      bytesRead += length;
+      for (; slot < after; slot++) {
+        int offset = Slots.position(slots, slot) - start;
+        if (!page.fits(Slots.length(slots, slot))
+            || !checker.matches(slots, slot, piece.first + slot, span, offset)) {
+          return false;
+        }
+        page.add(span, offset, Slots.length(slots, slot));
+      }
+    }
+    return true;
+  }
+
+  /** The slot after the last that is worth reading in one call with the given one. */
+  private static int endOfSpan(Piece piece, byte[] slots, int first) {
+    long start = Slots.position(slots, first);
+    long end = start + Slots.length(slots, first);
+    int slot = first + 1;
+    for (; slot < piece.count && plausible(piece, slots, slot); slot++) {
+      long next = Slots.position(slots, slot);
+      if (next < end || next - end > MAX_GAP_BYTES || next - start > MAX_SPAN_BYTES) {
+        break;
+      }
+      end = next + Slots.length(slots, slot);
+    }
+    return slot;
+  }
+
+  private static boolean plausible(Piece piece, byte[] slots, int slot) {
+    int position = Slots.position(slots, slot);
+    int length = Slots.length(slots, slot);
+    return position >= 0 && length >= 0 && piece.dataStart + position + length <= piece.dataSize;
+  }
+}

@@ -1,0 +1,156 @@
+package io.skerry.log.store;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Metrics;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads a region's entries through its index, so that the cost follows its own bytes. */
+final class EntryReader {
+  private static final Logger LOG = LoggerFactory.getLogger(EntryReader.class);
+  private static final int MAX_RUNNING = 4;
+  private static final int MAX_QUEUED = 4096;
+  private static final int MAX_PIECES = 256;
+
+  private record Request(
+      RegionIndex region, long from, long until, int maxBytes, Consumer<Slice> onEntries) {}
+
+  private final NodeContext context;
+  private final Journal journal;
+  private final Metrics.Counter diskBytes;
+  private final Metrics.Counter damaged;
+  private final ArrayDeque<Request> queue = new ArrayDeque<>();
+  private int running;
+
+  EntryReader(NodeContext context, Journal journal) {
+    this.context = context;
+    this.journal = journal;
+    Metrics metrics = context.metrics();
+    diskBytes = metrics.counter("skerry_log_disk_read_bytes_total", "Bytes read from log files");
+    damaged = metrics.counter("skerry_log_damaged_total", "Reads that met a damaged entry");
+  }
+
+  /** See {@link LogStore#read}. */
+  void read(RegionIndex region, long from, long until, int maxBytes, Consumer<Slice> onEntries) {
+    Request request = new Request(region, from, until, maxBytes, onEntries);
+    Slice recent = fromMemory(request);
+    if (recent.length() > 0 || queue.size() >= MAX_QUEUED) {
+      onEntries.accept(recent);
+    } else {
+      queue.addLast(request);
+      proceed();
+    }
+  }
+
+  private Slice fromMemory(Request request) {
+    PageBuilder page = new PageBuilder(request.maxBytes);
+    Extent extent = null;
+    for (long sequence = request.from; sequence <= request.until; sequence++) {
+      if (extent == null || sequence > extent.last()) {
+        extent = request.region.find(sequence);
+      }
+      Slice entry = extent == null ? null : recent(extent, sequence);
+      if (entry == null || !page.fits(entry.length())) {
+        break;
+      }
+      page.add(entry.array(), entry.offset(), entry.length());
+    }
+    return page.entries();
+  }
+
+  private @Nullable Slice recent(Extent extent, long sequence) {
+    if (extent.slots == null) {
+      return null;
+    }
+    byte[] slots = extent.slots.array();
+    int slot = (int) (sequence - extent.first);
+    return journal.recent(extent.data, Slots.position(slots, slot), Slots.length(slots, slot));
+  }
+
+  private void proceed() {
+    while (running < MAX_RUNNING && !queue.isEmpty()) {
+      start(queue.removeFirst());
+    }
+  }
+
+  private void start(Request request) {
+    PageBuilder page = new PageBuilder(request.maxBytes);
+    List<DiskRead.Piece> pieces = plan(request, page);
+    if (pieces.isEmpty()) {
+      request.onEntries.accept(fromMemory(request));
+      return;
+    }
+    hold(pieces, 1);
+    context
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> new DiskRead(context.disk(), page).run(pieces),
+            bytes -> {
+              diskBytes.add(bytes);
+              finish(request, pieces, page.entries());
+            },
+            failure -> {
+              LOG.warn("cannot read region {}: {}", request.region.region(), failure.toString());
+              finish(request, pieces, page.entries());
+            });
+  }
+
+  /** The extents to read, which stop where memory takes over: that part may not be on disk yet. */
+  private List<DiskRead.Piece> plan(Request request, PageBuilder page) {
+    List<DiskRead.Piece> pieces = new ArrayList<>();
+    long sequence = request.from;
+    long bytes = 0;
+    while (sequence <= request.until && bytes < request.maxBytes && pieces.size() < MAX_PIECES) {
+      Extent extent = request.region.find(sequence);
+      if (extent == null) {
+        break;
+      }
+      long average = extent.bytes / extent.count + 2;
+      long last = Math.min(request.until, sequence + (request.maxBytes - bytes) / average);
+      last = Math.min(last, extent.last());
+      while (last >= sequence && recent(extent, last) != null) {
+        last--;
+      }
+      if (last < sequence) {
+        break;
+      }
+      int count = (int) (last - sequence + 1);
+      pieces.add(DiskRead.Piece.of(extent, sequence, count));
+      bytes += count * average;
+      sequence = last + 1;
+    }
+    page.expect((int) Math.min(bytes, request.maxBytes));
+    return pieces;
+  }
+
+  private void finish(Request request, List<DiskRead.Piece> pieces, Slice entries) {
+    hold(pieces, -1);
+    request.region.noteRead(request.from, entries.length() > 0);
+    if (entries.length() == 0) {
+      damaged.increment();
+      LOG.warn(
+          "entry {} of region {} is damaged in {}; fetching it from a peer",
+          request.from,
+          request.region.region(),
+          pieces.getFirst().data().name());
+    }
+    request.onEntries.accept(entries);
+    proceed();
+  }
+
+  private void hold(List<DiskRead.Piece> pieces, int change) {
+    running += change;
+    for (DiskRead.Piece piece : pieces) {
+      piece.data().readers += change;
+      piece.slotFile().readers += change;
+    }
+  }
+}

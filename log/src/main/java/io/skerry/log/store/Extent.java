@@ -1,0 +1,60 @@
+package io.skerry.log.store;
+
+import io.skerry.base.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive committed entries of one region in one file. Its {@link Slots} are in memory only
+ * until the next index file is written.
+ */
+final class Extent {
+  final RegionIndex region;
+  final StoredFile data;
+  final long first;
+  int count;
+  long bytes;
+
+  /** What the slots' positions count from. */
+  long dataStart;
+
+  @Nullable ByteWriter slots;
+  @Nullable StoredFile slotFile;
+  long slotStart;
+
+  Extent(RegionIndex region, StoredFile data, long first) {
+    this.region = region;
+    this.data = data;
+    this.first = first;
+  }
+
+  long last() {
+    return first + count - 1;
+  }
+
+  /** The first entry that no checkpoint is known to cover. */
+  long firstLive() {
+    return Math.max(first, region.floor() + 1);
+  }
+
+  /** An estimate, which takes all entries to be of one size. */
+  long liveBytes() {
+    return bytes * (last() - firstLive() + 1) / count;
+  }
+
+  /** Notes that the slots are durable in a file, and lets go of them. */
+  void slotsAreIn(StoredFile file, long position) {
+    slots = null;
+    slotFile = file;
+    slotStart = position;
+    if (data.extents.contains(this)) {
+      file.extents.add(this);
+    }
+  }
+
+  void release() {
+    data.extents.remove(this);
+    if (slotFile != null) {
+      slotFile.extents.remove(this);
+    }
+  }
+}

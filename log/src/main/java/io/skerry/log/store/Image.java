@@ -1,0 +1,38 @@
+package io.skerry.log.store;
+
+import io.skerry.log.state.Entry;
+import io.skerry.log.state.Snapshot;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Every topic on a node as it was when a segment began.
+ *
+ * @param nextBatch the number of the first batch to replay
+ */
+record Image(long nextBatch, List<Topic> topics) {
+  /**
+   * One replica.
+   *
+   * @param since files of earlier generations hold nothing of this replica
+   * @param unapplied the entries after the snapshot
+   */
+  record Topic(
+      int topic,
+      long since,
+      long term,
+      boolean whole,
+      Snapshot snapshot,
+      List<Located> unapplied) {}
+
+  /** An entry, and the offset at which its record ends in its segment. */
+  record Located(long segment, int end, Entry entry) {}
+
+  /** The segments that the unapplied entries will be read from, once they are applied. */
+  Set<Long> segmentsAwaited() {
+    Set<Long> segments = new TreeSet<>();
+    topics.forEach(topic -> topic.unapplied.forEach(entry -> segments.add(entry.segment)));
+    return segments;
+  }
+}

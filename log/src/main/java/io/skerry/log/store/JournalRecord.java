@@ -1,0 +1,24 @@
+package io.skerry.log.store;
+
+import io.skerry.base.codec.Codec;
+import io.skerry.base.codec.Tag;
+import io.skerry.log.state.Entry;
+
+/** What the journal holds. Replaying these over an {@link Image} gives back each topic's log. */
+sealed interface JournalRecord {
+  Codec<JournalRecord> CODEC = Codec.of(JournalRecord.class);
+
+  int topic();
+
+  /**
+   * An entry, which replaces any at or after its index. A frame's bytes end the record.
+   *
+   * @param committed an earlier index known to be committed, so that a replay applies as it goes
+   */
+  @Tag(1)
+  record Logged(int topic, long index, long committed, Entry entry) implements JournalRecord {}
+
+  /** The replica's term, and whether it has ever finished a recovery on this disk. */
+  @Tag(2)
+  record Standing(int topic, long term, boolean whole) implements JournalRecord {}
+}

@@ -1,0 +1,260 @@
+package io.skerry.log.store;
+
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Loop;
+import io.skerry.log.LogSettings;
+import io.skerry.log.state.Snapshot;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Everything that a log node keeps on its disk, for all its topics. Used on the loop. */
+public final class LogStore {
+  private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
+  private static final int TICKS_PER_SPACE_CHECK = 5;
+
+  /** The store's owner. */
+  public interface Listener {
+    /** A group commit begins: the moment to send the same entries to other replicas. */
+    void onBatch();
+
+    /** More of the journal is durable. */
+    void onDurable();
+  }
+
+  private final NodeContext context;
+  private final LogSettings settings;
+  private final Listener listener;
+  private final Map<Integer, TopicLog> topics;
+  private final TopicLog.Recorder recorder = new JournalRecorder();
+  private final Catalog catalog;
+  private final Journal journal;
+  private final ImageWriter images;
+  private final EntryReader reader;
+  private final Trimmer trimmer;
+  private final Pacer pacer;
+  private long freeBytes = Long.MAX_VALUE;
+  private boolean checkingSpace;
+  private long ticks;
+
+  /** Begins a new segment, so that nothing is ever written behind a torn end. */
+  public LogStore(
+      NodeContext context, LogSettings settings, DiskContents contents, Listener listener) {
+    this.context = context;
+    this.settings = settings;
+    this.listener = listener;
+    topics = contents.topics;
+    topics.values().forEach(log -> log.recordTo(recorder));
+    pacer = new Pacer(context.loop(), settings.syncInterval(), this::commitBatch);
+    catalog = new Catalog(context, contents);
+    StoredFile segment = catalog.nextSegment();
+    journal =
+        new Journal(
+            context, settings.pageBytes() / 4, segment, contents.nextBatch, this::onDurable);
+    reader = new EntryReader(context, journal);
+    trimmer = new Trimmer(this, catalog, settings, context.metrics());
+    images = new ImageWriter(context, catalog, journal, this::onImageWritten);
+    journal.roll(segment, true);
+    images.capture(topics.values());
+  }
+
+  public Collection<TopicLog> topics() {
+    return topics.values();
+  }
+
+  /** The topic's log, which is empty if this disk has none. */
+  public TopicLog open(int topic) {
+    return topics.computeIfAbsent(
+        topic, _ -> TopicLog.empty(context.cluster(), topic, catalog.generation(), recorder));
+  }
+
+  /** Forgets a topic and frees its files. */
+  public void drop(int topic) {
+    TopicLog log = topics.remove(topic);
+    if (log != null) {
+      log.regions().forEach(region -> region.raiseFloor(Long.MAX_VALUE - 1));
+      roll(true);
+    }
+  }
+
+  /** Replaces a log by a later snapshot, whose unflushed entries must all be held already. */
+  public void install(TopicLog log, Snapshot snapshot) {
+    journal.roll(catalog.nextSegment(), true);
+    log.reset(snapshot, recorder.record(log.standing()));
+    images.capture(topics.values());
+  }
+
+  /**
+   * Reads consecutive entries, each as a varint length and its bytes. The callback may run at once.
+   * It gets none if the first is absent or damaged, or if too many reads are waiting.
+   */
+  public void read(
+      RegionIndex region, long from, long until, int maxBytes, Consumer<Slice> onEntries) {
+    reader.read(region, from, until, maxBytes, onEntries);
+  }
+
+  /** Durably keeps committed entries that a peer has sent, and says whether it could. */
+  public void keepCopy(RegionIndex region, long from, Slice entries, Consumer<Boolean> onDone) {
+    keep(StoredFile.Kind.COPY, region, from, entries, onDone);
+  }
+
+  void keep(
+      StoredFile.Kind kind, RegionIndex region, long from, Slice entries, Consumer<Boolean> done) {
+    StoredFile file = catalog.describe(kind);
+    context
+        .loop()
+        .offload(
+            Loop.Pool.FLUSH,
+            () -> writeStandalone(file, region, from, entries),
+            layout -> {
+              catalog.add(file, layout.size());
+              file.charge(region.topic(), layout.size());
+              addExtent(region, layout.header().runs().getFirst(), file, file, layout.slotStart());
+              done.accept(true);
+            },
+            failure -> {
+              LOG.warn("cannot write {}: {}", file.name(), failure.toString());
+              done.accept(false);
+            });
+  }
+
+  private IndexFile.Layout writeStandalone(
+      StoredFile file, RegionIndex region, long from, Slice entries) throws IOException {
+    Slots checksums = new Slots();
+    ByteWriter slots = new ByteWriter();
+    int count = 0;
+    for (ByteReader in = new ByteReader(entries); in.hasRemaining(); count++) {
+      int length = in.readVarInt();
+      int offset = in.skip(length);
+      checksums.add(slots, offset - entries.offset(), from + count, in.array(), offset, length);
+    }
+    var run = new IndexFile.Run(region.topic(), region.region(), from, count, entries.length(), 0);
+    var header = new IndexFile.Header(Optional.empty(), List.of(run));
+    return IndexFile.write(context.disk(), file.name(), header, List.of(slots.slice(), entries));
+  }
+
+  static void addExtent(
+      RegionIndex region, IndexFile.Run run, StoredFile data, StoredFile slots, long slotStart) {
+    Extent extent = new Extent(region, data, run.first());
+    extent.count = run.count();
+    extent.bytes = run.bytes();
+    extent.dataStart = data.standalone() ? slotStart + run.slotBytes() : 0;
+    region.add(extent, slots, slotStart);
+  }
+
+  public Room room() {
+    if (failing() || freeBytes < settings.diskReserveBytes()) {
+      return Room.NONE;
+    }
+    return freeBytes < 2 * settings.diskReserveBytes() ? Room.LOW : Room.PLENTY;
+  }
+
+  /** Whether the disk is refusing writes. */
+  public boolean failing() {
+    return journal.failing() || images.failing();
+  }
+
+  /** Whether so much waits for the disk that no more entries should be taken. */
+  public boolean backlogged() {
+    return journal.pendingBytes() > 2L * settings.tailBytes();
+  }
+
+  public long retainedBytes(int topic) {
+    return catalog.retainedBytes(topic);
+  }
+
+  /** The regions that hold a topic over its budget, worst first. */
+  public List<Integer> pinnedBy(int topic) {
+    return trimmer.pinnedBy(topic);
+  }
+
+  /** A number that rises whenever more regions may have come to pin a topic. */
+  public long horizon() {
+    return trimmer.horizon();
+  }
+
+  /** To be called ten times a second. */
+  public void tick() {
+    if (ticks++ % TICKS_PER_SPACE_CHECK == 0 && !checkingSpace) {
+      checkSpace();
+    }
+    trimmer.tick();
+  }
+
+  private void checkSpace() {
+    checkingSpace = true;
+    context
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            context.disk()::freeBytes,
+            bytes -> {
+              checkingSpace = false;
+              freeBytes = bytes - journal.pendingBytes();
+            },
+            failure -> {
+              checkingSpace = false;
+              LOG.warn("cannot tell the disk's free space: {}", failure.toString());
+            });
+  }
+
+  private void commitBatch() {
+    listener.onBatch();
+    if (journal.segment().size >= settings.segmentBytes()) {
+      roll(false);
+    }
+    journal.flush();
+  }
+
+  private void roll(boolean afterImage) {
+    journal.roll(catalog.nextSegment(), afterImage);
+    images.capture(topics.values());
+    pacer.request();
+  }
+
+  private void onDurable() {
+    images.proceed();
+    resumeWriting();
+    listener.onDurable();
+  }
+
+  private void onImageWritten() {
+    resumeWriting();
+    trimmer.trim();
+  }
+
+  private void resumeWriting() {
+    if (journal.pendingBytes() > 0) {
+      pacer.request();
+    }
+  }
+
+  private final class JournalRecorder implements TopicLog.Recorder {
+    @Override
+    public long record(JournalRecord record) {
+      long before = journal.pendingBytes();
+      journal.append(record);
+      freeBytes -= journal.pendingBytes() - before;
+      pacer.request();
+      return journal.nextBatch();
+    }
+
+    @Override
+    public StoredFile segment() {
+      return journal.segment();
+    }
+
+    @Override
+    public long durableBatch() {
+      return journal.durableBatch();
+    }
+  }
+}

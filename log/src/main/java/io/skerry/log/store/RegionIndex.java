@@ -1,0 +1,150 @@
+package io.skerry.log.store;
+
+import io.skerry.base.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one region's unflushed entries lie: one {@link Extent} for each file that holds some.
+ *
+ * <p>Only committed entries are indexed, and a committed sequence never changes its bytes. So
+ * extents may overlap, may come from any peer, and stay right whatever happens to the Raft log.
+ */
+public final class RegionIndex {
+  private final int topic;
+  private final int region;
+  private final List<Extent> extents = new ArrayList<>();
+  private @Nullable Extent open;
+  private long floor;
+  private long damaged;
+
+  RegionIndex(int topic, int region) {
+    this.topic = topic;
+    this.region = region;
+  }
+
+  int topic() {
+    return topic;
+  }
+
+  public int region() {
+    return region;
+  }
+
+  /**
+   * The highest sequence known to be under a committed checkpoint. It may run ahead of this
+   * replica's state, which cannot serve clients until it has applied that checkpoint too.
+   */
+  public long floor() {
+    return floor;
+  }
+
+  public void raiseFloor(long sequence) {
+    if (sequence > floor) {
+      floor = sequence;
+      drop(extent -> extent.last() <= sequence);
+    }
+  }
+
+  /** The first sequence above the floor that is absent or was found damaged. */
+  public long firstMissing() {
+    long sequence = floor + 1;
+    for (Extent extent = find(sequence); extent != null; extent = find(sequence)) {
+      sequence = extent.last() + 1;
+    }
+    return damaged > floor ? Math.min(sequence, damaged) : sequence;
+  }
+
+  /** Notes how a read that began at this sequence went. */
+  void noteRead(long sequence, boolean intact) {
+    if (!intact) {
+      damaged = sequence;
+    } else if (damaged == sequence) {
+      damaged = 0;
+    }
+  }
+
+  /** The extent to read an entry from. The newest copy wins, as it may be a repair. */
+  @Nullable Extent find(long sequence) {
+    Extent found = null;
+    for (Extent extent : extents) {
+      if (extent.first <= sequence
+          && sequence <= extent.last()
+          && (found == null || extent.data.standalone() || !found.data.standalone())) {
+        found = extent;
+      }
+    }
+    return found;
+  }
+
+  /** The extent that takes the given entry, or null if a new one must be {@link #begin begun}. */
+  @Nullable Extent continuing(StoredFile segment, long sequence) {
+    Extent extent = open;
+    return extent != null && extent.data == segment && extent.last() + 1 == sequence
+        ? extent
+        : null;
+  }
+
+  Extent begin(StoredFile segment, long sequence) {
+    Extent extent = new Extent(this, segment, sequence);
+    extent.slots = new ByteWriter(8 * Slots.BYTES);
+    extents.add(extent);
+    segment.extents.add(extent);
+    open = extent;
+    return extent;
+  }
+
+  /** Ends the growing extent, so that its slots can be written out. */
+  void close() {
+    open = null;
+  }
+
+  /** Takes in an extent that is durable in its files. */
+  void add(Extent extent, StoredFile slotFile, long slotStart) {
+    if (extent.last() <= floor) {
+      return;
+    }
+    extents.add(extent);
+    extent.data.extents.add(extent);
+    extent.slotsAreIn(slotFile, slotStart);
+    if (extent.first <= damaged && damaged <= extent.last()) {
+      damaged = 0;
+    }
+    if (extent.data.kind == StoredFile.Kind.SIDE) {
+      dropMovedExtents();
+    }
+  }
+
+  /** Lets go of the segments whose live entries are all in side files. */
+  void dropMovedExtents() {
+    drop(extent -> !extent.data.standalone() && firstUnmoved(extent) > extent.last());
+  }
+
+  /** The extent's first live entry that no side file holds. */
+  long firstUnmoved(Extent pinned) {
+    long sequence = pinned.firstLive();
+    for (long before = 0; before != sequence; ) {
+      before = sequence;
+      for (Extent extent : extents) {
+        if (extent.data.kind == StoredFile.Kind.SIDE
+            && extent.first <= sequence
+            && sequence <= extent.last()) {
+          sequence = extent.last() + 1;
+        }
+      }
+    }
+    return sequence;
+  }
+
+  private void drop(Predicate<Extent> dead) {
+    for (Extent extent : extents.stream().filter(dead).toList()) {
+      extents.remove(extent);
+      extent.release();
+      if (extent == open) {
+        open = null;
+      }
+    }
+  }
+}

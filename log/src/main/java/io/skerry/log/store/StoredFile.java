@@ -1,0 +1,96 @@
+package io.skerry.log.store;
+
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One of a log node's files, and what keeps it from being deleted. */
+final class StoredFile {
+  static final Comparator<StoredFile> OLDEST_FIRST =
+      Comparator.<StoredFile>comparingLong(file -> file.generation)
+          .thenComparingLong(file -> file.serial)
+          .thenComparing(file -> file.kind);
+
+  private static final Pattern NAME =
+      Pattern.compile("(journal|index|side|copy)-(\\d{1,18})(?:-(\\d{1,18}))?");
+
+  /** What a file holds. */
+  enum Kind {
+    /** A segment: entries of all topics, in the order they arrived. */
+    JOURNAL,
+    /** The state at the start of a segment, and where the records applied before it lie. */
+    INDEX,
+    /** One region's entries, moved out of segments that they pinned. */
+    SIDE,
+    /** One region's entries, fetched from a peer. */
+    COPY
+  }
+
+  final Kind kind;
+
+  /** The number of the segment that was being written when the file was made. */
+  final long generation;
+
+  /** Tells the side files and copies of one generation apart; 0 for other kinds. */
+  final long serial;
+
+  /** The live extents whose entries or slots are here. */
+  final Set<Extent> extents = new LinkedHashSet<>();
+
+  long size;
+
+  /** Read jobs that may still open the file. */
+  int readers;
+
+  /** For how many ticks the file has been over the budget. */
+  int overdueTicks;
+
+  private final long[] weightByTopic;
+  private long weight;
+
+  StoredFile(Kind kind, long generation, long serial, int topics) {
+    this.kind = kind;
+    this.generation = generation;
+    this.serial = serial;
+    weightByTopic = new long[topics];
+  }
+
+  static Optional<StoredFile> parse(String name, int topics) {
+    Matcher parts = NAME.matcher(name);
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new StoredFile(
+            Kind.valueOf(parts.group(1).toUpperCase(Locale.ROOT)),
+            Long.parseLong(parts.group(2)),
+            parts.group(3) == null ? 0 : Long.parseLong(parts.group(3)),
+            topics));
+  }
+
+  String name() {
+    return kind.name().toLowerCase(Locale.ROOT)
+        + "-"
+        + generation
+        + (serial > 0 ? "-" + serial : "");
+  }
+
+  /** Whether the file holds both entries and their slots. */
+  boolean standalone() {
+    return kind == Kind.SIDE || kind == Kind.COPY;
+  }
+
+  void charge(int topic, long bytes) {
+    weightByTopic[topic] += bytes;
+    weight += bytes;
+  }
+
+  /** The topic's share of the file's size, by what it put there, live or not. */
+  long bytesOf(int topic) {
+    return weight == 0 ? 0 : Math.round((double) size * weightByTopic[topic] / weight);
+  }
+}

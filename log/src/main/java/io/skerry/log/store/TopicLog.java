@@ -1,0 +1,280 @@
+package io.skerry.log.store;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.log.state.Command;
+import io.skerry.log.state.Entry;
+import io.skerry.log.state.Membership;
+import io.skerry.log.state.Position;
+import io.skerry.log.state.Snapshot;
+import io.skerry.log.state.TopicRegions;
+import io.skerry.log.state.TopicState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's Raft log, term and state. Changes take effect in memory at once and become durable
+ * with the journal, so a caller must check that they have before it makes a promise.
+ */
+public final class TopicLog {
+  /** Where changes are recorded. */
+  interface Recorder {
+    /** Adds a record at the end of {@link #segment}, and returns the number of its batch. */
+    long record(JournalRecord record);
+
+    StoredFile segment();
+
+    long durableBatch();
+  }
+
+  /** Hears how each committed entry was judged, while the state is still that of its place. */
+  public interface Listener {
+    Listener NONE = (_, _) -> {};
+
+    void onApplied(Entry entry, TopicState.Verdict verdict);
+  }
+
+  private final int topic;
+  private final long since;
+  private final TopicRegions regions;
+  private final TopicIndex index;
+  private Recorder recorder;
+  private TopicState state;
+  private Tail tail;
+  private Membership membership;
+  private long term;
+  private boolean whole;
+  private long termBatch;
+  private long wholeBatch;
+  private long durableIndex;
+
+  TopicLog(ClusterSpec cluster, Image.Topic image, Recorder recorder) {
+    this.recorder = recorder;
+    topic = image.topic();
+    since = image.since();
+    term = image.term();
+    whole = image.whole();
+    regions = TopicRegions.of(cluster, topic);
+    index = new TopicIndex(topic, regions);
+    index.raiseFloors(image.snapshot());
+    state = new TopicState(regions, image.snapshot());
+    tail = new Tail(state.applied(), 0);
+    membership = state.membership();
+  }
+
+  static TopicLog empty(ClusterSpec cluster, int topic, long since, Recorder recorder) {
+    Snapshot initial = Snapshot.initial(cluster, topic);
+    return new TopicLog(
+        cluster, new Image.Topic(topic, since, 0, false, initial, List.of()), recorder);
+  }
+
+  public int topic() {
+    return topic;
+  }
+
+  public TopicState state() {
+    return state;
+  }
+
+  /** The latest membership in the log, committed or not. */
+  public Membership membership() {
+    return membership;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  public void raiseTerm(long higher) {
+    if (higher > term) {
+      term = higher;
+      termBatch = recorder.record(new JournalRecord.Standing(topic, term, whole));
+    }
+  }
+
+  public boolean termDurable() {
+    return termBatch <= recorder.durableBatch();
+  }
+
+  /**
+   * Whether this disk has been through a recovery, and is not known to have lost anything since.
+   */
+  public boolean whole() {
+    return whole && wholeBatch <= recorder.durableBatch();
+  }
+
+  public void markWhole() {
+    if (!whole) {
+      whole = true;
+      wholeBatch = recorder.record(new JournalRecord.Standing(topic, term, true));
+    }
+  }
+
+  /** The position before the oldest entry that can still be sent. */
+  public Position base() {
+    return tail.base();
+  }
+
+  public long lastIndex() {
+    return tail.lastIndex();
+  }
+
+  public Position last() {
+    return positionAt(lastIndex());
+  }
+
+  public Position positionAt(long at) {
+    return new Position(tail.termAt(at), at);
+  }
+
+  public long committed() {
+    return state.applied().index();
+  }
+
+  /** Whether the log is known to hold this position. */
+  public boolean contains(Position position) {
+    long at = position.index();
+    return at >= base().index() && at <= lastIndex() && tail.termAt(at) == position.term();
+  }
+
+  public long durableIndex() {
+    long batch = recorder.durableBatch();
+    while (durableIndex < lastIndex()) {
+      long next = Math.max(durableIndex + 1, base().index());
+      if (tail.batchAt(next) > batch) {
+        break;
+      }
+      durableIndex = next;
+    }
+    return durableIndex;
+  }
+
+  public long weightBetween(long after, long last) {
+    return tail.weightBetween(after, last);
+  }
+
+  /** The entries after an index, up to a weight but at least one if there is one. */
+  public List<Entry> entriesAfter(long after, long maxWeight) {
+    List<Entry> entries = new ArrayList<>();
+    for (long at = after + 1; at <= lastIndex(); at++) {
+      if (!entries.isEmpty() && tail.weightBetween(after, at) > maxWeight) {
+        break;
+      }
+      entries.add(tail.at(at).entry());
+    }
+    return entries;
+  }
+
+  /** Adds an entry at the end. */
+  public void append(Entry entry) {
+    write(lastIndex() + 1, entry);
+  }
+
+  /** Takes another log's entries after an index at which the two agree, dropping any conflict. */
+  public void accept(long after, List<Entry> entries) {
+    long at = after;
+    for (Entry entry : entries) {
+      at++;
+      if (at > base().index() && (at > lastIndex() || tail.termAt(at) != entry.term())) {
+        write(at, entry);
+      }
+    }
+  }
+
+  private void write(long at, Entry entry) {
+    long batch = recorder.record(new JournalRecord.Logged(topic, at, committed(), entry));
+    put(at, entry, recorder.segment(), Math.toIntExact(recorder.segment().size), batch);
+  }
+
+  void put(long at, Entry entry, StoredFile segment, int end, long batch) {
+    Invariant.check(at > committed(), "a committed entry is never replaced");
+    Invariant.check(at <= lastIndex() + 1, "the log has no gap");
+    if (at <= lastIndex()) {
+      tail.removeFrom(at);
+      durableIndex = Math.min(durableIndex, at - 1);
+      membership = state.membership();
+      entriesAfter(committed(), Long.MAX_VALUE).forEach(this::noteMembership);
+    }
+    tail.add(entry, segment, end, batch);
+    noteMembership(entry);
+  }
+
+  private void noteMembership(Entry entry) {
+    if (entry.command() instanceof Command.Configure(Membership next)) {
+      membership = next;
+    }
+  }
+
+  /** Applies the entries up to an index that is known to be committed. */
+  public void commit(long upTo, Listener listener) {
+    while (committed() < upTo) {
+      Tail.Item item = tail.at(committed() + 1);
+      index.locate(item);
+      listener.onApplied(item.entry(), state.apply(item.entry(), index));
+    }
+  }
+
+  /** Forgets applied entries that every peer has, and others while more than a weight is held. */
+  public void forget(long settled, long maxWeight) {
+    while (base().index() < committed()
+        && (base().index() < settled
+            || tail.weightBetween(base().index(), committed()) > maxWeight)) {
+      tail.removeFirst();
+    }
+  }
+
+  /** The indexes of all regions, in the order of a snapshot. */
+  public List<RegionIndex> regions() {
+    return index.all();
+  }
+
+  public @Nullable RegionIndex region(int region) {
+    return index.of(region);
+  }
+
+  /** Frees what a snapshot shows to be flushed, whether or not it is ever installed. */
+  public void raiseFloors(Snapshot snapshot) {
+    index.raiseFloors(snapshot);
+  }
+
+  /** Jumps to a snapshot, which is durable once the given batch is. */
+  void reset(Snapshot snapshot, long batch) {
+    durableIndex = Math.min(durableIndex, committed());
+    index.raiseFloors(snapshot);
+    state = new TopicState(regions, snapshot);
+    tail = new Tail(snapshot.position(), batch);
+    membership = snapshot.membership();
+  }
+
+  void restore(long storedTerm, boolean storedWhole) {
+    term = storedTerm;
+    whole = storedWhole;
+  }
+
+  void recordTo(Recorder live) {
+    recorder = live;
+  }
+
+  JournalRecord standing() {
+    return new JournalRecord.Standing(topic, term, whole);
+  }
+
+  long since() {
+    return since;
+  }
+
+  List<Extent> takeUnwrittenExtents() {
+    return index.takeUnwritten();
+  }
+
+  Image.Topic image() {
+    List<Image.Located> unapplied =
+        LongStream.rangeClosed(committed() + 1, lastIndex())
+            .mapToObj(tail::at)
+            .map(item -> new Image.Located(item.segment().generation, item.end(), item.entry()))
+            .toList();
+    return new Image.Topic(topic, since, term, whole, state.snapshot(), unapplied);
+  }
+}

@@ -1,0 +1,171 @@
+package io.skerry.log.store;
+
+import io.skerry.base.env.Metrics;
+import io.skerry.log.LogSettings;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Keeps topics within their budget. Files behind a horizon are overdue: the regions with entries in
+ * them are asked to flush, and what stays in a mostly dead segment is moved to side files.
+ */
+final class Trimmer {
+  /** How long regions have to flush before their entries are moved, unless garbage piles up. */
+  private static final int GRACE_TICKS = 50;
+
+  private static final int MAX_MOVES = 2;
+
+  private final LogStore store;
+  private final Catalog catalog;
+  private final LogSettings settings;
+  private final Metrics.Counter movedBytes;
+  private final Set<RegionIndex> moving = new LinkedHashSet<>();
+
+  /** Regions whose move failed in this tick, which must not keep the others waiting. */
+  private final Set<RegionIndex> failed = new LinkedHashSet<>();
+
+  /** The newest overdue generation. */
+  private long horizon;
+
+  Trimmer(LogStore store, Catalog catalog, LogSettings settings, Metrics metrics) {
+    this.store = store;
+    this.catalog = catalog;
+    this.settings = settings;
+    movedBytes = metrics.counter("skerry_log_side_bytes_total", "Bytes moved to side files");
+  }
+
+  long horizon() {
+    return horizon;
+  }
+
+  void tick() {
+    for (StoredFile file : catalog.files()) {
+      file.overdueTicks += overdue(file) ? 1 : 0;
+    }
+    failed.clear();
+    trim();
+  }
+
+  void trim() {
+    catalog.deleteGarbage();
+    if (store.room() != Room.PLENTY) {
+      horizon = catalog.generation() - 1;
+    }
+    store.topics().forEach(log -> advanceHorizon(log.topic()));
+    movePinnedEntries();
+  }
+
+  /**
+   * Counts only what is ahead of the horizon, so that a region that cannot flush does not force its
+   * neighbours to flush ever sooner.
+   */
+  private void advanceHorizon(int topic) {
+    long bytes = 0;
+    for (StoredFile file : catalog.files()) {
+      bytes += overdue(file) ? 0 : file.bytesOf(topic);
+    }
+    if (bytes <= settings.topicBudgetBytes()) {
+      return;
+    }
+    long reached = horizon;
+    for (StoredFile file : catalog.files()) {
+      if (bytes > settings.topicBudgetBytes() * 3 / 4 && !overdue(file)) {
+        bytes -= file.bytesOf(topic);
+        reached = Math.min(file.generation, catalog.generation() - 1);
+      }
+    }
+    horizon = reached;
+  }
+
+  private boolean overdue(StoredFile file) {
+    return file.generation <= horizon || file.kind == StoredFile.Kind.SIDE;
+  }
+
+  /** The topic's regions with overdue entries, those with the most bytes first. */
+  List<Integer> pinnedBy(int topic) {
+    Map<Integer, Long> bytes = new TreeMap<>();
+    for (StoredFile file : catalog.files()) {
+      if (overdue(file) && file.kind != StoredFile.Kind.INDEX) {
+        for (Extent extent : file.extents) {
+          if (extent.region.topic() == topic) {
+            bytes.merge(extent.region.region(), extent.liveBytes(), Long::sum);
+          }
+        }
+      }
+    }
+    return bytes.entrySet().stream()
+        .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void movePinnedEntries() {
+    if (moving.size() >= MAX_MOVES) {
+      return;
+    }
+    Set<StoredFile> sparse = new LinkedHashSet<>();
+    long garbage = 0;
+    for (StoredFile file : catalog.files()) {
+      if (overdue(file) && file.kind == StoredFile.Kind.JOURNAL && !file.extents.isEmpty()) {
+        long live = file.extents.stream().mapToLong(Extent::liveBytes).sum();
+        if (live < file.size / 2) {
+          sparse.add(file);
+          garbage += file.size - live;
+        }
+      }
+    }
+    if (garbage <= settings.topicBudgetBytes() / 2 && store.room() == Room.PLENTY) {
+      sparse.removeIf(file -> file.overdueTicks < GRACE_TICKS);
+    }
+    List<Extent> pinned = sparse.stream().flatMap(file -> file.extents.stream()).toList();
+    for (Extent extent : pinned) {
+      if (moving.size() < MAX_MOVES
+          && !failed.contains(extent.region)
+          && moving.add(extent.region)) {
+        move(extent, sparse);
+      }
+    }
+  }
+
+  /** Moves the extent's entries, and those that follow in other sparse segments, to one file. */
+  private void move(Extent extent, Set<StoredFile> sparse) {
+    RegionIndex region = extent.region;
+    long from = region.firstUnmoved(extent);
+    long until = extent.last();
+    if (from > until) {
+      region.dropMovedExtents();
+      moving.remove(region);
+      return;
+    }
+    for (Extent next = region.find(until + 1);
+        next != null && sparse.contains(next.data);
+        next = region.find(until + 1)) {
+      until = next.last();
+    }
+    store.read(
+        region,
+        from,
+        until,
+        settings.segmentBytes() / 2,
+        entries -> {
+          if (entries.length() == 0) {
+            finish(region, false);
+          } else {
+            movedBytes.add(entries.length());
+            store.keep(StoredFile.Kind.SIDE, region, from, entries, kept -> finish(region, kept));
+          }
+        });
+  }
+
+  private void finish(RegionIndex region, boolean moved) {
+    moving.remove(region);
+    if (moved) {
+      trim();
+    } else {
+      failed.add(region);
+    }
+  }
+}

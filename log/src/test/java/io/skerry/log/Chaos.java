@@ -1,0 +1,185 @@
+package io.skerry.log;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.testkit.SimDisk;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimNetwork;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * One seeded run: clients claim, append, flush, confirm and replay while every kind of fault
+ * strikes the log. Then the faults end, and the log must come back whole by itself.
+ */
+final class Chaos {
+  private static final int REGIONS = 6;
+  private static final int FAULT_STEPS = 40;
+
+  private final LogCluster cluster;
+  private final SimWorld world;
+  private final RandomGenerator random;
+  private final History history;
+  private final List<Client> clients = new ArrayList<>();
+  private final Map<String, SimDisk.Image> images = new TreeMap<>();
+  private final Map<Integer, List<String>> wishes = new TreeMap<>();
+  private final int topics;
+
+  /** The one node whose disk is bad, until it has made that good. */
+  private String badDisk = "";
+
+  /** A flipped bit may lie unnoticed, so no other disk may fail after one. */
+  private boolean corrupted;
+
+  private boolean working = true;
+
+  Chaos(long seed) {
+    topics = 1 + (int) (seed % 2);
+    cluster = new LogCluster(seed, REGIONS, topics, LogSettings.tiny());
+    world = cluster.world;
+    random = world.random();
+    history = new History(world);
+    if (seed % 3 == 0) {
+      cluster.add("l4");
+      cluster.add("l5");
+    }
+    for (String id : List.of("s1", "s2")) {
+      Client client = new Client(cluster, history, id);
+      clients.add(client);
+      keepWorking(client);
+    }
+  }
+
+  /** Returns how many entries were committed. */
+  long run() {
+    for (int step = 0; step < FAULT_STEPS; step++) {
+      strike();
+      world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 40 : 1200)));
+      wishes.forEach(cluster::want);
+      if (!corrupted && !badDisk.isEmpty() && recovered(badDisk)) {
+        badDisk = "";
+      }
+    }
+    heal();
+    working = false;
+    wishes.forEach(cluster::reconfigure);
+    cluster.awaitReady();
+    Client reader = new Client(cluster, history, "reader");
+    long committed = 0;
+    for (int region = 0; region <= REGIONS; region++) {
+      Client.Lease lease = reader.takeOver(region);
+      reader.write(lease, 1, 10);
+      committed += lease.committed;
+    }
+    return committed;
+  }
+
+  private boolean recovered(String id) {
+    return cluster.host(id).running() && cluster.node(id).ready();
+  }
+
+  private void keepWorking(Client client) {
+    if (working) {
+      client.host.post(() -> work(client));
+      world.after(Duration.ofMillis(1 + random.nextInt(20)), () -> keepWorking(client));
+    }
+  }
+
+  private void work(Client client) {
+    int region = random.nextInt(REGIONS + 1);
+    Client.Lease lease = client.leases.get(region);
+    int dice = random.nextInt(100);
+    if (dice < 3) {
+      client.tryClaim(region, _ -> {});
+    } else if (dice < 7) {
+      client.replay(region, 1, 1 + random.nextInt(8000), 0, _ -> {});
+    } else if (dice < 10) {
+      client.confirm(region);
+    } else if (lease != null) {
+      // Region 0 seldom flushes, so that its entries reach side files.
+      lease.flushesWhenAsked = region != 0;
+      if (dice < 12 && (region != 0 || world.chance(0.1))) {
+        lease.flush();
+      } else if (lease.appended - lease.committed < 20) {
+        lease.append(random.nextInt(world.chance(0.02) ? 20_000 : 600));
+      }
+    }
+  }
+
+  private void strike() {
+    String id = world.pick(cluster.ids());
+    SimHost host = cluster.host(id);
+    switch (random.nextInt(24)) {
+      case 0 -> host.kill();
+      case 1 -> host.losePower();
+      case 2 -> host.losePowerAtCall(1 + random.nextInt(30));
+      case 3 -> cluster.ids().forEach(cluster::restart);
+      case 4 -> host.pause();
+      case 5 -> world.network().isolate(id);
+      case 6 -> world.network().cut(id, world.pick(world.hosts()).id());
+      case 7 -> world.network().setFaults(new SimNetwork.Faults(0.05, 0.05, 0.1, 1500));
+      case 8 -> world.setSlowJobChance(0.1);
+      case 9 -> world.store().setErrorChance(0.3);
+      case 10 -> host.disk().setCapacity(host.disk().usedBytes() + random.nextInt(100_000));
+      case 11 -> images.put(id, host.disk().image());
+      case 12, 13, 14 -> spoilDisk(host);
+      case 15, 16 -> wishForMembers();
+      case 17 -> {
+        int topic = random.nextInt(topics);
+        String to = world.pick(cluster.ids());
+        host.post(() -> cluster.node(id).transferLeader(topic, to));
+      }
+      case 18 -> startStopped();
+      default -> heal();
+    }
+  }
+
+  private void spoilDisk(SimHost host) {
+    if (!badDisk.isEmpty() && !badDisk.equals(host.id())) {
+      return;
+    }
+    badDisk = host.id();
+    if (world.chance(0.15)) {
+      corrupted = true;
+      for (int flips = 0; flips < 5; flips++) {
+        host.disk().corrupt();
+      }
+      return;
+    }
+    host.losePower();
+    host.disk().restore(images.getOrDefault(host.id(), new SimDisk.Image(Map.of())));
+    if (world.chance(0.3)) {
+      host.disk().wipe();
+    }
+    cluster.start(host.id());
+  }
+
+  private void wishForMembers() {
+    List<String> voters = new ArrayList<>(cluster.ids());
+    while (voters.size() > 3) {
+      voters.remove(random.nextInt(voters.size()));
+    }
+    wishes.put(random.nextInt(topics), voters);
+  }
+
+  private void startStopped() {
+    cluster.ids().stream().filter(id -> !cluster.host(id).running()).forEach(cluster::start);
+  }
+
+  private void heal() {
+    world.network().heal();
+    world.network().setFaults(SimNetwork.Faults.NONE);
+    world.setSlowJobChance(0);
+    world.store().setErrorChance(0);
+    for (SimHost host : world.hosts(Role.LOG)) {
+      host.losePowerAtCall(0);
+      host.disk().setCapacity(1L << 40);
+      host.resume();
+    }
+    startStopped();
+  }
+}
