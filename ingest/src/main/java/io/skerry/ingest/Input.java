@@ -4,17 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.airlift.compress.v3.MalformedInputException;
 import io.airlift.compress.v3.snappy.SnappyDecompressor;
-import io.airlift.compress.v3.snappy.SnappyJavaDecompressor;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
-import java.io.ByteArrayInputStream;
-import java.io.EOFException;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
 
 /**
  * A private, decompressed copy of a body. Line feeds follow it, so a scan needs no check for the
@@ -25,12 +19,12 @@ final class Input {
   static final String DATABASE_LABEL = "db";
   private static final byte[] DATABASE_BYTES = DATABASE_LABEL.getBytes(UTF_8);
   private static final int SLACK_BYTES = 32;
-  private static final int GZIP_STEP_BYTES = 16 << 10;
 
   /** No snappy element yields more than 64 bytes from 3. */
   private static final int SNAPPY_MAX_RATIO = 22;
 
-  private final SnappyDecompressor snappy = new SnappyJavaDecompressor();
+  private final SnappyDecompressor snappy = SnappyDecompressor.create();
+  private final Gzip gzip = new Gzip();
   private final ByteWriter bytes = new ByteWriter();
   private int end;
   private int databaseLength;
@@ -41,19 +35,7 @@ final class Input {
 
   void gunzip(Slice body) {
     bytes.reset();
-    InputStream packed = new ByteArrayInputStream(body.array(), body.offset(), body.length());
-    try (InputStream in = new GZIPInputStream(packed, GZIP_STEP_BYTES)) {
-      for (int read = 0; read >= 0; ) {
-        bytes.setSize(bytes.size() + read);
-        checkSize(bytes.size());
-        byte[] array = bytes.reserve(GZIP_STEP_BYTES);
-        read = in.read(array, bytes.size(), array.length - bytes.size());
-      }
-    } catch (EOFException cut) {
-      throw BodyException.undecodable("the gzip body is cut short");
-    } catch (IOException broken) {
-      throw BodyException.undecodable("the body is not valid gzip: " + broken.getMessage());
-    }
+    gzip.decompress(body, bytes);
   }
 
   void unsnappy(Slice body) {
@@ -105,6 +87,11 @@ final class Input {
     return databaseLength;
   }
 
+  /** Whether the two bytes at an offset are the label's name. */
+  boolean isDatabaseLabel(int offset) {
+    return array()[offset] == DATABASE_BYTES[0] && array()[offset + 1] == DATABASE_BYTES[1];
+  }
+
   boolean isDatabase(int offset, int length) {
     int from = databaseOffset();
     return Arrays.equals(array(), offset, offset + length, array(), from, from + databaseLength);
@@ -117,7 +104,7 @@ final class Input {
     return bytes;
   }
 
-  private static void checkSize(long length) {
+  static void checkSize(long length) {
     if (length > Limits.BODY_BYTES) {
       throw BodyException.overLimit("the decompressed body", Limits.BODY_BYTES, "bytes");
     }

@@ -72,6 +72,12 @@ final class Protobuf {
   }
 
   private long readLongVarint() {
+    long word = Bytes.getLong(array, position);
+    int length = Words.firstMarked(~word & Words.HIGH_BITS) + 1;
+    if (length <= Long.BYTES) {
+      position += length;
+      return Long.compress(word & Words.mask(length), ~Words.HIGH_BITS);
+    }
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = array[position++];

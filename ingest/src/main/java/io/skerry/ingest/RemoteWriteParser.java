@@ -4,6 +4,7 @@ import static io.skerry.ingest.Protobuf.FIXED_64;
 import static io.skerry.ingest.Protobuf.SIZED;
 import static io.skerry.ingest.Protobuf.VARINT;
 
+import io.skerry.base.bytes.Bytes;
 import java.util.Arrays;
 
 /**
@@ -97,6 +98,9 @@ final class RemoteWriteParser {
     pendingName = NONE;
     int firstSample = end;
     boolean histograms = false;
+    if (!version2) {
+      readPlainLabels(end);
+    }
     while (in.hasField(end)) {
       int field = in.position;
       int tag = in.readTag();
@@ -123,6 +127,28 @@ final class RemoteWriteParser {
       if (histograms) {
         series.reject("native histograms are not stored");
       }
+    }
+  }
+
+  /** Reads labels for as long as they are name then value, in under 128 bytes, as most are. */
+  private void readPlainLabels(int end) {
+    byte[] text = input.array();
+    int position = in.position;
+    while (true) {
+      int head = Bytes.getInt(text, position);
+      int labelEnd = position + 2 + ((head >>> 8) & 0xFF);
+      int nameLength = head >>> 24;
+      int value = position + 6 + nameLength;
+      if ((head & 0x80FF80FF) != (LABEL_NAME << 16 | LABELS)
+          || labelEnd > end
+          || value > labelEnd
+          || text[value - 2] != LABEL_VALUE
+          || text[value - 1] != labelEnd - value) {
+        in.position = position;
+        return;
+      }
+      series.addLabel(position + 4, nameLength, value, labelEnd - value);
+      position = labelEnd;
     }
   }
 

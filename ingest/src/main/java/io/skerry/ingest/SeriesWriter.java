@@ -7,7 +7,6 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +24,10 @@ final class SeriesWriter {
   private final TokenTree tokens = new TokenTree();
   private byte[] text = Slice.EMPTY.array();
 
-  /** The series' labels in name order, each as name offset and length, value offset and length. */
-  private final int[] labels = new int[4 * (Limits.LABELS + 1)];
-
-  private int labelsEnd;
+  private final KeyWriter key = new KeyWriter();
   private int metricOffset;
   private int metricLength;
-  private final byte[] key = new byte[Rows.MAX_KEY_BYTES + 4 * Long.BYTES];
-  private int keyLength;
+  private boolean namesDatabase;
   private @Nullable String flaw;
 
   /** The last name of the row that may still take values, if there is such a row. */
@@ -54,7 +49,8 @@ final class SeriesWriter {
   }
 
   void beginSeries() {
-    labelsEnd = 0;
+    key.reset();
+    namesDatabase = false;
     metricLength = 0;
     flaw = null;
   }
@@ -65,31 +61,30 @@ final class SeriesWriter {
     }
     if (nameLength == Long.BYTES && Bytes.getLong(text, name) == METRIC_LABEL) {
       if (metricLength > 0) {
-        flaw = "a label is given twice";
+        flaw = KeyWriter.GIVEN_TWICE;
       }
       metricOffset = value;
       metricLength = valueLength;
-    } else if (nameLength == 0 || nameLength > Limits.NAME_BYTES) {
-      flaw = nameLength == 0 ? "a label has no name" : Output.NAME_TOO_LONG;
-    } else if (labelsEnd == 4 * Limits.LABELS) {
+    } else if (key.labels() == Limits.LABELS) {
       flaw = Output.TOO_MANY_LABELS;
-    } else if (insert(name, nameLength, value, valueLength) >= 0) {
-      flaw = "a label is given twice";
+    } else {
+      if (nameLength == 2 && input.databaseLength() > 0 && input.isDatabaseLabel(name)) {
+        namesDatabase = true;
+        flaw = input.isDatabase(value, valueLength) ? flaw : Output.OTHER_DATABASE;
+      }
+      key.add(text, name, nameLength, value, valueLength);
     }
   }
 
   /** Says whether the labels are sound, so that samples may follow. */
   boolean endLabels() {
-    if (input.databaseLength() > 0) {
+    if (input.databaseLength() > 0 && !namesDatabase) {
       int name = input.databaseLabelOffset();
       int value = input.databaseOffset();
-      int own = insert(name, value - name, value, input.databaseLength());
-      if (own >= 0 && !input.isDatabase(labels[own + 2], labels[own + 3])) {
-        flaw = Output.OTHER_DATABASE;
-      }
+      key.add(text, name, value - name, value, input.databaseLength());
     }
     if (flaw == null) {
-      flaw = metricLength == 0 ? "the series has no __name__" : writeKey();
+      flaw = metricLength == 0 ? "the series has no __name__" : key.finish();
     }
     return flaw == null;
   }
@@ -109,8 +104,8 @@ final class SeriesWriter {
         return;
       }
       out = output.reserveRow();
-      openEnd = Words.copy(key, 0, keyLength, out, Rows.keyOffset(output.end()));
-      openKeyLength = keyLength;
+      openEnd = key.copyTo(out, Rows.keyOffset(output.end()));
+      openKeyLength = key.length();
       openTimestamp = timestamp;
     }
     open = name;
@@ -140,63 +135,9 @@ final class SeriesWriter {
     }
   }
 
-  /** Sorts a label in and returns -1, or else the index of the one that has its name. */
-  private int insert(int name, int nameLength, int value, int valueLength) {
-    int index = labelsEnd;
-    for (; index > 0; index -= 4) {
-      int order = compare(labels[index - 4], labels[index - 3], name, nameLength);
-      if (order == 0) {
-        return index - 4;
-      } else if (order < 0) {
-        break;
-      }
-    }
-    if (index < labelsEnd) {
-      System.arraycopy(labels, index, labels, index + 4, labelsEnd - index);
-    }
-    labels[index] = name;
-    labels[index + 1] = nameLength;
-    labels[index + 2] = value;
-    labels[index + 3] = valueLength;
-    labelsEnd += 4;
-    return -1;
-  }
-
-  private int compare(int left, int leftLength, int right, int rightLength) {
-    int order = (text[left] & 0xFF) - (text[right] & 0xFF);
-    return order != 0
-        ? order
-        : Arrays.compareUnsigned(text, left, left + leftLength, text, right, right + rightLength);
-  }
-
-  /** Fills {@link #key}, or returns why it cannot. */
-  private @Nullable String writeKey() {
-    int at = 0;
-    for (int index = 0; index < labelsEnd; index += 2) {
-      if (labels[index + 1] > Rows.MAX_KEY_BYTES - at) {
-        return Output.KEY_TOO_LARGE;
-      }
-      at = Words.copySized(text, labels[index], labels[index + 1], key, at);
-    }
-    keyLength = at;
-    if (at > Rows.MAX_KEY_BYTES) {
-      return Output.KEY_TOO_LARGE;
-    }
-    if (!Words.isAscii(key, 0, at)) {
-      for (int index = 0; index < labelsEnd; index += 2) {
-        if (!Words.isUtf8(text, labels[index], labels[index] + labels[index + 1])) {
-          return Output.NOT_UTF8;
-        }
-      }
-    }
-    return null;
-  }
-
   private boolean joinsOpenRow(long timestamp) {
     int openKey = Rows.keyOffset(output.end());
-    return timestamp == openTimestamp
-        && keyLength == openKeyLength
-        && Arrays.equals(key, 0, keyLength, out, openKey, openKey + keyLength);
+    return timestamp == openTimestamp && key.equalsRange(out, openKey, openKey + openKeyLength);
   }
 
   /** The token of the series' metric name, unless that name is bad or cannot join the row. */

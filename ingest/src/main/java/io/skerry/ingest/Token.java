@@ -51,7 +51,7 @@ final class Token {
     firstWord = Bytes.getLong(start, 0);
     firstMask = Words.mask(length);
     secondWord = Bytes.getLong(start, Long.BYTES);
-    secondMask = Words.mask(length - Long.BYTES);
+    secondMask = length > Long.BYTES ? Words.mask(length - Long.BYTES) : 0;
   }
 
   /** Whether the text at an offset starts with this token's. */

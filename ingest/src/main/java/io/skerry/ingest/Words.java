@@ -41,9 +41,9 @@ final class Words {
     return (quads * (1 + (10_000L << 32))) >>> 32;
   }
 
-  /** Ones over a word's first bytes. Counts below 0 and above 8 act as those. */
+  /** Ones over a word's first bytes: at least one, and at most all. */
   static long mask(int count) {
-    return count <= 0 ? 0 : count >= Long.BYTES ? -1 : (1L << (count << 3)) - 1;
+    return -1L >>> (Long.SIZE - (Math.min(count, Long.BYTES) << 3));
   }
 
   /** Copies a short text and returns the offset after it. */
@@ -65,10 +65,10 @@ final class Words {
 
   static boolean isAscii(byte[] array, int from, int to) {
     long seen = 0;
-    for (; from + Long.BYTES <= to; from += Long.BYTES) {
+    for (; from + Long.BYTES < to; from += Long.BYTES) {
       seen |= Bytes.getLong(array, from);
     }
-    return ((seen | (Bytes.getLong(array, from) & mask(to - from))) & HIGH_BITS) == 0;
+    return from == to || ((seen | (Bytes.getLong(array, from) & mask(to - from))) & HIGH_BITS) == 0;
   }
 
   /** Whether a range is well-formed UTF-8, with no overlong forms and no surrogates. */

@@ -181,6 +181,15 @@ class LineProtocolTest {
   }
 
   @Test
+  void everyMemberOfAGzipBodyCounts() throws IOException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    for (String line : List.of("m f=1 1\n", "m f=2 2\n", "m f=1 1\n")) {
+      body.write(gzip(line.getBytes(UTF_8)));
+    }
+    assertThat(parse(body.toByteArray(), true).rows().points()).isEqualTo(3);
+  }
+
+  @Test
   void sizeIsCountedAfterDecompression() throws IOException {
     byte[] blank = new byte[Limits.BODY_BYTES + 1];
     Arrays.fill(blank, (byte) '\n');

@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Converts between a row's key and labels, for code that is off the per-row path. */
+/** Converts between a row's key and labels, and steps through a key in place. */
 public final class Keys {
   /** The order of label names in a key. */
   public static final Comparator<String> NAME_ORDER =
@@ -40,5 +40,15 @@ public final class Keys {
       labels.put(in.readString(), in.readString());
     }
     return labels;
+  }
+
+  /** Where the name or value whose length is at an offset starts. That length is under 2^14. */
+  public static int textStart(byte[] key, int offset) {
+    return offset + (key[offset] >= 0 ? 1 : 2);
+  }
+
+  public static int textEnd(byte[] key, int offset) {
+    int first = key[offset];
+    return first >= 0 ? offset + 1 + first : offset + 2 + ((first & 0x7F) | key[offset + 1] << 7);
   }
 }

@@ -77,9 +77,9 @@ public final class Partitioner {
     int missing = names.length;
     while (position < end && missing > 0) {
       int label = position;
-      int name = textStart(array, label);
-      int nameEnd = name + textLength(array, label);
-      position = textStart(array, nameEnd) + textLength(array, nameEnd);
+      int name = Keys.textStart(array, label);
+      int nameEnd = Keys.textEnd(array, label);
+      position = Keys.textEnd(array, nameEnd);
       for (byte[] wanted : names) {
         if (wanted.length == nameEnd - name
             && Arrays.equals(wanted, 0, wanted.length, array, name, nameEnd)) {
@@ -89,15 +89,5 @@ public final class Partitioner {
       }
     }
     return hash;
-  }
-
-  /** A key is under 2^14 bytes, so a length in it takes one byte or two. */
-  private static int textLength(byte[] array, int offset) {
-    int first = array[offset];
-    return first >= 0 ? first : (first & 0x7F) | array[offset + 1] << 7;
-  }
-
-  private static int textStart(byte[] array, int offset) {
-    return offset + (array[offset] >= 0 ? 1 : 2);
   }
 }

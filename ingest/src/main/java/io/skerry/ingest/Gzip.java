@@ -1,0 +1,83 @@
+package io.skerry.ingest;
+
+import io.airlift.compress.v3.deflate.DeflateDecompressor;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.CRC32;
+import java.util.zip.GZIPInputStream;
+
+/**
+ * Decompresses gzip. Agents send one member with a bare header, whose trailer gives its size, so a
+ * much faster whole-buffer decoder can be used. The JDK's stream judges every other body.
+ */
+final class Gzip {
+  /** The magic number, deflate, and no optional fields. */
+  private static final int BARE_HEADER = 0x00088B1F;
+
+  private static final int HEADER_BYTES = 10;
+  private static final int TRAILER_BYTES = 8;
+  private static final int MAX_RATIO = 1032;
+  private static final int STEP_BYTES = 16 << 10;
+
+  private final DeflateDecompressor deflate = DeflateDecompressor.create();
+
+  /** Fills an empty writer. */
+  void decompress(Slice body, ByteWriter out) {
+    if (!decompressSoleMember(body, out)) {
+      decompressStream(body, out);
+    }
+  }
+
+  private boolean decompressSoleMember(Slice body, ByteWriter out) {
+    byte[] in = body.array();
+    int from = body.offset() + HEADER_BYTES;
+    int trailer = body.end() - TRAILER_BYTES;
+    if (trailer <= from || Bytes.getInt(in, body.offset()) != BARE_HEADER) {
+      return false;
+    }
+    int size = Bytes.getInt(in, trailer + Integer.BYTES);
+    if (size <= 0 || size > Math.min(Limits.BODY_BYTES, (long) MAX_RATIO * body.length())) {
+      return false;
+    }
+    // The decoder stops at the first member's end and does not say where that was. The checksum
+    // shows it to be the last member, unless an earlier one has the same trailer.
+    long checksumAndSize = Bytes.getLong(in, trailer);
+    for (int offset = from; offset < trailer; offset++) {
+      if (Bytes.getLong(in, offset) == checksumAndSize) {
+        return false;
+      }
+    }
+    byte[] array = out.reserve(size);
+    try {
+      if (deflate.decompress(in, from, trailer - from, array, 0, size) != size) {
+        return false;
+      }
+    } catch (RuntimeException notOneSoundMember) {
+      return false;
+    }
+    CRC32 checksum = new CRC32();
+    checksum.update(array, 0, size);
+    out.setSize((int) checksum.getValue() == (int) checksumAndSize ? size : 0);
+    return out.size() > 0;
+  }
+
+  private static void decompressStream(Slice body, ByteWriter out) {
+    InputStream packed = new ByteArrayInputStream(body.array(), body.offset(), body.length());
+    try (InputStream in = new GZIPInputStream(packed, STEP_BYTES)) {
+      for (int read = 0; read >= 0; ) {
+        out.setSize(out.size() + read);
+        Input.checkSize(out.size());
+        read = in.read(out.reserve(STEP_BYTES), out.size(), STEP_BYTES);
+      }
+    } catch (EOFException cut) {
+      throw BodyException.undecodable("the gzip body is cut short");
+    } catch (IOException broken) {
+      throw BodyException.undecodable("the body is not valid gzip: " + broken.getMessage());
+    }
+  }
+}
