@@ -3,6 +3,7 @@ package io.skerry.cli;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.bench.BenchCommand;
 import io.skerry.cli.admin.DrainCommand;
+import io.skerry.cli.admin.ForceRecoveryCommand;
 import io.skerry.cli.admin.MoveCommand;
 import io.skerry.cli.admin.StatusCommand;
 import io.skerry.cli.local.DemoCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       MoveCommand.class,
       DrainCommand.class,
+      ForceRecoveryCommand.class,
       BenchCommand.class
     })
 public final class Main {

@@ -50,6 +50,9 @@ public final class JvmOptions {
       options.add("-Xms" + heapMib + "m");
       options.add("-Xmn" + Math.min(heapMib / 4, 128) + "m");
       options.add("-XX:CICompilerCount=2");
+      if (System.getProperty("os.name").equals("Linux")) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
     }
     extra.stream().filter(option -> !option.isEmpty()).forEach(options::add);
     return options;
