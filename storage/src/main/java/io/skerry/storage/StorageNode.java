@@ -2,18 +2,182 @@ package io.skerry.storage;
 
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Loop;
+import io.skerry.control.StorageLink;
+import io.skerry.control.wire.RegionOrder;
+import io.skerry.logclient.LogClient;
+import io.skerry.lsm.FileStore;
+import io.skerry.query.node.ReadService;
+import io.skerry.query.node.RegionSource;
+import io.skerry.write.PartEntry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
-/** A storage node's whole logic. */
+/** A storage node's whole logic: it puts the parts together and keeps their few timers. */
 public final class StorageNode implements Node {
-  public StorageNode(NodeContext context, StorageSettings settings) {}
+  private static final Duration BUSY_TICK = Duration.ofMillis(100);
+  private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
+  /** Each region is checked for expired files, and swept, once in so many deletion delays. */
+  private static final int DELAYS_PER_ROUND = 6;
+
+  private final Loop loop;
+  private final Regions regions;
+  private final Services services;
+  private final Workers workers;
+  private final Governor governor;
+  private final Snapshots snapshots;
+  private final Reads reads;
+  private final StorageLink link;
+  private Loop.Timer tick;
+  private long roundNanos;
+  private boolean reviewScheduled;
+  private boolean ready;
+
+  public StorageNode(NodeContext context, StorageSettings settings) {
+    loop = context.loop();
+    regions = new Regions(context.cluster().regions(), context.self().address());
+    services =
+        new Services(
+            context,
+            settings,
+            new LogClient(context),
+            new FileStore(context.store(), context.disk(), context.metrics(), settings.lsm()),
+            new MemoryBudget(settings.writeBufferBytes(), this::reviewSoon),
+            new StorageMetrics(context.metrics()),
+            new PartEntry());
+    link = new StorageLink(context, new Orders());
+    workers =
+        new Workers(
+            new WriteService(context, services.memory(), regions, this::tickNow).gateways(),
+            new Peers(context.network(), regions),
+            link::report,
+            new ReplaySlots(),
+            new Flusher(services),
+            new Compactor(services),
+            new Janitor(services));
+    governor = new Governor(services, workers, regions);
+    snapshots = new Snapshots(services);
+    reads = new Reads(services, regions, snapshots);
+    new ReadService(context, reads, settings.reads());
+    roundNanos = loop.nowNanos();
+    tick = loop.after(BUSY_TICK, this::tick);
+  }
+
+  /** True once the node has had its orders and carried them out, and from then on. */
   @Override
   public boolean ready() {
-    return false;
+    return ready;
   }
 
   @Override
   public void prepareToStop(Runnable done) {
-    done.run();
+    link.leave(done);
+  }
+
+  /** The regions as the read service sees them. */
+  public RegionSource regionSource() {
+    return reads;
+  }
+
+  /** Takes orders as if from the controller. */
+  StorageLink.Listener orders() {
+    return new Orders();
+  }
+
+  Regions regions() {
+    return regions;
+  }
+
+  Services services() {
+    return services;
+  }
+
+  private void reviewSoon() {
+    if (!reviewScheduled) {
+      reviewScheduled = true;
+      loop.atTurnEnd(this::review);
+    }
+  }
+
+  private void review() {
+    reviewScheduled = false;
+    governor.review();
+    snapshots.revokeExcess();
+  }
+
+  private void tickNow() {
+    tick.cancel();
+    tick();
+  }
+
+  private void tick() {
+    review();
+    workers.janitor().work();
+    long roundPeriod = services.settings().deletionDelay().toNanos() * DELAYS_PER_ROUND;
+    if (loop.nowNanos() - roundNanos > roundPeriod) {
+      roundNanos = loop.nowNanos();
+      lookOverFiles();
+    }
+    if (!ready && link.hasOrders() && regions.all().stream().allMatch(Region::settled)) {
+      ready = true;
+      link.setReady(true);
+    }
+    boolean busy = !ready || workers.gateways().anyActive();
+    tick = loop.after(busy ? BUSY_TICK : IDLE_TICK, this::tick);
+  }
+
+  private void lookOverFiles() {
+    for (Region region : regions.all()) {
+      Leader leader = region.openLeader();
+      if (leader != null && region.data().checkpoint().version() > 0) {
+        workers.compactor().offer(leader.checkpointer());
+        workers.janitor().sweepLater(leader.checkpointer());
+      }
+    }
+  }
+
+  private final class Orders implements StorageLink.Listener {
+    @Override
+    public void onOrder(RegionOrder order) {
+      Region region = regions.get(order.region());
+      if (region == null) {
+        region = new Region(order.region(), services, workers);
+        regions.add(region);
+      }
+      region.obey(order);
+      if (order instanceof RegionOrder.Drop) {
+        regions.remove(region);
+      }
+    }
+
+    @Override
+    public void onFlushWanted(int id, long sequence) {
+      Region region = regions.get(id);
+      if (region != null && region.role() instanceof Leader leader) {
+        leader.flushThrough(sequence);
+      }
+    }
+
+    @Override
+    public StorageLink.Usage usage() {
+      List<StorageLink.RegionUsage> led = new ArrayList<>();
+      long files = 0;
+      long fileBytes = 0;
+      for (Region region : regions.all()) {
+        if (region.role() instanceof Leader leader) {
+          RegionData data = region.data();
+          led.add(
+              new StorageLink.RegionUsage(
+                  region.id(), leader.intake().writtenBytes(), data.bytes()));
+          files += data.manifest().files().size();
+          fileBytes += data.fileBytes();
+        }
+      }
+      services.metrics().files.set((double) files);
+      services.metrics().fileBytes.set((double) fileBytes);
+      return new StorageLink.Usage(services.memory().used(), services.memory().limit(), led);
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.skerry.storage;
 
+import io.skerry.lsm.LsmSettings;
+import io.skerry.query.ReadSettings;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -7,40 +9,66 @@ import java.util.Optional;
  * What an operator may set on a storage node.
  *
  * @param writeBufferBytes the budget for live and frozen buffers, replay and parts in flight
- * @param cacheBytes the most that the local disk holds of the object store's files
+ * @param lsm caches, file layout and compaction
+ * @param reads the limits of queries
  * @param retention how long points are kept; empty keeps them all
  * @param flushAge the longest that an entry stays only in the log
  * @param deletionDelay how long readers have to finish with a file that is no longer listed
  */
 public record StorageSettings(
     long writeBufferBytes,
-    long cacheBytes,
+    LsmSettings lsm,
+    ReadSettings reads,
     Optional<Duration> retention,
     Duration flushAge,
     Duration deletionDelay) {
   public static StorageSettings defaults() {
     return new StorageSettings(
-        256L << 20, 4L << 30, Optional.empty(), Duration.ofMinutes(30), Duration.ofMinutes(5));
+        256L << 20,
+        LsmSettings.defaults(),
+        ReadSettings.defaults(),
+        Optional.empty(),
+        Duration.ofMinutes(30),
+        Duration.ofMinutes(5));
+  }
+
+  /** So small that flushes, compactions and deletions all happen within seconds, for tests. */
+  public static StorageSettings tiny() {
+    return new StorageSettings(
+        256 << 10,
+        LsmSettings.tiny(),
+        ReadSettings.tiny(),
+        Optional.empty(),
+        Duration.ofSeconds(4),
+        Duration.ofSeconds(2));
+  }
+
+  public StorageSettings withLsm(LsmSettings newLsm) {
+    return new StorageSettings(writeBufferBytes, newLsm, reads, retention, flushAge, deletionDelay);
   }
 
   public StorageSettings withWriteBufferBytes(long bytes) {
-    return new StorageSettings(bytes, cacheBytes, retention, flushAge, deletionDelay);
+    return new StorageSettings(bytes, lsm, reads, retention, flushAge, deletionDelay);
   }
 
   public StorageSettings withCacheBytes(long bytes) {
-    return new StorageSettings(writeBufferBytes, bytes, retention, flushAge, deletionDelay);
+    return withLsm(lsm.withDiskCacheBytes(bytes));
+  }
+
+  public StorageSettings withReads(ReadSettings newReads) {
+    return new StorageSettings(writeBufferBytes, lsm, newReads, retention, flushAge, deletionDelay);
   }
 
   public StorageSettings withRetention(Duration period) {
     return new StorageSettings(
-        writeBufferBytes, cacheBytes, Optional.of(period), flushAge, deletionDelay);
+        writeBufferBytes, lsm, reads, Optional.of(period), flushAge, deletionDelay);
   }
 
   public StorageSettings withFlushAge(Duration age) {
-    return new StorageSettings(writeBufferBytes, cacheBytes, retention, age, deletionDelay);
+    return new StorageSettings(writeBufferBytes, lsm, reads, retention, age, deletionDelay);
   }
 
   public StorageSettings withDeletionDelay(Duration delay) {
-    return new StorageSettings(writeBufferBytes, cacheBytes, retention, flushAge, delay);
+    return new StorageSettings(writeBufferBytes, lsm, reads, retention, flushAge, delay);
   }
 }

@@ -26,7 +26,7 @@ public final class StorageOptions implements RoleOptions {
       names = "--cache",
       paramLabel = "SIZE",
       description = "A storage node's disk for cached files (default: ${DEFAULT-VALUE}).")
-  ByteSize cache = new ByteSize(DEFAULTS.cacheBytes());
+  ByteSize cache = new ByteSize(DEFAULTS.lsm().diskCacheBytes());
 
   @Option(
       names = "--retention",
@@ -53,7 +53,7 @@ public final class StorageOptions implements RoleOptions {
 
   @Override
   public long heapBytes(boolean small) {
-    return writeBuffer.bytes() * 3 / 2 + ((small ? 192L : 1024L) << 20);
+    return writeBuffer.bytes() * 2 + ((small ? 192L : 1024L) << 20);
   }
 
   @Override
@@ -68,10 +68,19 @@ public final class StorageOptions implements RoleOptions {
     if (writeBuffer.bytes() > Runtime.getRuntime().maxMemory() / 4 * 3) {
       throw new StartupException("--write-buffer " + writeBuffer + " needs a larger --heap");
     }
+    // Slow readers may keep as much again as the write buffer alive.
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long spareBytes = Math.max(heapBytes - 2 * writeBuffer.bytes(), heapBytes / 4);
+    int scans = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 12);
     StorageSettings settings =
         DEFAULTS
             .withWriteBufferBytes(writeBuffer.bytes())
-            .withCacheBytes(cache.bytes())
+            .withLsm(
+                DEFAULTS
+                    .lsm()
+                    .withDiskCacheBytes(cache.bytes())
+                    .withMemoryCacheBytes(spareBytes / 4))
+            .withReads(DEFAULTS.reads().withMemoryBytes(spareBytes / 4).withParallelism(scans))
             .withFlushAge(flushAge.duration())
             .withDeletionDelay(deletionDelay.duration());
     if (retention != null) {

@@ -1,0 +1,259 @@
+package io.skerry.storage;
+
+import io.skerry.base.env.Loop;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.Log;
+import io.skerry.lsm.FileInfo;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns one epoch's finished flushes and compactions into checkpoints, one at a time: it stores a
+ * manifest, has the log name it, and only then swaps buffers for files and lets old objects go.
+ *
+ * <p>Nothing here outlives the epoch. A later one never lists a file that this one left unlisted,
+ * which is what makes it safe to delete such files.
+ */
+final class Checkpointer {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+
+  private final int region;
+  private final RegionData data;
+  private final Log.RegionWriter writer;
+  private final Intake intake;
+  private final Services services;
+  private final Workers workers;
+  private final ObjectKeys keys;
+  private final Backoff backoff = new Backoff();
+  private final Flusher.Turn turn = new Flusher.Turn();
+
+  /** The objects that are being written, or are written and may yet be listed. */
+  private final Set<String> unlisted = new TreeSet<>();
+
+  /** By the last sequence of the frozen entries; they may finish in any order. */
+  private final Map<Long, FileInfo> flushed = new TreeMap<>();
+
+  private @Nullable UnaryOperator<List<FileInfo>> rewrite;
+  private boolean rewriting;
+  private boolean publishing;
+  private boolean closed;
+
+  Checkpointer(
+      int region,
+      RegionData data,
+      Log.RegionWriter writer,
+      Intake intake,
+      Services services,
+      Workers workers) {
+    this.region = region;
+    this.data = data;
+    this.writer = writer;
+    this.intake = intake;
+    this.services = services;
+    this.workers = workers;
+    keys = new ObjectKeys(region, writer.epoch());
+  }
+
+  int region() {
+    return region;
+  }
+
+  long epoch() {
+    return writer.epoch();
+  }
+
+  RegionData data() {
+    return data;
+  }
+
+  Flusher.Turn turn() {
+    return turn;
+  }
+
+  boolean closed() {
+    return closed;
+  }
+
+  /** Begins work, once the data is at the checkpoint that the epoch inherited. */
+  void start() {
+    workers.flusher().offer(this);
+    workers.compactor().offer(this);
+    if (epoch() > 1) {
+      workers.janitor().sweepLater(this);
+    }
+  }
+
+  void close() {
+    closed = true;
+    if (!publishing) {
+      unlisted.forEach(workers.janitor()::deleteLater);
+      unlisted.clear();
+    }
+  }
+
+  /** Names a file that is about to be written. */
+  String reserveFile() {
+    String key = keys.nextData();
+    unlisted.add(key);
+    return key;
+  }
+
+  /** Gives up on an object that will never be listed. A failed put may still land, much later. */
+  void abandon(String key) {
+    unlisted.remove(key);
+    if (closed) {
+      workers.janitor().deleteLater(key);
+    } else {
+      workers.janitor().sweepLater(this);
+    }
+  }
+
+  /** The stored objects that no manifest lists, or ever will. */
+  List<String> garbageAmong(List<String> stored) {
+    Set<String> listed = objectsOf(data.checkpoint(), data.manifest());
+    return stored.stream()
+        .filter(key -> ObjectKeys.epochOf(key).orElse(Long.MAX_VALUE) <= epoch())
+        .filter(key -> !listed.contains(key) && !unlisted.contains(key))
+        .toList();
+  }
+
+  boolean isFlushed(RegionData.Frozen frozen) {
+    return frozen.buffer() == null || flushed.containsKey(frozen.lastSequence());
+  }
+
+  void onFlushed(RegionData.Frozen frozen, FileInfo file) {
+    if (closed) {
+      abandon(file.name());
+    } else {
+      flushed.put(frozen.lastSequence(), file);
+      publish();
+    }
+  }
+
+  /** Takes the one right to replace files, until the rewrite is committed or cancelled. */
+  boolean beginRewrite() {
+    if (rewriting || closed) {
+      return false;
+    }
+    rewriting = true;
+    return true;
+  }
+
+  void cancelRewrite() {
+    rewriting = false;
+  }
+
+  /** Publishes a change to the list of files, to which flushes may have added meanwhile. */
+  void finishRewrite(UnaryOperator<List<FileInfo>> change, Optional<FileInfo> output) {
+    if (closed) {
+      output.ifPresent(file -> abandon(file.name()));
+    } else {
+      rewrite = change;
+      publish();
+    }
+  }
+
+  /** Publishes all that is ready, unless a checkpoint is already on its way. */
+  void publish() {
+    if (publishing || closed) {
+      return;
+    }
+    Manifest current = data.manifest();
+    boolean withRewrite = rewrite != null;
+    List<FileInfo> files =
+        new ArrayList<>(rewrite == null ? current.files() : rewrite.apply(current.files()));
+    long sequence = current.sequence();
+    List<Mark> marks = current.marks();
+    for (RegionData.Frozen frozen : data.frozen()) {
+      if (!isFlushed(frozen)) {
+        break;
+      }
+      sequence = frozen.lastSequence();
+      marks = frozen.marks();
+      Optional.ofNullable(flushed.get(sequence)).ifPresent(files::add);
+    }
+    if (withRewrite || sequence > current.sequence()) {
+      List<Mark> kept = sequence >= intake.uncheckedThrough() ? Marks.newestOnly(marks) : marks;
+      save(new Manifest(region, sequence, List.copyOf(files), kept), withRewrite);
+    }
+  }
+
+  private void save(Manifest manifest, boolean withRewrite) {
+    publishing = true;
+    String key = keys.nextManifest();
+    unlisted.add(key);
+    Loop loop = services.loop();
+    loop.offload(
+        Loop.Pool.IO,
+        () -> manifest.save(services.context().store(), key),
+        _ -> {
+          backoff.reset();
+          if (closed) {
+            stopPublishing();
+            return;
+          }
+          Checkpoint next = data.checkpoint().next(manifest.sequence(), key);
+          writer.publish(next, () -> onCommitted(next, manifest, withRewrite));
+        },
+        failure -> {
+          services.metrics().storeFailures.increment();
+          if (!backoff.failing()) {
+            LOG.warn("region {}: cannot store {}: {}", region, key, failure.toString());
+          }
+          abandon(key);
+          loop.after(backoff.next(), this::stopPublishing);
+        });
+  }
+
+  /** Only for when the log was not asked: otherwise a closed epoch cannot tell what is listed. */
+  private void stopPublishing() {
+    publishing = false;
+    if (closed) {
+      close();
+    }
+    publish();
+  }
+
+  private void onCommitted(Checkpoint checkpoint, Manifest manifest, boolean withRewrite) {
+    Set<String> listed = objectsOf(checkpoint, manifest);
+    for (FileInfo file : data.manifest().files()) {
+      if (!listed.contains(file.name())) {
+        workers.janitor().deleteLater(file.name());
+      }
+    }
+    if (data.checkpoint().version() > 0) {
+      workers.janitor().deleteLater(data.checkpoint().manifest());
+    }
+    unlisted.removeIf(listed::contains);
+    flushed.keySet().removeIf(sequence -> sequence <= checkpoint.sequence());
+    data.install(checkpoint, manifest);
+    if (checkpoint.sequence() >= intake.uncheckedThrough()) {
+      data.marks().forgetBefore(manifest.marks());
+    }
+    if (withRewrite) {
+      rewrite = null;
+      rewriting = false;
+    }
+    LOG.debug("region {}: epoch {} published {}", region, epoch(), checkpoint);
+    publishing = false;
+    workers.compactor().offer(this);
+    publish();
+  }
+
+  private static Set<String> objectsOf(Checkpoint checkpoint, Manifest manifest) {
+    Set<String> keys = new HashSet<>();
+    keys.add(checkpoint.manifest());
+    manifest.files().forEach(file -> keys.add(file.name()));
+    return keys;
+  }
+}

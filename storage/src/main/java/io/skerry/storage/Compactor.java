@@ -1,0 +1,93 @@
+package io.skerry.storage;
+
+import io.skerry.base.env.Loop;
+import io.skerry.lsm.Compaction;
+import io.skerry.lsm.CompactionPlanner;
+import io.skerry.lsm.FileInfo;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Drops expired files and merges small ones, for a few regions at a time, in turn. */
+final class Compactor {
+  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+  private static final int SLOTS = 2;
+  private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
+
+  private final Services services;
+  private final SequencedMap<Integer, Checkpointer> queue = new LinkedHashMap<>();
+  private int running;
+
+  Compactor(Services services) {
+    this.services = services;
+  }
+
+  /** Has the region's files looked at, since they have changed or time has passed. */
+  void offer(Checkpointer region) {
+    if (!region.closed() && !region.data().manifest().files().isEmpty()) {
+      queue.put(region.region(), region);
+      fillSlots();
+    }
+  }
+
+  private void fillSlots() {
+    while (running < SLOTS && !queue.isEmpty()) {
+      Checkpointer region = queue.pollFirstEntry().getValue();
+      if (region.beginRewrite()) {
+        rewrite(region);
+      }
+    }
+  }
+
+  private void rewrite(Checkpointer region) {
+    List<FileInfo> files = region.data().manifest().files();
+    long retainFromNanos = services.retainFromNanos();
+    List<FileInfo> expired = CompactionPlanner.expired(files, retainFromNanos);
+    if (!expired.isEmpty()) {
+      region.finishRewrite(
+          current -> current.stream().filter(file -> !expired.contains(file)).toList(),
+          Optional.empty());
+      return;
+    }
+    CompactionPlanner.plan(files, retainFromNanos, services.settings().lsm())
+        .ifPresentOrElse(compaction -> start(region, compaction), region::cancelRewrite);
+  }
+
+  private void start(Checkpointer region, Compaction compaction) {
+    running++;
+    String key = region.reserveFile();
+    Loop loop = services.loop();
+    loop.offload(
+        Loop.Pool.BACKGROUND,
+        () -> services.files().compact(compaction, key),
+        output -> {
+          services.metrics().compactions.increment();
+          output.ifPresentOrElse(
+              file -> services.metrics().compactedBytes.add(file.bytes()),
+              () -> region.abandon(key));
+          region.finishRewrite(current -> compaction.applyTo(current, output), output);
+          freeSlot();
+        },
+        failure -> {
+          services.metrics().storeFailures.increment();
+          LOG.warn("region {}: cannot compact to {}: {}", region.region(), key, failure.toString());
+          region.abandon(key);
+          loop.after(
+              REST_AFTER_FAILURE,
+              () -> {
+                region.cancelRewrite();
+                offer(region);
+                freeSlot();
+              });
+        });
+  }
+
+  private void freeSlot() {
+    running--;
+    fillSlots();
+  }
+}

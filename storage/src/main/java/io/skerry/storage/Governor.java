@@ -1,0 +1,201 @@
+package io.skerry.storage;
+
+import io.skerry.write.Room;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Decides, from one look at all regions, which are flushed, which may replay, and which are slowed
+ * or closed. {@link MemoryBudget} has the levels.
+ */
+final class Governor {
+  /** What a slowed region takes from one request: some rows of a shuffled one, no grouped one. */
+  private static final int SLOWED_BATCH_BYTES = 8 << 10;
+
+  /** Flushing the largest first keeps the largest at twice the mean, which is not yet hot. */
+  private static final int HOT_TIMES_MEAN = 4;
+
+  private static final long ASK_PERIOD_NANOS = 200_000_000;
+
+  private final Services services;
+  private final Workers workers;
+  private final Regions regions;
+  private final MemoryBudget memory;
+  private final List<Region> led = new ArrayList<>();
+  private final List<Region> followed = new ArrayList<>();
+  private long liveBytes;
+  private long followerBytes;
+  private long askedNanos;
+
+  Governor(Services services, Workers workers, Regions regions) {
+    this.services = services;
+    this.workers = workers;
+    this.regions = regions;
+    memory = services.memory();
+    askedNanos = services.loop().nowNanos();
+  }
+
+  void review() {
+    liveBytes = 0;
+    followerBytes = 0;
+    for (Region region : regions.all()) {
+      if (region.openLeader() != null) {
+        led.add(region);
+        liveBytes += region.data().liveBytes();
+      } else {
+        followed.add(region);
+        followerBytes += region.data().bytes();
+      }
+    }
+    flushLargeAndOld();
+    flushForRoom();
+    askLeadersToFlush();
+    rationReplay();
+    List<Room.Limit> limits = limits();
+    workers.gateways().update(limits);
+    measure(limits);
+    led.clear();
+    followed.clear();
+  }
+
+  private void flushLargeAndOld() {
+    long oldNanos = services.loop().nowNanos() - services.settings().flushAge().toNanos();
+    for (Region region : led) {
+      RegionData data = region.data();
+      boolean old = data.hasLiveEntries() && data.liveSinceNanos() - oldNanos <= 0;
+      if (data.liveBytes() >= memory.chunkBytes() || (old && data.frozen().isEmpty())) {
+        flush(region);
+      } else if (!data.frozen().isEmpty() && region.role() instanceof Leader leader) {
+        workers.flusher().offer(leader.checkpointer());
+      }
+    }
+  }
+
+  /**
+   * Live buffers get what is left by those that are not freed on demand. A region that already
+   * waits for a flush is passed over, so that an outage does not end in a heap of tiny files.
+   */
+  private void flushForRoom() {
+    long otherBytes = memory.bufferBytes() - liveBytes;
+    long allowed =
+        Math.min(
+            Math.max(memory.flushLevel() - followerBytes, memory.chunkBytes()),
+            (memory.creditLevel() - otherBytes) * 6 / 10);
+    if (liveBytes <= allowed) {
+      return;
+    }
+    for (Region region : largestFirst(led)) {
+      if (liveBytes <= allowed) {
+        return;
+      } else if (region.data().frozen().isEmpty()) {
+        flush(region);
+      } else {
+        liveBytes -= region.data().liveBytes();
+      }
+    }
+  }
+
+  private void flush(Region region) {
+    liveBytes -= region.data().liveBytes();
+    ((Leader) region.role()).flush();
+  }
+
+  private void askLeadersToFlush() {
+    long excess = followerBytes - memory.followerAskLevel();
+    long now = services.loop().nowNanos();
+    if (excess <= 0 || now - askedNanos < ASK_PERIOD_NANOS) {
+      return;
+    }
+    askedNanos = now;
+    for (Region region : largestFirst(followed)) {
+      if (excess > 0 && region.role() instanceof Role.Following && region.known().epoch() > 0) {
+        excess -= region.data().bytes();
+        // Any flush frees all that a follower holds, so it asks for as little as it can.
+        long sequence = region.data().checkpoint().sequence() + 1;
+        var please = new PeerMessage.PleaseFlush(region.id(), sequence);
+        workers.peers().send(region.known().owner().address(), please);
+      }
+    }
+  }
+
+  /** A small region may replay even under pressure, or a hot one would hold up its reads. */
+  private void rationReplay() {
+    boolean calm = memory.used() < memory.slowLevel();
+    boolean followersFit = followerBytes < memory.followerStopLevel();
+    long smallBytes = memory.limit() / (4L * Math.max(2, regions.all().size()));
+    for (Region region : regions.all()) {
+      region.allowReplay(
+          region.role() instanceof Role.Following
+              ? followersFit && memory.used() < memory.creditLevel()
+              : calm || region.data().bytes() < smallBytes);
+    }
+  }
+
+  private List<Room.Limit> limits() {
+    long slowAbove = Long.MAX_VALUE;
+    long closeAbove = Long.MAX_VALUE;
+    if (memory.bufferBytes() > memory.slowLevel()) {
+      long[] sizes = led.stream().mapToLong(region -> region.data().bytes()).toArray();
+      long typical = typicalBytes(sizes);
+      long held = Math.min(followerBytes, memory.followerAskLevel());
+      slowAbove = Math.max(typical, FairShares.level(sizes, memory.slowLevel() - held));
+      closeAbove = Math.max(typical, FairShares.level(sizes, memory.closeLevel() - held));
+    }
+    List<Room.Limit> limits = new ArrayList<>();
+    for (Region region : led) {
+      long bytes = region.data().bytes();
+      if (bytes > closeAbove
+          || ((Leader) region.role()).intake().deferredBytes() > memory.limit() / 2
+          || services.log().congested(services.context().cluster().topicOf(region.id()))) {
+        limits.add(new Room.Limit(region.id(), 0));
+      } else if (bytes > slowAbove) {
+        limits.add(new Room.Limit(region.id(), SLOWED_BATCH_BYTES));
+      }
+    }
+    return limits;
+  }
+
+  /** The size up to which a region is like the others, so that only the node's credit limits it. */
+  private static long typicalBytes(long[] sizes) {
+    long sum = 0;
+    long largest = 0;
+    for (long size : sizes) {
+      sum += size;
+      largest = Math.max(largest, size);
+    }
+    return sizes.length < 2 ? 0 : HOT_TIMES_MEAN * (sum - largest) / (sizes.length - 1);
+  }
+
+  private static List<Region> largestFirst(List<Region> candidates) {
+    return candidates.stream()
+        .filter(region -> region.data().bytes() > 0)
+        .sorted(Comparator.comparingLong((Region region) -> region.data().bytes()).reversed())
+        .toList();
+  }
+
+  private void measure(List<Room.Limit> limits) {
+    long live = 0;
+    int replaying = 0;
+    for (Region region : led) {
+      live += region.data().liveBytes();
+      replaying += region.data().applied() < region.wantedSequence() ? 1 : 0;
+    }
+    int closed = 0;
+    for (Room.Limit limit : limits) {
+      closed += limit.maxBatchBytes() == 0 ? 1 : 0;
+    }
+    StorageMetrics metrics = services.metrics();
+    metrics.leading.set(led.size());
+    metrics.following.set(followed.size());
+    metrics.replaying.set(replaying);
+    metrics.closed.set(closed);
+    metrics.slowed.set(limits.size() - closed);
+    metrics.limitBytes.set((double) memory.limit());
+    metrics.liveBytes.set((double) live);
+    metrics.frozenBytes.set((double) (memory.bufferBytes() - live - followerBytes));
+    metrics.followerBytes.set((double) followerBytes);
+    metrics.inFlightBytes.set((double) memory.inFlightBytes());
+    metrics.pinnedBytes.set((double) memory.pinnedBytes());
+  }
+}

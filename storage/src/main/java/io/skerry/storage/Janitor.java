@@ -1,0 +1,129 @@
+package io.skerry.storage;
+
+import io.skerry.base.env.Loop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes objects that no manifest will list again, after readers have had time. The delay is a
+ * courtesy: a reader that finds its file gone fails, and never answers short.
+ *
+ * <p>The queue is only in memory. What a crash loses, and what it has no room for, is found by a
+ * sweep, in which a leader compares its region's objects with its manifest.
+ */
+final class Janitor {
+  private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
+  private static final int MAX_QUEUED = 200_000;
+  private static final int DELETES_PER_JOB = 64;
+
+  private record Sweep(Checkpointer region, long dueNanos) {}
+
+  private final Services services;
+  private final SequencedMap<String, Long> dueNanos = new LinkedHashMap<>();
+  private final SequencedMap<Integer, Sweep> sweeps = new LinkedHashMap<>();
+  private boolean busy;
+
+  Janitor(Services services) {
+    this.services = services;
+  }
+
+  void deleteLater(String key) {
+    if (dueNanos.size() < MAX_QUEUED) {
+      dueNanos.putIfAbsent(key, afterDelay());
+    }
+  }
+
+  void sweepLater(Checkpointer region) {
+    Sweep queued = sweeps.get(region.region());
+    if (queued == null || queued.region.closed()) {
+      sweeps.putLast(region.region(), new Sweep(region, afterDelay()));
+    }
+  }
+
+  /** Does what is due, one job at a time. After a failure it rests until called again. */
+  void work() {
+    if (busy) {
+      return;
+    }
+    long now = services.loop().nowNanos();
+    List<String> due = new ArrayList<>();
+    for (Map.Entry<String, Long> entry : dueNanos.entrySet()) {
+      if (entry.getValue() - now > 0 || due.size() == DELETES_PER_JOB) {
+        break;
+      }
+      due.add(entry.getKey());
+    }
+    if (!due.isEmpty()) {
+      delete(due);
+      return;
+    }
+    while (!busy && !sweeps.isEmpty() && sweeps.firstEntry().getValue().dueNanos - now <= 0) {
+      Checkpointer region = sweeps.pollFirstEntry().getValue().region;
+      if (!region.closed()) {
+        sweep(region);
+      }
+    }
+  }
+
+  private void delete(List<String> keys) {
+    busy = true;
+    services
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> {
+              for (String key : keys) {
+                services.files().forget(key);
+                services.context().store().delete(key);
+              }
+              return keys;
+            },
+            _ -> {
+              keys.forEach(dueNanos::remove);
+              services.metrics().objectsDeleted.add(keys.size());
+              busy = false;
+              work();
+            },
+            failure -> {
+              // To the back, so that one object that cannot be deleted holds up no others.
+              keys.forEach(dueNanos::remove);
+              keys.forEach(this::deleteLater);
+              onFailure(failure);
+            });
+  }
+
+  private void sweep(Checkpointer region) {
+    busy = true;
+    services
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> services.context().store().list(ObjectKeys.prefix(region.region())),
+            stored -> {
+              if (!region.closed()) {
+                region.garbageAmong(stored).forEach(this::deleteLater);
+              }
+              busy = false;
+              work();
+            },
+            failure -> {
+              sweepLater(region);
+              onFailure(failure);
+            });
+  }
+
+  private void onFailure(Exception failure) {
+    busy = false;
+    services.metrics().storeFailures.increment();
+    LOG.debug("cannot clean up the object store: {}", failure.toString());
+  }
+
+  private long afterDelay() {
+    return services.loop().nowNanos() + services.settings().deletionDelay().toNanos();
+  }
+}

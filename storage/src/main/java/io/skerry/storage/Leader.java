@@ -1,0 +1,102 @@
+package io.skerry.storage;
+
+import io.skerry.logclient.Log;
+import io.skerry.logclient.RegionState;
+
+/** The role of a node that has won an epoch, and knows of no later one. */
+final class Leader implements Role {
+  private final RegionData data;
+  private final RegionState claimed;
+  private final Log.RegionWriter writer;
+  private final Role.Claiming claim;
+  private final Intake intake;
+  private final Checkpointer checkpointer;
+  private final Workers workers;
+  private boolean open;
+  private long pauseNanos;
+  private long flushWantedThrough;
+
+  Leader(
+      int region,
+      RegionData data,
+      Role.Claiming claim,
+      Log.ClaimResult.Won won,
+      Services services,
+      Workers workers) {
+    this.data = data;
+    this.claim = claim;
+    this.workers = workers;
+    claimed = won.state();
+    writer = won.writer();
+    intake = new Intake(region, data, writer, claimed.nextSequence() - 1, services);
+    checkpointer = new Checkpointer(region, data, writer, intake, services, workers);
+  }
+
+  long epoch() {
+    return claimed.epoch();
+  }
+
+  /** The region as the earlier epochs left it. */
+  RegionState claimed() {
+    return claimed;
+  }
+
+  Role.Claiming claim() {
+    return claim;
+  }
+
+  Intake intake() {
+    return intake;
+  }
+
+  Checkpointer checkpointer() {
+    return checkpointer;
+  }
+
+  /** Whether it takes writes, which needs the last manifest but none of the entries after it. */
+  boolean open() {
+    return open;
+  }
+
+  /** The time from the claim until it took writes. */
+  long pauseNanos() {
+    return pauseNanos;
+  }
+
+  void open(long nowNanos) {
+    open = true;
+    pauseNanos = nowNanos - claim.sinceNanos();
+    checkpointer.start();
+  }
+
+  /** Flushes every entry up to this one, once it is applied. */
+  void flushThrough(long sequence) {
+    flushWantedThrough = Math.max(flushWantedThrough, Math.min(sequence, intake.committed()));
+    afterReplay();
+  }
+
+  /** Flushes what is applied. */
+  void flush() {
+    if (open) {
+      data.freeze();
+      workers.flusher().offer(checkpointer);
+    }
+  }
+
+  /** Goes on with whatever waited for entries to be applied. */
+  void afterReplay() {
+    if (!open) {
+      return;
+    }
+    intake.applyRecent();
+    if (data.frozenThrough() < flushWantedThrough && data.applied() >= flushWantedThrough) {
+      flush();
+    }
+  }
+
+  @Override
+  public void end() {
+    writer.close();
+    checkpointer.close();
+  }
+}

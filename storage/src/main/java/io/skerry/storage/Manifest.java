@@ -1,0 +1,41 @@
+package io.skerry.storage;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.lsm.FileInfo;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+
+/**
+ * A region as of one entry of its log. It counts only once a committed checkpoint names it.
+ *
+ * @param files oldest first: of two values for one point, that of the later file wins
+ */
+record Manifest(int region, long sequence, List<FileInfo> files, List<Mark> marks) {
+  private static final StoredFormat<Manifest> FORMAT =
+      StoredFormat.of("skerry-manifest", 1, Manifest.class);
+
+  static Manifest empty(int region) {
+    return new Manifest(region, 0, List.of(), List.of());
+  }
+
+  /** Blocks. */
+  static Manifest load(ObjectStore store, int region, Checkpoint checkpoint) throws IOException {
+    String key = checkpoint.manifest();
+    Manifest manifest =
+        FORMAT.decode(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
+    if (manifest.region != region || manifest.sequence != checkpoint.sequence()) {
+      throw new MalformedException(key + " is not the manifest that its checkpoint describes");
+    }
+    return manifest;
+  }
+
+  /** Blocks. */
+  Manifest save(ObjectStore store, String key) throws IOException {
+    store.put(key, FORMAT.encode(this));
+    return this;
+  }
+}

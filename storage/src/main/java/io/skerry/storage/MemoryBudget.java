@@ -1,0 +1,116 @@
+package io.skerry.storage;
+
+/**
+ * The node's one account of write memory, and the levels at which it acts.
+ *
+ * <p>As memory fills: buffers are flushed, replay waits and large regions are slowed, those regions
+ * are closed, and then credit ends. What was admitted before that is still logged and acknowledged,
+ * but past the budget it is not applied: the region reads it back from the log once there is room.
+ */
+final class MemoryBudget {
+  private static final int MIN_PAGE_BYTES = 1 << 10;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final long MIN_IN_FLIGHT_BYTES = 4 << 20;
+
+  private final long limit;
+  private final Runnable onDrift;
+  private long bufferBytes;
+  private long inFlightBytes;
+  private long pinnedBytes;
+  private long driftBytes;
+
+  /** Calls {@code onDrift} each time that buffers have changed by a small part of the limit. */
+  MemoryBudget(long limit, Runnable onDrift) {
+    this.limit = limit;
+    this.onDrift = onDrift;
+  }
+
+  long limit() {
+    return limit;
+  }
+
+  /** Live and frozen buffers, of leaders and followers. */
+  long bufferBytes() {
+    return bufferBytes;
+  }
+
+  /** Parts that wait for their commit, or for their turn to be applied. */
+  long inFlightBytes() {
+    return inFlightBytes;
+  }
+
+  /** Buffers that only readers still hold. They have an allowance of their own. */
+  long pinnedBytes() {
+    return pinnedBytes;
+  }
+
+  long used() {
+    return bufferBytes + inFlightBytes;
+  }
+
+  void addBuffered(long bytes) {
+    bufferBytes += bytes;
+    driftBytes += Math.abs(bytes);
+    if (driftBytes > limit >> 6) {
+      driftBytes = 0;
+      onDrift.run();
+    }
+  }
+
+  void addInFlight(long bytes) {
+    inFlightBytes += bytes;
+  }
+
+  void addPinned(long bytes) {
+    pinnedBytes += bytes;
+  }
+
+  /** Buffers that are not on their way to files are kept below this. */
+  long flushLevel() {
+    return limit / 2;
+  }
+
+  long slowLevel() {
+    return limit * 6 / 10;
+  }
+
+  long closeLevel() {
+    return limit * 7 / 10;
+  }
+
+  long creditLevel() {
+    return limit * 9 / 10;
+  }
+
+  /** Followers cannot flush, so above this they ask their leaders to. */
+  long followerAskLevel() {
+    return limit * 35 / 100;
+  }
+
+  long followerStopLevel() {
+    return limit * 45 / 100;
+  }
+
+  /** A buffer this large is flushed at once, so a hot region flushes several in parallel. */
+  long chunkBytes() {
+    return limit / 8;
+  }
+
+  /** How much of the log one read asks for. */
+  int pageBytes() {
+    return Math.clamp(limit / 128, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+  }
+
+  boolean mayApply() {
+    return used() < limit;
+  }
+
+  /** False only while the log is slow and gateways have overrun their credit. */
+  boolean mayLog() {
+    return inFlightBytes < Math.max(limit / 2, MIN_IN_FLIGHT_BYTES);
+  }
+
+  boolean readersHoldTooMuch() {
+    return pinnedBytes > limit;
+  }
+}

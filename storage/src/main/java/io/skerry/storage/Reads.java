@@ -1,0 +1,153 @@
+package io.skerry.storage;
+
+import io.skerry.base.env.Loop;
+import io.skerry.logclient.Log;
+import io.skerry.query.node.RegionSource;
+import io.skerry.write.WriteMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a region may be read. A leader first has the log confirm its epoch, so that no later
+ * one can have acknowledged anything, and then waits until all that is committed is applied.
+ */
+final class Reads implements RegionSource {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private final Services services;
+  private final Regions regions;
+  private final Snapshots snapshots;
+
+  Reads(Services services, Regions regions, Snapshots snapshots) {
+    this.services = services;
+    this.regions = regions;
+    this.snapshots = snapshots;
+  }
+
+  @Override
+  public void pin(int[] ids, boolean followerWillDo, Consumer<List<Answer>> onDone) {
+    new Request(ids.length, onDone).start(ids, followerWillDo);
+  }
+
+  private final class Request {
+    private final int count;
+    private final Consumer<List<Answer>> onDone;
+    private final List<Answer> answers = new ArrayList<>();
+    private final List<Wanted> wanted = new ArrayList<>();
+    private final Loop.Timer deadline = services.loop().after(PATIENCE, this::giveUp);
+    private Log.@Nullable Call confirming;
+
+    Request(int count, Consumer<List<Answer>> onDone) {
+      this.count = count;
+      this.onDone = onDone;
+    }
+
+    void start(int[] ids, boolean followerWillDo) {
+      List<Wanted> led = new ArrayList<>();
+      List<Wanted> followed = new ArrayList<>();
+      for (int id : ids) {
+        Region region = regions.get(id);
+        if (region != null && region.role() instanceof Leader leader) {
+          led.add(new Wanted(this, region, leader, leader.intake().committed()));
+        } else if (region != null && followerWillDo && region.servesAsFollower()) {
+          followed.add(new Wanted(this, region, null, region.shownThrough()));
+        } else {
+          answers.add(notHere(id));
+        }
+      }
+      wanted.addAll(led);
+      wanted.addAll(followed);
+      if (wanted.isEmpty()) {
+        finish();
+      } else if (!led.isEmpty()) {
+        int[] ledIds = led.stream().mapToInt(one -> one.region.id()).toArray();
+        confirming = services.log().confirm(ledIds, epochs -> onConfirmed(led, epochs));
+      }
+      followed.forEach(Wanted::run);
+    }
+
+    private void onConfirmed(List<Wanted> led, long[] epochs) {
+      confirming = null;
+      for (int i = 0; i < epochs.length; i++) {
+        led.get(i).onConfirmed(epochs[i]);
+      }
+    }
+
+    void add(Answer answer) {
+      answers.add(answer);
+      if (answers.size() == count) {
+        finish();
+      }
+    }
+
+    private void giveUp() {
+      if (confirming != null) {
+        confirming.cancel();
+      }
+      wanted.forEach(Wanted::refuse);
+    }
+
+    private void finish() {
+      deadline.cancel();
+      onDone.accept(answers);
+    }
+  }
+
+  /** One region of a request, until it is answered. */
+  private final class Wanted implements Runnable {
+    private final Request request;
+    private final Region region;
+    private final @Nullable Leader leader;
+    private final long sequence;
+    private boolean answered;
+
+    Wanted(Request request, Region region, @Nullable Leader leader, long sequence) {
+      this.request = request;
+      this.region = region;
+      this.leader = leader;
+      this.sequence = sequence;
+    }
+
+    void onConfirmed(long epoch) {
+      if (leader != null && leader.epoch() == epoch) {
+        run();
+      } else {
+        region.checkEpoch();
+        refuse();
+      }
+    }
+
+    /** Once confirmed, any prefix of the log that reaches the sequence is a right answer. */
+    @Override
+    public void run() {
+      if (region.role() instanceof Role.Closed) {
+        refuse();
+      } else if (region.data().applied() < sequence) {
+        region.awaitChange(this);
+      } else if (!answered) {
+        answered = true;
+        request.add(new Pinned(region.id(), snapshots.take(region.data())));
+      }
+    }
+
+    void refuse() {
+      if (!answered) {
+        answered = true;
+        region.stopAwaiting(this);
+        request.add(notHere(region.id()));
+      }
+    }
+  }
+
+  private NotHere notHere(int region) {
+    return new NotHere(
+        region,
+        regions.redirection(region) instanceof WriteMessage.Leader leader
+            ? Optional.of(leader.address())
+            : Optional.empty());
+  }
+}

@@ -1,0 +1,375 @@
+package io.skerry.storage;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
+import io.skerry.control.wire.RegionOrder;
+import io.skerry.control.wire.RegionReport;
+import io.skerry.control.wire.RegionReport.Phase;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.Log;
+import io.skerry.logclient.RegionState;
+import io.skerry.write.WriteMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One region on one node: its data, and the changes of {@link Role} that orders and the log bring.
+ *
+ * <p>In a move the old leader does not step down. It takes writes until the target's claim fences
+ * it, so writes pause for about one commit, and not at all if the target dies before claiming.
+ */
+final class Region {
+  private static final Logger LOG = LoggerFactory.getLogger(Region.class);
+
+  /** A target that is still not level claims anyway: only reads wait for the rest. */
+  private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(5);
+
+  private final int id;
+  private final Services services;
+  private final Workers workers;
+  private final RegionData data;
+  private final Replayer replayer;
+  private final List<Runnable> waitingReads = new ArrayList<>();
+  private Role role = new Role.Following(false);
+  private RegionState known = RegionState.INITIAL;
+  private boolean described;
+  private boolean mayReplay = true;
+  private @Nullable ClaimBack claimBack;
+
+  /** The furthest that the data has been while level with the log; -1 if it never was. */
+  private long shownThrough = -1;
+
+  Region(int id, Services services, Workers workers) {
+    this.id = id;
+    this.services = services;
+    this.workers = workers;
+    data = new RegionData(id, services);
+    replayer = new Replayer(this, services, workers.replays());
+  }
+
+  int id() {
+    return id;
+  }
+
+  RegionData data() {
+    return data;
+  }
+
+  Role role() {
+    return role;
+  }
+
+  /** The leader, if this node leads the region and takes its writes. */
+  @Nullable Leader openLeader() {
+    return role instanceof Leader leader && leader.open() ? leader : null;
+  }
+
+  /** The latest that the log has told of the region. */
+  RegionState known() {
+    return known;
+  }
+
+  boolean described() {
+    return described;
+  }
+
+  /** How far a follower's data must be, so that its reads never go back; -1 until it is level. */
+  long shownThrough() {
+    return shownThrough;
+  }
+
+  boolean servesAsFollower() {
+    return shownThrough >= 0 && !role.equals(new Role.Following(false));
+  }
+
+  /** Asks the log who leads, since a read has found that it may not be this node. */
+  void checkEpoch() {
+    if (role instanceof Leader) {
+      services.log().describe(id, this::learn);
+    }
+  }
+
+  /** Whether the region has got to where its order put it. */
+  boolean settled() {
+    return switch (role) {
+      case Leader leader -> leader.open() && data.applied() >= leader.claimed().nextSequence() - 1;
+      case Role.Following(boolean ordered) -> !ordered || shownThrough >= 0 || !mayReplay;
+      case Role.CatchingUp _, Role.Claiming _, Role.Closed _ -> false;
+    };
+  }
+
+  void obey(RegionOrder order) {
+    cancelClaimBack();
+    switch (order) {
+      case RegionOrder.Lead lead -> lead(lead.epoch(), lead.from());
+      case RegionOrder.Follow _ -> {
+        become(new Role.Following(true));
+        report(shownThrough >= 0 ? Phase.FOLLOWING : Phase.CATCHING_UP, 0);
+      }
+      case RegionOrder.Drop _ -> {
+        replayer.close();
+        become(new Role.Closed());
+        data.dropBuffers();
+      }
+    }
+  }
+
+  void accept(Gateways.Session from, long part, boolean first, Slice entry) {
+    if (role instanceof Leader leader && leader.open()) {
+      leader.intake().accept(from, part, first, entry);
+    } else {
+      services.metrics().partsDropped.increment();
+      from.tell(redirection());
+    }
+  }
+
+  /** What to tell a gateway whose parts this node does not take. */
+  WriteMessage.Notice redirection() {
+    Address address = known.owner().address();
+    return known.epoch() == 0 || address.equals(services.context().self().address())
+        ? new WriteMessage.Wait(id)
+        : new WriteMessage.Leader(id, known.epoch(), known.owner().node(), address);
+  }
+
+  /** Takes in a committed state, however old. A later epoch deposes a leader. */
+  void learn(RegionState state) {
+    described = true;
+    known = RegionStates.latest(known, state);
+    if (role instanceof Leader leader && known.epoch() > leader.epoch()) {
+      LOG.info(
+          "region {}: epoch {} is fenced by epoch {} of {}",
+          id,
+          leader.epoch(),
+          known.epoch(),
+          known.owner().node());
+      services.metrics().fenced.increment();
+      become(new Role.Following(false));
+      workers.gateways().tellAll(redirection());
+      report(Phase.DEPOSED, known.epoch());
+      if (claimBack != null) {
+        claimBack.onDeposed(known);
+      }
+    }
+  }
+
+  /** A move's target is about to claim the epoch after this node's. */
+  void onTaking(Address target, long epoch) {
+    if (role instanceof Leader leader && epoch == leader.epoch() + 1 && claimBack == null) {
+      claimBack =
+          new ClaimBack(
+              id,
+              epoch,
+              target,
+              services.loop(),
+              workers.peers(),
+              () -> {
+                LOG.warn(
+                    "region {}: {} went silent with epoch {}; claiming back", id, target, epoch);
+                services.metrics().claimsBack.increment();
+                claimBack = null;
+                claim(epoch + 1, Optional.empty());
+              });
+    }
+  }
+
+  /** Another node says that it has won an epoch, so it is not silent. */
+  void onTook(RegionState state) {
+    if (claimBack != null && state.epoch() >= claimBack.epoch()) {
+      cancelClaimBack();
+    }
+    learn(state);
+  }
+
+  /** Runs {@code check} after the next change of role or progress in replay. */
+  void awaitChange(Runnable check) {
+    waitingReads.add(check);
+  }
+
+  void stopAwaiting(Runnable check) {
+    waitingReads.remove(check);
+  }
+
+  /** The checkpoint that the data should start from. A leader's later ones are its own work. */
+  Checkpoint wantedCheckpoint() {
+    return role instanceof Leader leader ? leader.claimed().checkpoint() : known.checkpoint();
+  }
+
+  /** The last entry known to be committed. */
+  long wantedSequence() {
+    return role instanceof Leader leader ? leader.intake().committed() : known.nextSequence() - 1;
+  }
+
+  boolean mayReplay() {
+    return mayReplay && services.memory().mayApply();
+  }
+
+  void allowReplay(boolean allowed) {
+    mayReplay = allowed;
+  }
+
+  void onManifest(Checkpoint checkpoint, Manifest manifest) {
+    boolean outdated = checkpoint.version() <= data.checkpoint().version();
+    if (!outdated && checkpoint.version() <= wantedCheckpoint().version()) {
+      data.install(checkpoint, manifest);
+      onReplayed();
+    }
+  }
+
+  void onReplayed() {
+    boolean level = described && data.applied() >= wantedSequence();
+    if (role instanceof Leader leader) {
+      openIfLoaded(leader);
+      leader.afterReplay();
+    } else if (level && role instanceof Role.CatchingUp catchingUp) {
+      claim(catchingUp.epoch(), Optional.of(catchingUp.from()));
+    } else if (level && shownThrough < 0 && role.equals(new Role.Following(true))) {
+      report(Phase.FOLLOWING, 0);
+    }
+    if (level || shownThrough >= 0) {
+      shownThrough = Math.max(shownThrough, data.applied());
+    }
+    wakeReads();
+  }
+
+  /** Replay waits for memory, which a follower can free only by becoming the leader. */
+  void onOutOfRoom() {
+    if (role instanceof Role.CatchingUp catchingUp) {
+      claim(catchingUp.epoch(), Optional.of(catchingUp.from()));
+    } else if (role instanceof Leader leader && data.frozen().isEmpty()) {
+      leader.flush();
+    }
+  }
+
+  private void lead(long epoch, Optional<Address> from) {
+    if (role instanceof Leader leader && leader.epoch() >= epoch) {
+      reportLeading(leader);
+    } else if (role instanceof Role.Claiming claiming && claiming.epoch() >= epoch) {
+      report(Phase.CATCHING_UP, 0);
+    } else if (from.isEmpty() || role instanceof Leader) {
+      report(Phase.CATCHING_UP, 0);
+      claim(epoch, from);
+    } else {
+      report(Phase.CATCHING_UP, 0);
+      var patience = services.loop().after(CATCH_UP_PATIENCE, () -> claim(epoch, from));
+      become(new Role.CatchingUp(epoch, from.get(), patience));
+      onReplayed();
+    }
+  }
+
+  private void claim(long epoch, Optional<Address> from) {
+    from.ifPresent(leader -> workers.peers().send(leader, new PeerMessage.Taking(id, epoch)));
+    Log.Call call = services.log().claim(id, epoch - 1, new WriterEvents(), this::onClaim);
+    become(new Role.Claiming(epoch, from, services.loop().nowNanos(), call));
+  }
+
+  private void onClaim(Log.ClaimResult result) {
+    Role.Claiming claim = (Role.Claiming) role;
+    switch (result) {
+      case Log.ClaimResult.Lost(RegionState state) -> {
+        LOG.info("region {}: lost the claim to epoch {}", id, claim.epoch());
+        learn(state);
+        become(new Role.Following(false));
+        report(Phase.DEPOSED, known.epoch());
+      }
+      case Log.ClaimResult.Won won -> {
+        services.metrics().claims.increment();
+        Leader leader = new Leader(id, data, claim, won, services, workers);
+        cancelClaimBack();
+        become(leader);
+        report(Phase.OPENING, leader.epoch());
+        learn(won.state());
+        onReplayed();
+      }
+    }
+  }
+
+  private void openIfLoaded(Leader leader) {
+    if (leader.open() || data.checkpoint().version() < leader.claimed().checkpoint().version()) {
+      return;
+    }
+    leader.open(services.loop().nowNanos());
+    LOG.info(
+        "region {}: leading at epoch {} with {} entries to replay",
+        id,
+        leader.epoch(),
+        wantedSequence() - data.applied());
+    services.metrics().takeOver.recordNanos(leader.pauseNanos());
+    var self = services.context().self();
+    workers
+        .gateways()
+        .tellAll(new WriteMessage.Leader(id, leader.epoch(), self.id(), self.address()));
+    var took = new PeerMessage.Took(id, leader.claimed());
+    leader.claim().from().ifPresent(old -> workers.peers().send(old, took));
+    reportLeading(leader);
+  }
+
+  private void become(Role next) {
+    Role last = role;
+    role = next;
+    last.end();
+    if (last instanceof Leader leader) {
+      leader.intake().close(redirection());
+      shownThrough = Math.max(shownThrough, shownThrough < 0 ? -1 : data.applied());
+    }
+    mayReplay |= !(next instanceof Role.Following);
+    replayer.restart();
+    wakeReads();
+  }
+
+  private void wakeReads() {
+    if (!waitingReads.isEmpty()) {
+      List<Runnable> woken = List.copyOf(waitingReads);
+      waitingReads.clear();
+      woken.forEach(Runnable::run);
+    }
+  }
+
+  private void cancelClaimBack() {
+    if (claimBack != null) {
+      claimBack.cancel();
+      claimBack = null;
+    }
+  }
+
+  private void reportLeading(Leader leader) {
+    workers
+        .controller()
+        .accept(
+            leader.open()
+                ? RegionReport.leading(id, leader.epoch(), leader.pauseNanos() / 1_000)
+                : RegionReport.of(id, Phase.OPENING, leader.epoch()));
+  }
+
+  private void report(Phase phase, long epoch) {
+    workers.controller().accept(RegionReport.of(id, phase, epoch));
+  }
+
+  /** A writer is closed when its role ends, so these come only while the role is its leader. */
+  private final class WriterEvents implements Log.WriterListener {
+    @Override
+    public void onCommitted(long sequence) {
+      Intake intake = ((Leader) role).intake();
+      intake.onCommitted(sequence);
+      if (intake.behind()) {
+        replayer.proceed();
+      }
+    }
+
+    @Override
+    public void onFenced(RegionState state) {
+      learn(state);
+    }
+
+    @Override
+    public void onFlushWanted() {
+      if (data.frozen().isEmpty()) {
+        ((Leader) role).flushThrough(Long.MAX_VALUE);
+      }
+    }
+  }
+}

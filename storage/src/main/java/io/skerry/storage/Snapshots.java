@@ -1,0 +1,60 @@
+package io.skerry.storage;
+
+import io.skerry.series.SeriesSnapshot;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The snapshots that readers hold. Buffers that they keep alive after a flush do not count against
+ * writers; once those pass an allowance of their own, the oldest readers are ended.
+ */
+final class Snapshots {
+  private record Held(RevocableSnapshot snapshot, List<Buffer> buffers) {}
+
+  private final Services services;
+  private final Map<Long, Held> held = new LinkedHashMap<>();
+  private long nextId;
+
+  Snapshots(Services services) {
+    this.services = services;
+  }
+
+  /** The region as it is now. The snapshot is to be closed on the loop. */
+  SeriesSnapshot take(RegionData data) {
+    List<Buffer> buffers = data.buffers();
+    SeriesSnapshot view =
+        services
+            .files()
+            .view(
+                data.manifest().files(),
+                buffers.stream().map(Buffer::snapshot).toList(),
+                services.retainFromNanos(),
+                () -> {});
+    long id = nextId++;
+    RevocableSnapshot snapshot = new RevocableSnapshot(view, () -> release(id));
+    buffers.forEach(Buffer::pin);
+    held.put(id, new Held(snapshot, buffers));
+    return snapshot;
+  }
+
+  void revokeExcess() {
+    if (!services.memory().readersHoldTooMuch()) {
+      return;
+    }
+    for (Held oldest : List.copyOf(held.values())) {
+      if (services.memory().readersHoldTooMuch()
+          && oldest.buffers.stream().anyMatch(Buffer::dropped)) {
+        services.metrics().readsRevoked.increment();
+        oldest.snapshot.close();
+      }
+    }
+  }
+
+  private void release(long id) {
+    Held released = held.remove(id);
+    if (released != null) {
+      released.buffers.forEach(Buffer::unpin);
+    }
+  }
+}

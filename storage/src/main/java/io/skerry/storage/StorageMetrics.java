@@ -1,0 +1,94 @@
+package io.skerry.storage;
+
+import io.skerry.base.env.Metrics;
+import io.skerry.base.env.Metrics.Counter;
+import io.skerry.base.env.Metrics.Durations;
+import io.skerry.base.env.Metrics.Gauge;
+
+/** What a storage node tells its operators. */
+final class StorageMetrics {
+  final Counter parts;
+  final Counter partBytes;
+  final Counter partsDropped;
+  final Counter repeatsSkipped;
+  final Counter entriesDeferred;
+  final Counter replayedBytes;
+  final Counter claims;
+  final Counter claimsBack;
+  final Counter fenced;
+  final Counter flushes;
+  final Counter flushedBytes;
+  final Counter compactions;
+  final Counter compactedBytes;
+  final Counter storeFailures;
+  final Counter objectsDeleted;
+  final Counter readsRevoked;
+  final Gauge leading;
+  final Gauge following;
+  final Gauge replaying;
+  final Gauge slowed;
+  final Gauge closed;
+  final Gauge files;
+  final Gauge fileBytes;
+  final Gauge limitBytes;
+  final Gauge liveBytes;
+  final Gauge frozenBytes;
+  final Gauge followerBytes;
+  final Gauge inFlightBytes;
+  final Gauge pinnedBytes;
+  final Durations takeOver;
+  final Durations flushTime;
+
+  private final Metrics metrics;
+
+  StorageMetrics(Metrics metrics) {
+    this.metrics = metrics;
+    parts = counter("parts", "Parts appended to the log");
+    partBytes = counter("part_bytes", "Bytes appended to the log");
+    partsDropped = counter("parts_dropped", "Parts that their gateway must send again");
+    repeatsSkipped = counter("repeats_skipped", "Log entries that repeated an applied part");
+    entriesDeferred = counter("entries_deferred", "Parts acknowledged before they were applied");
+    replayedBytes = counter("replayed_bytes", "Bytes read back from the log");
+    claims = counter("claims", "Epochs won");
+    claimsBack = counter("claims_back", "Claims made because a move's target went silent");
+    fenced = counter("fenced", "Epochs lost to a later claim");
+    flushes = counter("flushes", "Buffers written to files");
+    flushedBytes = counter("flushed_bytes", "Bytes of files written by flushes");
+    compactions = counter("compactions", "Compactions finished");
+    compactedBytes = counter("compacted_bytes", "Bytes of files written by compactions");
+    storeFailures = counter("store_failures", "Jobs that failed on the object store");
+    objectsDeleted = counter("objects_deleted", "Files and manifests deleted");
+    readsRevoked = counter("reads_revoked", "Reads ended for holding too much flushed memory");
+    leading = regions("leading");
+    following = regions("following");
+    replaying = regions("replaying");
+    slowed = regions("slowed");
+    closed = regions("closed");
+    files = metrics.gauge("skerry_storage_files", "Files of the regions led");
+    fileBytes = metrics.gauge("skerry_storage_file_bytes", "Size of the regions' files");
+    limitBytes = metrics.gauge("skerry_storage_memory_limit_bytes", "The write buffer budget");
+    liveBytes = memory("live");
+    frozenBytes = memory("frozen");
+    followerBytes = memory("follower");
+    inFlightBytes = memory("in_flight");
+    pinnedBytes = memory("pinned");
+    takeOver = metrics.durations("skerry_storage_take_over_seconds", "From claim to taking writes");
+    flushTime = metrics.durations("skerry_storage_flush_seconds", "Writing one buffer to a file");
+  }
+
+  private Counter counter(String name, String help) {
+    return metrics.counter("skerry_storage_" + name + "_total", help);
+  }
+
+  private Gauge regions(String state) {
+    return metrics.gauge(
+        "skerry_storage_regions",
+        "Regions by state; replaying, slowed and closed ones are also leading",
+        "state",
+        state);
+  }
+
+  private Gauge memory(String use) {
+    return metrics.gauge("skerry_storage_memory_bytes", "Write memory by use", "use", use);
+  }
+}

@@ -1,0 +1,138 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.logclient.LogMessage;
+import io.skerry.series.SeriesSnapshot;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class FilesTest {
+  /** Flushes until one flush starts a compaction. */
+  private static int flushesUntilCompaction() {
+    Rig rig = new Rig(0, 1);
+    int flushes = 0;
+    for (; rig.metric("s1", "compactions_total") == 0; flushes++) {
+      assertThat(flushes).isLessThan(50);
+      rig.write(0, 2, 0);
+      rig.flush(0);
+      rig.runMillis(50);
+    }
+    return flushes;
+  }
+
+  private static Rig aboutToCompact(long seed, int flushes) {
+    Rig rig = new Rig(seed, 1);
+    for (int i = 0; i < flushes; i++) {
+      rig.write(0, 2, 0);
+      rig.flush(0);
+    }
+    return rig;
+  }
+
+  private static void awaitClean(Rig rig) {
+    rig.world.await(
+        "the store to hold only what is listed",
+        Duration.ofSeconds(60),
+        () -> {
+          assertThat(rig.storedObjects(0)).containsAll(rig.listedObjects(0));
+          return Set.copyOf(rig.storedObjects(0)).equals(Set.copyOf(rig.listedObjects(0)));
+        });
+  }
+
+  @Test
+  void aLeaderDeposedAtEachStepOfACompactionLeavesEveryListedFileAndNoOther() {
+    int flushes = flushesUntilCompaction();
+    for (int micros = 0; micros < 4_000; micros += 200) {
+      Rig rig = aboutToCompact(micros, flushes);
+      rig.world.runFor(Duration.ofNanos(micros * 1_000L));
+      rig.host("s1").pause();
+      rig.lead("s2", 0);
+      rig.write(0, 2, 0);
+      rig.host("s1").resume();
+      rig.runMillis(8_000);
+      awaitClean(rig);
+      rig.assertWhole(0);
+    }
+  }
+
+  @Test
+  void aCommitWhoseReplyIsLostKeepsItsFiles() {
+    Rig rig = aboutToCompact(1, flushesUntilCompaction());
+    long version = rig.log.state(0).checkpoint().version();
+    rig.await("the compaction's commit", () -> rig.metric("s1", "compactions_total") == 1);
+    rig.world
+        .network()
+        .addFilter((_, to, message) -> !(to.equals("s1") && message instanceof LogMessage.State));
+    rig.await("the checkpoint", () -> rig.log.state(0).checkpoint().version() > version);
+    rig.move(0, "s2");
+    rig.runMillis(8_000);
+    awaitClean(rig);
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void aSlowScanThroughACompactionAndItsCleanUpIsRightOrFails() {
+    Rig rig = aboutToCompact(2, flushesUntilCompaction() - 1);
+    long written = rig.sender.written(0);
+    SeriesSnapshot inTime = rig.pin("s1", 0, false).orElseThrow();
+    SeriesSnapshot late = rig.pin("s1", 0, false).orElseThrow();
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    rig.runMillis(1_000);
+    assertThat(rig.metric("s1", "compactions_total")).isPositive();
+    assertThat(Content.parts(inTime, rig.sender)).isEqualTo(written);
+    awaitClean(rig);
+    try {
+      assertThat(Content.parts(late, rig.sender)).isEqualTo(written);
+    } catch (RuntimeException e) {
+      assertThat(e).hasMessageContaining(ObjectKeys.prefix(0));
+    }
+  }
+
+  @Test
+  void aFailedUploadIsFollowedByNoCheckpointAndLeavesNoOrphan() {
+    for (String kind : new String[] {".data", ".manifest"}) {
+      Rig rig = new Rig(3, 1);
+      rig.world.store().failPuts(key -> key.endsWith(kind));
+      rig.write(0, 5, 0);
+      rig.askToFlush(0);
+      rig.runMillis(10_000);
+      assertThat(rig.metric("s1", "store_failures_total")).isGreaterThan(5);
+      assertThat(rig.log.state(0).checkpoint().version()).isZero();
+      rig.world.store().failPuts(_ -> false);
+      rig.await("the checkpoint", () -> rig.log.state(0).checkpoint().sequence() == 5);
+      rig.runMillis(4_000);
+      awaitClean(rig);
+      rig.assertWhole(0);
+    }
+  }
+
+  @Test
+  void powerLossAtEachCallOfAFlushIsFollowedByNoCheckpoint() {
+    for (int call = 1; call <= 2; call++) {
+      Rig rig = new Rig(4, 1);
+      rig.write(0, 5, 0);
+      rig.host("s1").losePowerAtCall(call);
+      rig.askToFlush(0);
+      rig.await("the power loss", () -> !rig.host("s1").running());
+      assertThat(rig.log.state(0).checkpoint().version()).isZero();
+      rig.start("s1");
+      rig.lead("s1", 0);
+      rig.assertWhole(0);
+      awaitClean(rig);
+    }
+  }
+
+  @Test
+  void retentionDropsExpiredFiles() {
+    Rig rig = new Rig(5, 1, StorageSettings.tiny().withRetention(Duration.ofDays(1)));
+    rig.write(0, 5, 0);
+    assertThat(rig.read("s1", 0, false)).as("points from 1970").contains(0L);
+    rig.flush(0);
+    rig.await("the file to go", () -> rig.manifest(0).files().isEmpty());
+    awaitClean(rig);
+    assertThat(rig.storedObjects(0)).hasSize(1);
+  }
+}

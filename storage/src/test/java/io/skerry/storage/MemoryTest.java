@@ -1,0 +1,128 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.series.SeriesSnapshot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MemoryTest {
+  private static final long BUDGET = 1 << 20;
+  private static final StorageSettings SETTINGS =
+      StorageSettings.tiny().withWriteBufferBytes(BUDGET).withFlushAge(Duration.ofHours(1));
+
+  @Test
+  void fairSharesLeaveSmallRegionsAlone() {
+    assertThat(FairShares.level(new long[] {10, 70, 20}, 100)).isEqualTo(Long.MAX_VALUE);
+    assertThat(FairShares.level(new long[] {10, 90, 20}, 100)).isEqualTo(70);
+    assertThat(FairShares.level(new long[] {10, 90, 80}, 100)).isEqualTo(45);
+  }
+
+  @Test
+  void whenFlushesFailCreditEndsAndReturnsWithNoNewTraffic() {
+    Rig rig = new Rig(1, 8, SETTINGS);
+    rig.world.store().setErrorChance(1);
+    int[] offers = {0, 0};
+    rig.keepWriting(2, () -> offers[1] += rig.sender.offer(offers[0]++ % 8, 3_000) ? 0 : 1);
+    rig.runMillis(5_000);
+    rig.stopWriting();
+    assertThat(offers[1]).as("refusals").isGreaterThan(1_000);
+    assertThat(rig.memory("s1").used()).isBetween(BUDGET * 8 / 10, BUDGET);
+    assertThat(rig.sender.longestWait(0)).isLessThan(Duration.ofMillis(20));
+    rig.assertWhole(0);
+
+    rig.world.store().setErrorChance(0);
+    rig.await("room", () -> rig.memory("s1").used() <= BUDGET / 2);
+    rig.runMillis(2_000);
+    boolean[] admitted = {false};
+    rig.host("g1").post(() -> admitted[0] = rig.sender.offer(0, 3_000));
+    rig.stopWriting();
+    assertThat(admitted[0]).isTrue();
+  }
+
+  @Test
+  void whatWasAdmittedIsAcknowledgedThoughMemoryIsFullAndIsReadOnceThereIsRoom() {
+    Rig rig = new Rig(2, 1, SETTINGS);
+    rig.world.store().setErrorChance(1);
+    rig.write(0, 300, 10_000);
+    assertThat(rig.metric("s1", "entries_deferred_total")).isGreaterThan(150);
+    assertThat(rig.memory("s1").used()).isLessThan(BUDGET * 11 / 10);
+    assertThat(rig.read("s1", 0, false)).as("no answer, rather than a short one").isEmpty();
+    rig.world.store().setErrorChance(0);
+    rig.runMillis(5_000);
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void aHotRegionThatCannotFlushIsSlowedThenClosedAlone() {
+    Rig rig = new Rig(3, 10, SETTINGS);
+    rig.world.store().failPuts(key -> key.startsWith(ObjectKeys.prefix(0)));
+    int[] steps = {0};
+    int[] coldRefused = {0};
+    List<String> phases = new ArrayList<>(List.of("open"));
+    rig.keepWriting(
+        4,
+        () -> {
+          coldRefused[0] += rig.sender.offer(1 + steps[0]++ % 9, 2_000) ? 0 : 1;
+          String phase =
+              rig.sender.offer(0, 9_000) ? "open" : rig.sender.offer(0, 2_000) ? "slow" : "closed";
+          if (!phases.contains(phase)) {
+            phases.add(phase);
+          }
+        });
+    rig.runMillis(8_000);
+    rig.stopWriting();
+    assertThat(phases).containsExactly("open", "slow", "closed");
+    assertThat(coldRefused[0]).isZero();
+    assertThat(rig.metric("s1", "flushes_total")).isGreaterThan(20);
+    rig.assertWhole(0);
+    rig.assertWhole(5);
+  }
+
+  @Test
+  void slowReadersNeverStallWritersAndTheOldestAreEnded() {
+    Rig rig = new Rig(4, 1, SETTINGS);
+    int[] refused = {0};
+    rig.keepWriting(4, () -> refused[0] += rig.sender.offer(0, 4_000) ? 0 : 1);
+    List<SeriesSnapshot> readers = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      rig.runMillis(60);
+      readers.add(rig.pin("s1", 0, false).orElseThrow());
+      assertThat(rig.memory("s1").pinnedBytes()).isLessThan(BUDGET * 5 / 4);
+    }
+    rig.stopWriting();
+    assertThat(refused[0]).isZero();
+    assertThatThrownBy(() -> Content.parts(readers.getFirst(), rig.sender))
+        .hasMessageContaining("the read was ended");
+    assertThat(Content.parts(readers.getLast(), rig.sender)).isGreaterThan(500);
+    readers.forEach(SeriesSnapshot::close);
+    assertThat(rig.memory("s1").pinnedBytes()).isZero();
+  }
+
+  @Test
+  void theLogCanAskForAFlushOrCloseARegion() {
+    Rig rig = new Rig(5, 1, SETTINGS);
+    rig.write(0, 3, 0);
+    rig.host("l1").post(() -> rig.log.askToFlush(0));
+    rig.await("the checkpoint", () -> rig.log.state(0).checkpoint().sequence() == 3);
+
+    rig.host("l1").post(() -> rig.log.reportPressure(0));
+    List<Boolean> admitted = new ArrayList<>();
+    rig.keepWriting(50, () -> admitted.add(rig.sender.offer(0, 0)));
+    rig.runMillis(3_000);
+    assertThat(admitted).contains(false).endsWith(true);
+  }
+
+  @Test
+  void oldEntriesAreFlushedWithoutPressure() {
+    Rig rig = new Rig(6, 1, SETTINGS.withFlushAge(Duration.ofSeconds(10)));
+    rig.write(0, 1, 0);
+    rig.runMillis(9_000);
+    assertThat(rig.log.state(0).checkpoint().sequence()).isZero();
+    rig.runMillis(3_000);
+    assertThat(rig.log.state(0).checkpoint().sequence()).isEqualTo(1);
+  }
+}

@@ -1,0 +1,145 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.control.wire.RegionOrder;
+import io.skerry.logclient.LogMessage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class MoveTest {
+  @Test
+  void backAndForthWithFlushesLosesNothingAndPausesBriefly() {
+    Rig rig = new Rig(1, 1);
+    rig.keepWriting(2, () -> rig.sender.write(0));
+    for (int move = 0; move < 40; move++) {
+      rig.runMillis(30);
+      if (move % 3 == 0) {
+        rig.askToFlush(0);
+        rig.runMillis(move % 5);
+      }
+      rig.move(0, move % 2 == 0 ? "s2" : "s1");
+    }
+    rig.stopWriting();
+    rig.assertWhole(0);
+    assertThat(rig.log.state(0).checkpoint().version()).isGreaterThan(5);
+    assertThat(rig.sender.longestWait(0)).isLessThan(Duration.ofMillis(70));
+    assertThat(rig.memory("s2").used()).isZero();
+  }
+
+  @Test
+  void catchUpOnASilentTrimmedTopicEndsAtOnce() {
+    Rig rig = new Rig(2, 1);
+    rig.write(0, 10, 0);
+    rig.flush(0);
+    rig.order("s2", rig.takeOver(0));
+    rig.world.await("the move", Duration.ofMillis(200), () -> rig.leads("s2", 0));
+    assertThat(rig.metric("s2", "replayed_bytes_total")).isZero();
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void repeatedAndRivalOrdersGiveOneLeaderAndOneReplay() {
+    for (long seed = 0; seed < 20; seed++) {
+      Rig rig = new Rig(seed, 1);
+      rig.write(0, 20, 0);
+      RegionOrder.Lead order = rig.takeOver(0);
+      for (String id : List.of("s2", "s3", "s2", "s3")) {
+        rig.order(id, new RegionOrder.Follow(0));
+        rig.order(id, order);
+        rig.order(id, order);
+        rig.runMillis(seed % 3);
+      }
+      rig.runMillis(300);
+      if (!rig.leads(rig.owner(0), 0)) {
+        // The winner was told to follow after it had won; an epoch is never taken up twice.
+        rig.lead(rig.owner(0), 0);
+      }
+      String winner = rig.owner(0);
+      assertThat(List.of("s1", "s2", "s3")).filteredOn(id -> rig.leads(id, 0)).hasSize(1);
+      assertThat(rig.metric(winner, "replayed_bytes_total"))
+          .isEqualTo(rig.metric("s1", "part_bytes_total"));
+      rig.assertWhole(0);
+    }
+  }
+
+  @Test
+  void aTargetThatDiesBeforeItsClaimPausesNothing() {
+    Rig rig = new Rig(3, 1);
+    rig.world.network().addFilter((_, _, message) -> !(message instanceof LogMessage.Claim));
+    rig.keepWriting(2, () -> rig.sender.write(0));
+    rig.order("s2", rig.takeOver(0));
+    rig.runMillis(200);
+    rig.host("s2").losePower();
+    rig.runMillis(2_000);
+    rig.stopWriting();
+    assertThat(rig.log.state(0).epoch()).isEqualTo(1);
+    assertThat(rig.sender.longestWait(0)).isLessThan(Duration.ofMillis(20));
+  }
+
+  @Test
+  void theOldLeaderClaimsBackFromATargetThatFreezesAsItsClaimLands() {
+    Rig rig = new Rig(4, 1);
+    rig.keepWriting(2, () -> rig.sender.write(0));
+    rig.runMillis(50);
+    rig.order("s2", rig.takeOver(0));
+    rig.await("the claim", () -> rig.owner(0).equals("s2"));
+    rig.host("s2").pause();
+    rig.runMillis(3_000);
+    assertThat(rig.leads("s1", 0)).isTrue();
+    rig.host("s2").resume();
+    rig.runMillis(3_000);
+    rig.stopWriting();
+    assertThat(rig.log.state(0).epoch()).isEqualTo(3);
+    assertThat(rig.sender.longestWait(0)).isLessThan(Duration.ofMillis(1_200));
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void aLiveTargetIsNotClaimedFromThoughItsFirstWordIsLost() {
+    Rig rig = new Rig(5, 1);
+    int[] seen = {0};
+    rig.world
+        .network()
+        .addFilter((_, _, message) -> !(message instanceof PeerMessage.Took) || seen[0]++ > 0);
+    rig.keepWriting(2, () -> rig.sender.write(0));
+    rig.order("s2", rig.takeOver(0));
+    rig.runMillis(3_000);
+    assertThat(rig.leads("s2", 0)).isTrue();
+    assertThat(seen[0]).isEqualTo(2);
+  }
+
+  @Test
+  void aWokenLeaderIsRefusedItsAppendCheckpointAndRead() {
+    Rig rig = new Rig(6, 1);
+    rig.write(0, 5, 0);
+    rig.host("s1").pause();
+    rig.askToFlush(0);
+    rig.host("g1").post(() -> rig.sender.write(0));
+    rig.runMillis(10);
+    rig.lead("s2", 0);
+    rig.await("the new leader's acknowledgement", rig.sender::idle);
+    rig.write(0, 5, 0);
+    rig.flush(0);
+    var checkpoint = rig.log.state(0).checkpoint();
+
+    rig.host("s1").resume();
+    assertThat(rig.read("s1", 0, false)).isEmpty();
+    rig.runMillis(10_000);
+    assertThat(rig.log.fencedRecords()).isPositive();
+    assertThat(rig.log.state(0).checkpoint()).isEqualTo(checkpoint);
+    assertThat(rig.log.entries(0)).hasSize(11);
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void aLateOrderDeposesNobody() {
+    Rig rig = new Rig(7, 1);
+    rig.lead("s2", 0);
+    rig.order("s3", new RegionOrder.Lead(0, 2, Optional.empty()));
+    rig.runMillis(3_000);
+    assertThat(rig.leads("s2", 0)).isTrue();
+  }
+}

@@ -1,0 +1,138 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.control.wire.RegionOrder;
+import io.skerry.logclient.LogMessage;
+import io.skerry.testkit.SimNetwork;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplayTest {
+  private static final long BUDGET = StorageSettings.tiny().writeBufferBytes();
+
+  @Test
+  void aCrashAtEachStepOfAFlushAppliesEachEntryOnce() {
+    boolean flushed = false;
+    for (int micros = 0; !flushed; micros += 40) {
+      Rig rig = new Rig(1, 1);
+      rig.write(0, 5, 0);
+      rig.flush(0);
+      rig.write(0, 5, 0);
+      rig.askToFlush(0);
+      rig.world.runFor(Duration.ofNanos(micros * 1_000L));
+      flushed = rig.node("s1").regions().get(0).data().checkpoint().version() == 2;
+      rig.host("s1").losePower();
+      rig.lead("s2", 0);
+      rig.write(0, 2, 0);
+      rig.assertWhole(0);
+    }
+  }
+
+  @Test
+  void aBacklogOfManyBudgetsOpensWithinTheBudgetAndTakesWritesAtOnce() {
+    Rig rig = new Rig(2, 2);
+    rig.world.store().failPuts(_ -> true);
+    int huge = (int) BUDGET / 8;
+    for (int i = 0; i < 25; i++) {
+      for (int region = 0; region < 2; region++) {
+        rig.write(region, 1, huge);
+        rig.write(region, 8, 0);
+      }
+    }
+    assertThat(rig.metric("s1", "part_bytes_total")).isGreaterThan(6.0 * BUDGET);
+    assertThat(rig.memory("s1").used()).isLessThan(BUDGET + 3L * huge);
+    rig.host("s1").losePower();
+    rig.world.store().failPuts(_ -> false);
+    rig.world.setSlowJobChance(0.3);
+
+    rig.lead("s2", 0);
+    rig.lead("s2", 1);
+    rig.write(0, 1, 0);
+    RegionData data = rig.node("s2").regions().get(0).data();
+    assertThat(data.applied()).as("entries applied at the first acknowledgement").isLessThan(200);
+    rig.await(
+        "the replay",
+        () -> {
+          assertThat(rig.memory("s2").used()).isLessThan(BUDGET + 3L * huge);
+          return rig.node("s2").regions().all().stream().allMatch(Region::settled);
+        });
+    rig.assertWhole(0);
+    rig.assertWhole(1);
+  }
+
+  @Test
+  void aReadAfterEachAcknowledgementSeesItThoughTheTargetsReplayIsLate() {
+    Rig rig = new Rig(3, 1);
+    rig.world
+        .network()
+        .addFilter((_, _, m) -> !(m instanceof LogMessage.Entries) || rig.world.chance(0.5));
+    for (int round = 0; round < 30; round++) {
+      rig.write(0, 3, 0);
+      String next = round % 2 == 0 ? "s2" : "s1";
+      String last = rig.owner(0);
+      rig.lead(next, 0);
+      rig.write(0, 1, 0);
+      assertThat(rig.read(last, 0, false)).isEmpty();
+      rig.order(last, new RegionOrder.Drop(0));
+      rig.await("an answer", () -> rig.node(next).regions().get(0) != null);
+      var seen = rig.read(next, 0, false);
+      while (seen.isEmpty()) {
+        seen = rig.read(next, 0, false);
+      }
+      assertThat(seen).contains(rig.sender.written(0));
+    }
+  }
+
+  @Test
+  void aFollowerShowsAGrowingPrefixThroughFlushesMovesAndTrims() {
+    for (long seed = 0; seed < 5; seed++) {
+      Rig rig = new Rig(seed, 1);
+      rig.order("s3", new RegionOrder.Follow(0));
+      rig.runMillis(200);
+      rig.world.network().setFaults(new SimNetwork.Faults(0.01, 0.05, 0.05, 30));
+      rig.keepWriting(10, () -> rig.sender.write(0, 500));
+      long shown = 0;
+      for (int round = 0; round < 60; round++) {
+        rig.runMillis(40);
+        if (round % 20 == 5) {
+          rig.move(0, rig.owner(0).equals("s1") ? "s2" : "s1");
+        } else if (round % 20 == 15) {
+          rig.host("s3").pause();
+          rig.runMillis(100);
+          rig.flush(0);
+          rig.host("s3").resume();
+        }
+        long now = rig.read("s3", 0, true).orElse(shown);
+        assertThat(now).isGreaterThanOrEqualTo(shown);
+        shown = now;
+      }
+      rig.stopWriting();
+      rig.runMillis(3_000);
+      assertThat(rig.read("s3", 0, true)).contains(rig.sender.written(0));
+      assertThat(rig.read("s3", 0, false)).isEmpty();
+    }
+  }
+
+  @Test
+  void aFollowerThatIsShortOfMemoryHasItsLeadersFlush() {
+    Rig rig = new Rig(4, 8, StorageSettings.tiny().withFlushAge(Duration.ofHours(1)));
+    for (int region = 0; region < 8; region++) {
+      rig.order("s3", new RegionOrder.Follow(region));
+      if (region % 2 == 0) {
+        rig.move(region, "s2");
+      }
+    }
+    for (int round = 0; round < 20; round++) {
+      for (int region = 0; region < 8; region++) {
+        rig.write(region, 1, 1_000);
+      }
+    }
+    rig.runMillis(5_000);
+    assertThat(rig.memory("s3").used()).isLessThan(BUDGET / 2);
+    for (int region : List.of(0, 3, 7)) {
+      assertThat(rig.read("s3", region, true)).contains(20L);
+    }
+  }
+}

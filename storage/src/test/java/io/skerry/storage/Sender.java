@@ -1,0 +1,179 @@
+package io.skerry.storage;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.write.DoneRecords;
+import io.skerry.write.PartRecords;
+import io.skerry.write.Room;
+import io.skerry.write.WriteMessage;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A plain gateway. Its nth part for a region holds point n of two series and corrects a third to n,
+ * so a region's content shows which parts it has, whether each is whole, and which came last.
+ */
+final class Sender {
+  private static final class Stream {
+    final TreeMap<Long, Slice> held = new TreeMap<>();
+    Address leader = new Address("s1", 1);
+    long epoch;
+    long written;
+    long acknowledged;
+    long waitingSinceNanos;
+    long longestWaitNanos;
+  }
+
+  private final NodeContext context;
+  private final long generation;
+  private final Network.Channel<WriteMessage> channel;
+  private final Map<Integer, Stream> streams = new TreeMap<>();
+  private final Map<Address, Room> rooms = new HashMap<>();
+  private boolean superseded;
+
+  Sender(NodeContext context, long generation) {
+    this.context = context;
+    this.generation = generation;
+    channel = context.network().open(WriteMessage.PROTOCOL, this::receive);
+    context.loop().every(Duration.ofMillis(50), () -> streams.keySet().forEach(this::sendAgain));
+  }
+
+  /** The label value of this sender's series. */
+  String name() {
+    return "g" + generation;
+  }
+
+  void write(int region) {
+    write(region, 0);
+  }
+
+  /** Writes a part whether or not there is room, with a string of this size to pad it. */
+  void write(int region, int padding) {
+    Stream stream = stream(region);
+    long part = ++stream.written;
+    Map<String, String> labels = Map.of("by", name());
+    BatchBuilder batch = new BatchBuilder().point("left", labels, part, part);
+    if (padding > 0) {
+      batch.point("padding", labels, part, "x".repeat(padding));
+    }
+    batch.point("right", labels, part, part).point("last", labels, 0, part);
+    if (stream.held.isEmpty()) {
+      stream.waitingSinceNanos = context.loop().nowNanos();
+    }
+    stream.held.put(part, batch.build());
+    send(region, stream, Map.of(part, stream.held.get(part)));
+  }
+
+  /** Writes a part if the node's room admits it, and says whether it did. */
+  boolean offer(int region, int padding) {
+    Address leader = stream(region).leader;
+    Room room = rooms.getOrDefault(leader, Room.INITIAL);
+    long held =
+        streams.values().stream()
+            .filter(stream -> stream.leader.equals(leader))
+            .flatMap(stream -> stream.held.values().stream())
+            .mapToLong(Slice::length)
+            .sum();
+    boolean limited =
+        room.limits().stream()
+            .anyMatch(limit -> limit.region() == region && limit.maxBatchBytes() <= padding);
+    if (limited || held >= room.creditBytes()) {
+      channel.send(leader, new WriteMessage.Parts(0, generation, Slice.EMPTY));
+      return false;
+    }
+    write(region, padding);
+    return true;
+  }
+
+  /** Takes a route, as from the controller. */
+  void route(int region, long epoch, Address leader) {
+    Stream stream = stream(region);
+    if (epoch > stream.epoch) {
+      stream.epoch = epoch;
+      stream.leader = leader;
+      sendAgain(region);
+    }
+  }
+
+  long written(int region) {
+    return stream(region).written;
+  }
+
+  long acknowledged(int region) {
+    return stream(region).acknowledged;
+  }
+
+  boolean idle() {
+    return streams.values().stream().allMatch(stream -> stream.held.isEmpty());
+  }
+
+  /** The longest that the region held parts without an acknowledgement. */
+  Duration longestWait(int region) {
+    return Duration.ofNanos(stream(region).longestWaitNanos);
+  }
+
+  boolean superseded() {
+    return superseded;
+  }
+
+  private Stream stream(int region) {
+    return streams.computeIfAbsent(region, _ -> new Stream());
+  }
+
+  private void sendAgain(int region) {
+    Stream stream = stream(region);
+    if (!stream.held.isEmpty()) {
+      send(region, stream, stream.held);
+    }
+  }
+
+  private void send(int region, Stream stream, Map<Long, Slice> parts) {
+    ByteWriter out = new ByteWriter();
+    parts.forEach(
+        (part, batch) ->
+            PartRecords.write(
+                out,
+                region,
+                part.equals(stream.held.firstKey()),
+                0,
+                generation,
+                part,
+                batch.array(),
+                batch.offset(),
+                batch.length()));
+    channel.send(stream.leader, new WriteMessage.Parts(0, generation, out.slice()));
+  }
+
+  private void receive(Address from, WriteMessage message) {
+    WriteMessage.Reply reply = (WriteMessage.Reply) message;
+    if (reply.generation() != generation) {
+      return;
+    }
+    if (reply.room().replaces(rooms.getOrDefault(from, Room.INITIAL))) {
+      rooms.put(from, reply.room());
+    }
+    DoneRecords done = new DoneRecords();
+    for (done.reset(reply.done()); done.next(); ) {
+      Stream stream = stream(done.region());
+      if (done.sequence() > stream.acknowledged) {
+        long now = context.loop().nowNanos();
+        stream.longestWaitNanos = Math.max(stream.longestWaitNanos, now - stream.waitingSinceNanos);
+        stream.waitingSinceNanos = now;
+        stream.acknowledged = done.sequence();
+        stream.held.headMap(done.sequence(), true).clear();
+      }
+    }
+    for (WriteMessage.Notice notice : reply.notices()) {
+      if (notice instanceof WriteMessage.Leader leader) {
+        route(leader.region(), leader.epoch(), leader.address());
+      }
+      superseded |= notice instanceof WriteMessage.Superseded;
+    }
+  }
+}
