@@ -17,5 +17,10 @@
       <groupId>io.skerry</groupId>
       <artifactId>skerry-series</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

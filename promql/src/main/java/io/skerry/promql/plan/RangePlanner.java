@@ -15,6 +15,7 @@ import io.skerry.promql.pipeline.Stage;
 import io.skerry.promql.syntax.Expr;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -70,6 +71,7 @@ final class RangePlanner {
             rows.add(row);
           }
           rows.removeIf(row -> !Row.anyPresent(row.values()));
+          rows.sort(Comparator.comparing(Row::labels));
           return rows;
         });
   }

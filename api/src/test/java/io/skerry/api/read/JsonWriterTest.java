@@ -1,0 +1,49 @@
+package io.skerry.api.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.promql.model.Numbers;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+class JsonWriterTest {
+  @Test
+  void numbersAreWrittenInTheirShortestExactForm() {
+    var random = new Random(1);
+    for (int round = 0; round < 200_000; round++) {
+      double value =
+          round % 4 == 0
+              ? Double.longBitsToDouble(random.nextLong())
+              : (double) (random.nextLong() >> random.nextInt(64))
+                  / Math.pow(10, random.nextInt(9));
+      String text = text(new JsonWriter().number(value));
+      assertThat(text).isEqualTo(Numbers.format(value));
+      assertThat(Numbers.parse(text)).isEqualByComparingTo(value);
+    }
+    assertThat(text(new JsonWriter().number(-0.0))).isEqualTo("-0");
+    assertThat(text(new JsonWriter().decimal(-50, 3))).isEqualTo("-0.05");
+  }
+
+  @Test
+  void integersKeepAllTheirBits() {
+    for (long value :
+        new long[] {
+          0, -1, 10, 999_999_999_999_999_999L, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE + 1
+        }) {
+      assertThat(text(new JsonWriter().integer(value))).isEqualTo(Long.toString(value));
+    }
+  }
+
+  @Test
+  void textStaysText() {
+    String awkward = "\"\\\n\0\t</script>é😀";
+    assertThat(JsonMapper.shared().readValue(text(new JsonWriter().string(awkward)), String.class))
+        .isEqualTo(awkward);
+  }
+
+  private static String text(JsonWriter json) {
+    return new String(json.bytes().toArray(), UTF_8);
+  }
+}

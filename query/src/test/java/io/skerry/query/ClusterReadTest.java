@@ -1,0 +1,204 @@
+package io.skerry.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.promql.Query;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.plan.Result;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.query.fanout.ReadRequest;
+import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
+import io.skerry.series.Points;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimNetwork;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClusterReadTest {
+  private static final ReadTask EXPORT_ALL =
+      ReadTask.Export.of(
+          Selection.of(Matcher.equal("site", "s7")), Selection.of(Matcher.metric("m")));
+
+  @Test
+  void everyRegionCountsOnceThroughMovesCrashesAndABadNetwork() {
+    int exportsCompleted = 0;
+    int seeds = 300;
+    for (long seed = 0; seed < seeds; seed++) {
+      var test = new ReadWorld(seed);
+      SimWorld world = test.world;
+      world.network().setFaults(new SimNetwork.Faults(0.05, 0.1, 0.2, 400));
+      world.setSlowJobChance(0.05);
+      for (int fault = 0; fault < 20; fault++) {
+        world.after(
+            Duration.ofMillis(world.random().nextInt(1 << (fault % 12))), () -> injectFault(test));
+      }
+      QueryBudget budget = new QueryMemory(64 << 20).newBudget();
+      Query query =
+          Query.plan(
+              "sum(m) * 1000 + sum(count by (id) (m))",
+              QueryTimes.instant(50_000),
+              300_000,
+              budget);
+      ReadWorld.Outcome sum = test.read(ReadTask.Evaluate.of(query.fragments()));
+      ReadWorld.Outcome export = test.read(EXPORT_ALL);
+      test.await(sum);
+      test.await(export);
+
+      assertThat(sum.failure).as("seed %d", seed).isNull();
+      var result = (Result.Vector) query.finish(Chunks.readPartials(sum.chunks, 2, budget));
+      assertThat(result.series().getFirst().values())
+          .as("seed %d", seed)
+          .containsExactly(1000.0 * IntStream.range(0, ReadWorld.SERIES).sum() + ReadWorld.SERIES);
+      if (export.complete) {
+        exportsCompleted++;
+        assertExported(test, export);
+      } else {
+        assertThat(export.failure).hasMessageContaining("cut short");
+      }
+      world.runFor(Duration.ofSeconds(20));
+      assertThat(test.openSnapshots()).as("seed %d", seed).isZero();
+    }
+    assertThat(exportsCompleted).isGreaterThan(seeds * 3 / 4);
+  }
+
+  @Test
+  void aQueryCostsOneRequestAndOneReplyForEachNode() {
+    var test = new ReadWorld(1);
+    assertThat(messagesFor(test, "sum(m{id='1'}) / count(m{id='2'})"))
+        .isLessThanOrEqualTo(2L * test.nodes.size());
+    assertThat(messagesFor(test, "sum(m{site='s7'})")).isEqualTo(2);
+    assertThat(messagesFor(test, "1 + 1")).isZero();
+  }
+
+  @Test
+  void prunesToTheRegionsOfThePartitionLabelsValues() {
+    var test = new ReadWorld(1);
+    var task = ReadTask.Export.of(Selection.of(new Matcher(Matcher.Type.REGEX, "site", "s1|s2")));
+    assertThat(ReadRequest.of(task, test.world.cluster(), false).regions())
+        .containsOnly(
+            test.regionOf(Labels.of("site", "s1")), test.regionOf(Labels.of("site", "s2")));
+    var negated =
+        ReadTask.Export.of(Selection.of(new Matcher(Matcher.Type.NOT_EQUAL, "site", "s1")));
+    assertThat(ReadRequest.of(negated, test.world.cluster(), false).regions())
+        .hasSize(ReadWorld.REGIONS);
+  }
+
+  @Test
+  void anUnreadableRegionFailsTheWholeRead() {
+    var test = new ReadWorld(1);
+    test.unreadable.add(5);
+    ReadWorld.Outcome outcome =
+        test.read(new ReadTask.ListLabels(EXPORT_ALL.filters(), Optional.of("id")));
+    test.await(outcome);
+    assertThat(outcome.failure).hasMessageContaining("a file is corrupt");
+    assertThat(test.openSnapshots()).isZero();
+  }
+
+  @Test
+  void aSlowClientPausesTheExportAndLosesNothing() {
+    var test = new ReadWorld(1);
+    ReadWorld.Outcome export = test.read(EXPORT_ALL);
+    export.keepUp = false;
+    test.world.runFor(Duration.ofSeconds(30));
+    assertThat(export.over()).isFalse();
+    List<Slice> early = List.copyOf(export.chunks);
+    export.keepUp = true;
+    test.gateway().post(() -> early.forEach(export.read::consumed));
+    test.await(export);
+    assertThat(export.chunks.size()).isGreaterThan(early.size());
+    assertExported(test, export);
+  }
+
+  @Test
+  void cancellingOrLosingTheGatewayReleasesSnapshots() {
+    for (boolean cancel : List.of(true, false)) {
+      var test = new ReadWorld(1);
+      ReadWorld.Outcome export = test.read(EXPORT_ALL);
+      export.keepUp = false;
+      test.world.await("snapshots", Duration.ofSeconds(1), () -> test.openSnapshots() > 0);
+      if (cancel) {
+        test.gateway().post(export.read::cancel);
+      } else {
+        test.gateway().losePower();
+      }
+      test.world.runFor(Duration.ofMillis(cancel ? 50 : 12_000));
+      assertThat(test.openSnapshots()).isZero();
+    }
+  }
+
+  private static long messagesFor(ReadWorld test, String text) {
+    long before = test.world.network().messagesSent();
+    Query query =
+        Query.plan(text, QueryTimes.instant(50_000), 300_000, new QueryMemory(1 << 20).newBudget());
+    test.await(test.read(ReadTask.Evaluate.of(query.fragments())));
+    return test.world.network().messagesSent() - before;
+  }
+
+  private static void injectFault(ReadWorld test) {
+    SimWorld world = test.world;
+    SimHost node = world.pick(test.nodes);
+    if (!node.running() || node.paused()) {
+      return;
+    }
+    switch (world.random().nextInt(20)) {
+      case 0 -> {
+        node.kill();
+        world.after(Duration.ofMillis(world.random().nextInt(2000)), () -> test.start(node));
+      }
+      case 1 -> {
+        node.pause();
+        world.after(Duration.ofMillis(world.random().nextInt(5000)), node::resume);
+      }
+      default ->
+          test.move(
+              world.random().nextInt(ReadWorld.REGIONS),
+              node,
+              Duration.ofMillis(world.random().nextInt(500)));
+    }
+  }
+
+  private static void assertExported(ReadWorld test, ReadWorld.Outcome export) {
+    List<String> actual = new ArrayList<>();
+    for (Slice chunk : export.chunks) {
+      for (SeriesCursor series = Chunks.readSeries(chunk); series.next(); ) {
+        actual.add(describe(series.key().toLabels(), series.points()));
+      }
+    }
+    Collections.sort(actual);
+    assertThat(actual)
+        .isEqualTo(
+            test.series.entrySet().stream()
+                .map(entry -> describe(entry.getKey(), entry.getValue()))
+                .sorted()
+                .toList());
+  }
+
+  private static String describe(Labels labels, Points points) {
+    var text = new StringBuilder(labels.toString());
+    for (int i = 0; i < points.size(); i++) {
+      text.append(' ')
+          .append(points.timestamps()[i])
+          .append(':')
+          .append(points.kinds()[i])
+          .append(':');
+      text.append(
+          points.kinds()[i] == Points.STRING
+              ? points.string(i)
+              : Long.toString(points.values()[i]));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,209 @@
+package io.skerry.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.Role;
+import io.skerry.control.RouteTable;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.QueryMemory;
+import io.skerry.query.fanout.ClusterReader;
+import io.skerry.query.fanout.Read;
+import io.skerry.query.fanout.ReadListener;
+import io.skerry.query.fanout.ReadRequest;
+import io.skerry.query.node.ReadService;
+import io.skerry.query.node.RegionSource;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.rows.Partitioner;
+import io.skerry.series.LabelKeys;
+import io.skerry.series.Labels;
+import io.skerry.series.MemorySnapshot;
+import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesSnapshot;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A gateway and storage nodes with the real read code, over regions that the test hands around. */
+final class ReadWorld {
+  static final int REGIONS = 12;
+  static final int SERIES = 150;
+
+  /** How a read ended. */
+  static final class Outcome implements ReadListener {
+    final List<Slice> chunks = new ArrayList<>();
+    boolean keepUp = true;
+    boolean complete;
+    QueryException failure;
+    Read read;
+
+    @Override
+    public boolean onChunk(Slice chunk) {
+      assertThat(over()).isFalse();
+      chunks.add(chunk);
+      return keepUp;
+    }
+
+    @Override
+    public void onComplete() {
+      assertThat(over()).isFalse();
+      complete = true;
+    }
+
+    @Override
+    public void onFailure(QueryException cause) {
+      assertThat(over()).isFalse();
+      failure = cause;
+    }
+
+    boolean over() {
+      return complete || failure != null;
+    }
+  }
+
+  final SimWorld world;
+  final List<SimHost> nodes = new ArrayList<>();
+  final Map<Labels, Points> series = new TreeMap<>();
+  final Set<Integer> unreadable = new TreeSet<>();
+
+  private final SimHost gateway;
+  private final ClusterReader reader;
+  private final RouteTable routes = new RouteTable(REGIONS);
+  private final SimHost[] leaders = new SimHost[REGIONS];
+  private final List<SeriesSnapshot> regions = new ArrayList<>();
+  private final Map<String, int[]> openByNode = new TreeMap<>();
+  private long epoch;
+
+  ReadWorld(long seed) {
+    world =
+        new SimWorld(
+            seed, new ClusterSpec("test", REGIONS, List.of("site"), List.of(List.of("l1"))));
+    gateway = world.addHost(Role.GATEWAY, "g1");
+    reader = gateway.start(context -> new ClusterReader(context, routes, ReadSettings.tiny()));
+    for (int i = 1; i <= 4; i++) {
+      nodes.add(world.addHost(Role.STORAGE, "s" + i));
+      start(nodes.getLast());
+    }
+    for (int id = 0; id < SERIES; id++) {
+      var points = new Points();
+      for (int i = 0; i <= id % 40; i++) {
+        points.add(1_000_000_000L * i + id, i % 2 == 0 ? Points.INTEGER : Points.UNSIGNED, id);
+      }
+      points.addString(100_000_000_000L, "note " + id);
+      series.put(Labels.of("__name__", "m", "site", "s" + id % 50, "id", "" + id), points);
+    }
+    for (int region = 0; region < REGIONS; region++) {
+      Map<Labels, Points> held = new TreeMap<>(series);
+      int number = region;
+      held.keySet().removeIf(labels -> regionOf(labels) != number);
+      regions.add(new MemorySnapshot(held));
+      move(region, nodes.get(region % nodes.size()), Duration.ZERO);
+    }
+    world.runFor(Duration.ofMillis(1));
+  }
+
+  int regionOf(Labels labels) {
+    return new Partitioner(world.cluster()).regionOf(Slice.of(LabelKeys.encode(labels)));
+  }
+
+  /** Starts a node. A new process holds no snapshots. */
+  void start(SimHost node) {
+    int[] open = new int[1];
+    openByNode.put(node.id(), open);
+    node.start(
+        context ->
+            new ReadService(
+                context,
+                (asked, _, onDone) ->
+                    context
+                        .loop()
+                        .after(Duration.ofMillis(1), () -> onDone.accept(pin(node, asked, open))),
+                ReadSettings.tiny()));
+  }
+
+  int openSnapshots() {
+    return nodes.stream()
+        .filter(SimHost::running)
+        .mapToInt(node -> openByNode.get(node.id())[0])
+        .sum();
+  }
+
+  /** Changes a region's leader now, and tells the gateway later. */
+  void move(int region, SimHost to, Duration routeDelay) {
+    leaders[region] = to;
+    long movedAt = ++epoch;
+    world.after(routeDelay, () -> routes.hint(region, movedAt, to.info().address()));
+  }
+
+  SimHost leader(int region) {
+    return leaders[region];
+  }
+
+  Outcome read(ReadTask task) {
+    var outcome = new Outcome();
+    var request = ReadRequest.of(task, world.cluster(), false);
+    gateway.post(
+        () -> outcome.read = reader.start(request, new QueryMemory(64 << 20).newBudget(), outcome));
+    return outcome;
+  }
+
+  SimHost gateway() {
+    return gateway;
+  }
+
+  void await(Outcome outcome) {
+    world.await("the read to end", Duration.ofSeconds(60), outcome::over);
+  }
+
+  private List<RegionSource.Answer> pin(SimHost node, int[] asked, int[] open) {
+    List<RegionSource.Answer> answers = new ArrayList<>();
+    for (int region : asked) {
+      if (!leaders[region].id().equals(node.id())) {
+        answers.add(
+            new RegionSource.NotHere(
+                region,
+                world.chance(0.5)
+                    ? Optional.of(leaders[region].info().address())
+                    : Optional.empty()));
+        continue;
+      }
+      open[0]++;
+      answers.add(
+          new RegionSource.Pinned(
+              region,
+              new SeriesSnapshot() {
+                private boolean closed;
+
+                @Override
+                public SeriesCursor open(Selection selection, ScanGuard guard) {
+                  assertThat(closed).isFalse();
+                  if (unreadable.contains(region)) {
+                    throw new UncheckedIOException(new IOException("a file is corrupt"));
+                  }
+                  return regions.get(region).open(selection, guard);
+                }
+
+                @Override
+                public void close() {
+                  assertThat(closed).isFalse();
+                  closed = true;
+                  open[0]--;
+                }
+              }));
+    }
+    return answers;
+  }
+}
