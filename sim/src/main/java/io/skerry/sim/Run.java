@@ -1,0 +1,196 @@
+package io.skerry.sim;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.log.LogSettings;
+import io.skerry.sim.cluster.Clients;
+import io.skerry.sim.cluster.Operator;
+import io.skerry.sim.cluster.Shape;
+import io.skerry.sim.cluster.SimCluster;
+import io.skerry.sim.faults.Chaos;
+import io.skerry.sim.history.History;
+import io.skerry.sim.history.Write;
+import io.skerry.sim.promises.MemoryPressureLeavesNoDoubt;
+import io.skerry.sim.promises.OneLeaderAtATime;
+import io.skerry.sim.promises.Promise;
+import io.skerry.sim.promises.Violation;
+import io.skerry.sim.promises.WritesEndInTime;
+import io.skerry.sim.promises.WritesPauseBriefly;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One seed's run: a scenario under load, then calm in which the cluster must converge, then a power
+ * loss of every host and a last read. Every promise is checked against all that clients saw.
+ */
+public final class Run {
+  private static final Logger LOG = LoggerFactory.getLogger(Run.class);
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+  private static final Duration FREEZE = Duration.ofSeconds(15);
+
+  private final Scenario scenario;
+  private final SimCluster cluster;
+  private final SimWorld world;
+  private final Clients clients;
+  private final Operator operator;
+  private final List<Promise> promises = new ArrayList<>(List.of(new WritesEndInTime()));
+
+  private Run(long seed, Scenario scenario) {
+    this.scenario = scenario;
+    Shape shape = Shape.draw(new SplittableRandom(~seed));
+    if (scenario != Scenario.CHAOS && scenario != Scenario.STORE_OUTAGE) {
+      shape = shape.withWriteBufferBytes(1 << 20);
+    }
+    LOG.info("{} on {}", scenario, shape);
+    cluster = new SimCluster(seed, shape);
+    world = cluster.world();
+    world.network().addFilter(new OneLeaderAtATime());
+    clients = new Clients(cluster);
+    operator = new Operator(cluster);
+  }
+
+  /** Throws an {@link AssertionError} that names the seed if a promise is broken. */
+  public static Tally of(long seed) {
+    return of(seed, Scenario.of(seed));
+  }
+
+  public static Tally of(long seed, Scenario scenario) {
+    return new Run(seed, scenario).perform();
+  }
+
+  private Tally perform() {
+    world.hosts().forEach(cluster::start);
+    try {
+      switch (scenario) {
+        case CHAOS -> chaos();
+        case MOVES -> moves();
+        case FROZEN_LEADER -> frozenLeader();
+        case DEATH_MID_MOVE -> deathMidMove();
+        case STORE_OUTAGE -> storeOutage();
+      }
+      converge();
+      restartEverything();
+    } catch (AssertionError stuck) {
+      // A wrong answer says more than the stall that may follow from it.
+      checkHistory(Promise.SAFETY);
+      throw stuck;
+    }
+    checkHistory(Promise.SAFETY);
+    checkHistory(promises);
+    History history = cluster.history();
+    return new Tally(
+        1,
+        world.nowNanos() / 1_000_000,
+        world.network().messagesSent(),
+        history.count(Write.Outcome.ACKNOWLEDGED),
+        history.count(Write.Outcome.REFUSED),
+        history.count(Write.Outcome.IN_DOUBT),
+        history.reads().size(),
+        operator.completedMoves(),
+        cluster.count("skerry_log_fenced_total"));
+  }
+
+  private void checkHistory(List<Promise> checked) {
+    try {
+      checked.forEach(promise -> promise.check(cluster.history()));
+    } catch (Violation violation) {
+      throw world.failure(String.valueOf(violation.getMessage()));
+    }
+  }
+
+  private void warmUp() {
+    cluster.awaitReady(PATIENCE);
+    operator.awaitSettled(PATIENCE);
+    clients.start();
+    world.runFor(Duration.ofMillis(world.random().nextInt(2_000)));
+  }
+
+  private void chaos() {
+    if (world.chance(0.9)) {
+      warmUp();
+    } else {
+      clients.start();
+    }
+    operator.startMoving();
+    if (world.chance(0.5)) {
+      operator.startDraining();
+    }
+    Chaos chaos = new Chaos(cluster);
+    world.runFor(Duration.ofSeconds(world.random().nextInt(4, 16)));
+    chaos.heal();
+  }
+
+  private void moves() {
+    promises.add(new WritesPauseBriefly(Duration.ofSeconds(1)));
+    warmUp();
+    operator.startMoving();
+    operator.startDraining();
+    world.runFor(Duration.ofSeconds(10));
+  }
+
+  private void frozenLeader() {
+    promises.add(new WritesPauseBriefly(Duration.ofSeconds(2)));
+    SimHost leader = startMoveAndStopAtAnyStep().from();
+    leader.pause();
+    world.runFor(FREEZE);
+    leader.resume();
+    world.runFor(Duration.ofSeconds(2));
+  }
+
+  private void deathMidMove() {
+    promises.add(new WritesPauseBriefly(Duration.ofSeconds(10)));
+    Operator.Move move = startMoveAndStopAtAnyStep();
+    SimHost victim = world.pick(List.of(move.to(), move.controller(), move.topicLeader()));
+    if (world.chance(0.5)) {
+      victim.kill();
+    } else {
+      victim.losePower();
+    }
+    world.runFor(Duration.ofSeconds(11));
+    cluster.start(victim);
+  }
+
+  /** A move's steps are a fraction of a millisecond apart, and all of them fit in this window. */
+  private Operator.Move startMoveAndStopAtAnyStep() {
+    warmUp();
+    Operator.Move move = operator.startOneMove();
+    world.runFor(Duration.ofNanos(world.random().nextLong(40_000_000)));
+    return move;
+  }
+
+  private void storeOutage() {
+    promises.add(new MemoryPressureLeavesNoDoubt());
+    warmUp();
+    world.store().failPuts(_ -> true);
+    world.runFor(Duration.ofSeconds(45));
+    world.store().failPuts(_ -> false);
+  }
+
+  private void converge() {
+    LOG.info("CONVERGE");
+    operator.stop();
+    world.runFor(Duration.ofMillis(500));
+    clients.stop();
+    cluster.awaitReady(PATIENCE);
+    operator.awaitSettled(PATIENCE);
+    clients.writeEveryRegion(PATIENCE);
+    clients.awaitAnswers(PATIENCE);
+    clients.readEveryRegion(PATIENCE);
+    if (world.chance(0.3)) {
+      operator.awaitTrimmed(2 * LogSettings.tiny().topicBudgetBytes(), PATIENCE);
+    }
+  }
+
+  private void restartEverything() {
+    world.hosts().forEach(SimHost::losePower);
+    world.hosts(Role.STORAGE).forEach(host -> host.disk().wipe());
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    clients.readEveryRegion(PATIENCE);
+  }
+}

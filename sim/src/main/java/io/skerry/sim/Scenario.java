@@ -1,0 +1,21 @@
+package io.skerry.sim;
+
+/** What a run subjects the cluster to. */
+public enum Scenario {
+  /** Overlapping faults of every kind. Only safety is required until they end. */
+  CHAOS,
+  /** Moves, drains and flushes with no fault: every write is acknowledged within a second. */
+  MOVES,
+  /** A move's old leader freezes for 15 s at a random step: writes pause for 2 s at most. */
+  FROZEN_LEADER,
+  /** A move's target, the controller or a log node dies at a random step: 10 s at most. */
+  DEATH_MID_MOVE,
+  /** The object store fails for longer than any deadline: refusals, but no write in doubt. */
+  STORE_OUTAGE;
+
+  /** Sixteen seeds in twenty are chaos. */
+  static Scenario of(long seed) {
+    int slot = Math.floorMod(seed, 20);
+    return slot < values().length ? values()[slot] : CHAOS;
+  }
+}

@@ -1,0 +1,83 @@
+package io.skerry.sim;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * Runs a range of seeds on all cores and groups the failures; or one seed, with its stack trace.
+ */
+public final class Simulate {
+  private record Failure(long seed, Throwable cause) {
+    /** The message without its particulars, so that one bug makes one group. */
+    String kind() {
+      String general = String.valueOf(cause.getMessage()).replaceAll("[0-9]+", "N");
+      Throwable thrown = cause.getCause();
+      return general.substring(0, Math.min(general.length(), 70))
+          + (thrown == null || thrown.getStackTrace().length < 2 ? "" : thrown.getStackTrace()[1]);
+    }
+  }
+
+  private final List<Failure> failures = new ArrayList<>();
+  private Tally total = Tally.ZERO;
+
+  private Simulate() {}
+
+  public static void main(String[] arguments) {
+    if (arguments.length == 0 || arguments.length > 2) {
+      System.err.println("usage: simulate SEED [COUNT]");
+      System.exit(2);
+    }
+    long first = Long.parseLong(arguments[0]);
+    if (arguments.length == 1) {
+      System.out.println(Run.of(first));
+      return;
+    }
+    Simulate simulate = new Simulate();
+    LongStream.range(first, first + Long.parseLong(arguments[1]))
+        .parallel()
+        .forEach(simulate::attempt);
+    simulate.report();
+    System.exit(simulate.failures.isEmpty() ? 0 : 1);
+  }
+
+  private void attempt(long seed) {
+    try {
+      passed(Run.of(seed));
+    } catch (AssertionError | RuntimeException e) {
+      failed(new Failure(seed, e));
+    }
+  }
+
+  private synchronized void passed(Tally tally) {
+    total = total.plus(tally);
+    if (total.runs() % 5_000 == 0) {
+      System.err.println(total.runs() + " seeds passed and " + failures.size() + " failed so far");
+    }
+  }
+
+  private synchronized void failed(Failure failure) {
+    failures.add(failure);
+  }
+
+  private void report() {
+    Map<String, List<Failure>> byKind = new TreeMap<>();
+    failures.sort(Comparator.comparingLong(Failure::seed));
+    failures.forEach(
+        failure -> byKind.computeIfAbsent(failure.kind(), _ -> new ArrayList<>()).add(failure));
+    for (List<Failure> alike : byKind.values()) {
+      Failure first = alike.getFirst();
+      System.out.printf(
+          "%d like this, such as %s%n  %s: %.500s%n",
+          alike.size(),
+          alike.stream().limit(6).map(Failure::seed).toList(),
+          Scenario.of(first.seed),
+          first.cause.getMessage());
+    }
+    System.out.println(total);
+    System.out.println(total.runs() + " passed, " + failures.size() + " failed");
+  }
+}

@@ -1,0 +1,28 @@
+package io.skerry.sim;
+
+/** What runs did, which shows that they were not idle. Two runs of one seed have the same. */
+public record Tally(
+    long runs,
+    long simulatedMillis,
+    long messages,
+    long acknowledged,
+    long refused,
+    long inDoubt,
+    long reads,
+    long moves,
+    long fenced) {
+  public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  public Tally plus(Tally other) {
+    return new Tally(
+        runs + other.runs,
+        simulatedMillis + other.simulatedMillis,
+        messages + other.messages,
+        acknowledged + other.acknowledged,
+        refused + other.refused,
+        inDoubt + other.inDoubt,
+        reads + other.reads,
+        moves + other.moves,
+        fenced + other.fenced);
+  }
+}

@@ -1,0 +1,111 @@
+package io.skerry.sim.cluster;
+
+import io.skerry.sim.history.Write;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Writers and readers at work on all gateways at once. */
+public final class Clients {
+  private final SimCluster cluster;
+  private final SimWorld world;
+  private final Writers writers;
+  private final Readers readers;
+  private final int longestGapMicros;
+  private boolean working;
+
+  public Clients(SimCluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world();
+    Fleet fleet = new Fleet(world.cluster());
+    writers = new Writers(cluster, fleet);
+    readers = new Readers(cluster, fleet);
+    longestGapMicros = world.random().nextInt(30_000, 150_000);
+  }
+
+  public void start() {
+    working = true;
+    actLater();
+  }
+
+  public void stop() {
+    working = false;
+  }
+
+  private void actLater() {
+    // Bursts put several parts of one region in flight together.
+    int gapMicros = world.random().nextInt(world.chance(0.3) ? 2_000 : longestGapMicros);
+    world.after(
+        Duration.ofNanos(gapMicros * 1_000L),
+        () -> {
+          if (working) {
+            act();
+            actLater();
+          }
+        });
+  }
+
+  private void act() {
+    int regions = cluster.shape().regions();
+    if (world.chance(0.1)) {
+      int[] read = world.chance(0.2) ? everyRegion() : new int[] {world.random().nextInt(regions)};
+      readers.read(read, world.chance(0.7), _ -> {});
+      return;
+    }
+    int certain = world.random().nextInt(regions);
+    int[] written =
+        IntStream.range(0, regions)
+            .filter(region -> region == certain || world.chance(0.25))
+            .toArray();
+    writers.write(
+        written,
+        outcome -> {
+          if (outcome == Write.Outcome.ACKNOWLEDGED && world.chance(0.1)) {
+            world.after(Duration.ZERO, () -> readers.read(new int[] {certain}, true, _ -> {}));
+          }
+        });
+  }
+
+  private int[] everyRegion() {
+    return IntStream.range(0, cluster.shape().regions()).toArray();
+  }
+
+  public void writeEveryRegion(Duration limit) {
+    untilSuccess(
+        "a write to every region",
+        limit,
+        done ->
+            writers.write(
+                everyRegion(), outcome -> done.accept(outcome == Write.Outcome.ACKNOWLEDGED)));
+  }
+
+  public void readEveryRegion(Duration limit) {
+    untilSuccess("a read of every region", limit, done -> readers.read(everyRegion(), true, done));
+  }
+
+  /** Waits for the writes whose gateways still owe an answer. */
+  public void awaitAnswers(Duration limit) {
+    for (Write write : cluster.history().writes()) {
+      world.await(
+          "an answer to " + write.id(),
+          limit,
+          () -> write.gatewayDisturbed() || write.outcome() != Write.Outcome.UNANSWERED);
+    }
+  }
+
+  private void untilSuccess(String what, Duration limit, Consumer<Consumer<Boolean>> attempt) {
+    long endNanos = world.nowNanos() + limit.toNanos();
+    while (world.nowNanos() < endNanos) {
+      List<Boolean> result = new ArrayList<>();
+      attempt.accept(result::add);
+      if (world.runUntil(limit, () -> !result.isEmpty()) && result.getFirst()) {
+        return;
+      }
+      world.runFor(Duration.ofMillis(100));
+    }
+    throw world.failure("NoProgress: " + what + " did not succeed in " + limit.toSeconds() + " s");
+  }
+}

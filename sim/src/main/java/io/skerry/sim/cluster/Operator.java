@@ -1,0 +1,167 @@
+package io.skerry.sim.cluster;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Moves regions, drains nodes and flushes through the gateways, as a person or script would. */
+public final class Operator {
+  /** The hosts that a move depends on. */
+  public record Move(SimHost from, SimHost to, SimHost controller, SimHost topicLeader) {}
+
+  private final SimCluster cluster;
+  private final SimWorld world;
+  private final Set<String> everDrained = new LinkedHashSet<>();
+  private boolean working;
+  private int moves;
+
+  public Operator(SimCluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world();
+  }
+
+  public void startMoving() {
+    working = true;
+    repeat(400, this::moveAnyRegion);
+    repeat(8_000, () -> call(new AdminRequest.FlushAll(), _ -> {}));
+  }
+
+  /** Also drains storage and log nodes for a few seconds at a time. */
+  public void startDraining() {
+    repeat(
+        6_000,
+        () -> {
+          SimHost host = world.pick(world.hosts(world.chance(0.5) ? Role.LOG : Role.STORAGE));
+          everDrained.add(host.id());
+          call(new AdminRequest.Drain(host.id()), _ -> {});
+          world.after(
+              Duration.ofMillis(world.random().nextInt(3_000)),
+              () -> call(new AdminRequest.Undrain(host.id()), _ -> {}));
+        });
+  }
+
+  public void stop() {
+    working = false;
+  }
+
+  public int completedMoves() {
+    return moves;
+  }
+
+  private void repeat(int longestGapMillis, Runnable task) {
+    world.after(
+        Duration.ofMillis(world.random().nextInt(longestGapMillis)),
+        () -> {
+          if (working) {
+            task.run();
+            repeat(longestGapMillis, task);
+          }
+        });
+  }
+
+  /** Asks for one move in a healthy cluster, and returns at once. */
+  public Move startOneMove() {
+    AdminReply.RegionView region =
+        world.pick(ask(new AdminRequest.ListRegions(), AdminReply.Regions.class).regions());
+    AdminReply.TopicView topic =
+        ask(new AdminRequest.ListTopics(), AdminReply.Topics.class).topics().get(region.topic());
+    AdminReply.NodeView controller =
+        ask(new AdminRequest.ListNodes(), AdminReply.Nodes.class).nodes().stream()
+            .filter(
+                node -> node.role().equals(Role.CONTROLLER.label()) && node.state().equals("up"))
+            .findFirst()
+            .orElseThrow();
+    SimHost target =
+        world.pick(
+            world.hosts(Role.STORAGE).stream()
+                .filter(host -> !host.id().equals(region.leader()))
+                .toList());
+    move(region.id(), target);
+    return new Move(
+        world.host(region.leader()),
+        target,
+        world.host(controller.id()),
+        world.host(topic.leader()));
+  }
+
+  private <R extends AdminReply> R ask(AdminRequest request, Class<R> replyType) {
+    return replyType.cast(await(request, Duration.ofSeconds(5), replyType::isInstance));
+  }
+
+  private void moveAnyRegion() {
+    move(world.random().nextInt(cluster.shape().regions()), world.pick(world.hosts(Role.STORAGE)));
+  }
+
+  private void move(int region, SimHost target) {
+    call(
+        new AdminRequest.Move(region, target.id()),
+        reply -> moves += reply instanceof AdminReply.Moved ? 1 : 0);
+  }
+
+  private void call(AdminRequest request, Consumer<AdminReply> onReply) {
+    cluster
+        .anyGateway()
+        .ifPresent(
+            gateway ->
+                gateway.host().post(() -> gateway.node().controlLink().call(request, onReply)));
+  }
+
+  /** Waits until no node is drained, every region is active and every topic has three copies. */
+  public void awaitSettled(Duration limit) {
+    for (String node : everDrained) {
+      await(new AdminRequest.Undrain(node), limit, reply -> reply instanceof AdminReply.Done);
+    }
+    await(
+        new AdminRequest.ListRegions(),
+        limit,
+        reply ->
+            reply instanceof AdminReply.Regions(var regions)
+                && regions.stream()
+                    .allMatch(
+                        region ->
+                            region.state().equals("active")
+                                && region.followers().size() == cluster.shape().followers()));
+    await(
+        new AdminRequest.ListTopics(),
+        limit,
+        reply ->
+            reply instanceof AdminReply.Topics(var topics)
+                && topics.stream()
+                    .allMatch(topic -> topic.replicas().size() == 3 && topic.inSync().size() == 3));
+  }
+
+  /** Flushes everything, then waits until the log has given its space back. */
+  public void awaitTrimmed(long retainedBytes, Duration limit) {
+    await(new AdminRequest.FlushAll(), limit, reply -> reply instanceof AdminReply.Done);
+    await(
+        new AdminRequest.ListTopics(),
+        limit,
+        reply ->
+            reply instanceof AdminReply.Topics(var topics)
+                && topics.stream().allMatch(topic -> topic.retainedBytes() <= retainedBytes));
+  }
+
+  private AdminReply await(AdminRequest request, Duration limit, Predicate<AdminReply> wanted) {
+    long endNanos = world.nowNanos() + limit.toNanos();
+    while (true) {
+      AtomicReference<AdminReply> reply = new AtomicReference<>();
+      call(request, reply::set);
+      if (world.runUntil(limit, () -> reply.get() != null) && wanted.test(reply.get())) {
+        return Objects.requireNonNull(reply.get());
+      }
+      if (world.nowNanos() > endNanos) {
+        throw world.failure("NoProgress: " + request + " still gets " + reply.get());
+      }
+      world.runFor(Duration.ofMillis(250));
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.skerry.sim.cluster;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.QueryMemory;
+import io.skerry.query.fanout.ReadListener;
+import io.skerry.query.fanout.ReadRequest;
+import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Matcher;
+import io.skerry.series.Points;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.sim.history.Cell;
+import io.skerry.sim.history.Read;
+import io.skerry.testkit.SimWorld;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Exports whole regions through the gateways' read path, and records what complete reads show. */
+final class Readers {
+  private static final Logger LOG = LoggerFactory.getLogger(Readers.class);
+  private static final Slice EXPORT =
+      Slice.of(
+          ReadTask.CODEC.encode(
+              ReadTask.Export.of(
+                  Selection.of(new Matcher(Matcher.Type.NOT_EQUAL, "__name__", "m_padding")))));
+
+  private final SimCluster cluster;
+  private final SimWorld world;
+  private final Fleet fleet;
+
+  Readers(SimCluster cluster, Fleet fleet) {
+    this.cluster = cluster;
+    this.fleet = fleet;
+    world = cluster.world();
+  }
+
+  void read(int[] regions, boolean fromLeaders, Consumer<Boolean> onEnd) {
+    ReadRequest request = new ReadRequest(EXPORT, regions, world.chance(0.5), !fromLeaders);
+    QueryBudget budget = new QueryMemory(64 << 20).newBudget();
+    cluster
+        .anyGateway()
+        .ifPresent(
+            gateway ->
+                gateway
+                    .host()
+                    .post(
+                        () ->
+                            gateway
+                                .reader()
+                                .start(request, budget, new Answer(regions, fromLeaders, onEnd))));
+  }
+
+  private final class Answer implements ReadListener {
+    private final long sentNanos = world.nowNanos();
+    private final Map<Integer, Map<Cell, Integer>> byRegion = new LinkedHashMap<>();
+    private final boolean fromLeaders;
+    private final Consumer<Boolean> onEnd;
+
+    Answer(int[] regions, boolean fromLeaders, Consumer<Boolean> onEnd) {
+      this.fromLeaders = fromLeaders;
+      this.onEnd = onEnd;
+      for (int region : regions) {
+        byRegion.put(region, new LinkedHashMap<>());
+      }
+    }
+
+    @Override
+    public boolean onChunk(Slice chunk) {
+      for (SeriesCursor series = Chunks.readSeries(chunk); series.next(); ) {
+        int device = Integer.parseInt(series.key().toLabels().get("d"));
+        Map<Cell, Integer> cells =
+            Objects.requireNonNull(
+                byRegion.get(fleet.regionOf(device)), "a region that was asked for");
+        Points points = series.points();
+        for (int i = 0; i < points.size(); i++) {
+          Cell cell = new Cell(series.key().metric(), device, points.timestamps()[i]);
+          if (cells.put(cell, (int) points.number(i)) != null) {
+            throw world.failure("EachPointShowsOnce: one read returned " + cell + " twice");
+          }
+        }
+      }
+      return true;
+    }
+
+    @Override
+    public void onComplete() {
+      byRegion.forEach(
+          (region, cells) ->
+              cluster
+                  .history()
+                  .add(new Read(region, fromLeaders, sentNanos, world.nowNanos(), cells)));
+      onEnd.accept(true);
+    }
+
+    @Override
+    public void onFailure(QueryException failure) {
+      LOG.info("READ FAILED: {}", failure.getMessage());
+      onEnd.accept(false);
+    }
+  }
+}

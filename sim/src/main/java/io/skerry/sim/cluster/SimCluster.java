@@ -1,0 +1,140 @@
+package io.skerry.sim.cluster;
+
+import io.skerry.base.cluster.Node;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.Role;
+import io.skerry.controller.ControllerNode;
+import io.skerry.controller.ControllerSettings;
+import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.GatewaySettings;
+import io.skerry.log.LogNode;
+import io.skerry.log.LogSettings;
+import io.skerry.query.ReadSettings;
+import io.skerry.query.fanout.ClusterReader;
+import io.skerry.sim.history.History;
+import io.skerry.storage.StorageNode;
+import io.skerry.storage.StorageSettings;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** The four roles' production code on simulated hosts, with limits so small that all are hit. */
+public final class SimCluster {
+  /** A running gateway's two sides. */
+  record Gateway(SimHost host, GatewayNode node, ClusterReader reader) {}
+
+  private final SimWorld world;
+  private final Shape shape;
+  private final History history;
+  private final StorageSettings storageSettings;
+  private final ControllerSettings controllerSettings;
+  private final Map<String, Node> nodes = new HashMap<>();
+  private final Map<String, Gateway> gateways = new HashMap<>();
+
+  public SimCluster(long seed, Shape shape) {
+    this.shape = shape;
+    world = new SimWorld(seed, SimWorld.spec(shape.regions(), shape.topics(), shape.log()));
+    history = new History(shape.regions());
+    storageSettings =
+        StorageSettings.tiny()
+            .withWriteBufferBytes(shape.writeBufferBytes())
+            .withFlushAge(Duration.ofSeconds(world.random().nextInt(1, 20)))
+            .withDeletionDelay(Duration.ofMillis(world.random().nextInt(100, 3_000)));
+    controllerSettings =
+        ControllerSettings.defaults()
+            .withFollowers(shape.followers())
+            .withBalance(world.chance(0.5))
+            .withReplaceLogAfter(Duration.ofSeconds(world.random().nextInt(1, 5)))
+            .withMoveCooldown(Duration.ofSeconds(2))
+            .withSnapshotEvery(world.random().nextInt(3, 50));
+    addHosts(Role.LOG, "l", shape.log());
+    addHosts(Role.CONTROLLER, "c", shape.controllers());
+    addHosts(Role.STORAGE, "s", shape.storage());
+    addHosts(Role.GATEWAY, "g", shape.gateways());
+  }
+
+  private void addHosts(Role role, String prefix, int count) {
+    for (int i = 1; i <= count; i++) {
+      world.addHost(role, prefix + i);
+    }
+  }
+
+  public SimWorld world() {
+    return world;
+  }
+
+  public Shape shape() {
+    return shape;
+  }
+
+  public History history() {
+    return history;
+  }
+
+  /** Starts the host's node, unless it runs. */
+  public void start(SimHost host) {
+    if (!host.running()) {
+      history.disturb(host.id());
+      nodes.put(host.id(), host.start(context -> build(host, context)));
+    }
+  }
+
+  private Node build(SimHost host, NodeContext context) {
+    return switch (host.info().role()) {
+      case LOG -> new LogNode(context, LogSettings.tiny());
+      case STORAGE -> new StorageNode(context, storageSettings);
+      case CONTROLLER -> new ControllerNode(context, controllerSettings);
+      case GATEWAY -> {
+        GatewayNode node = new GatewayNode(context, GatewaySettings.defaults());
+        gateways.put(
+            host.id(),
+            new Gateway(
+                host, node, new ClusterReader(context, node.routes(), ReadSettings.tiny())));
+        yield node;
+      }
+    };
+  }
+
+  /** The host's latest node, which may have ended. */
+  public Node node(SimHost host) {
+    return Objects.requireNonNull(nodes.get(host.id()));
+  }
+
+  public boolean ready(SimHost host) {
+    return host.running() && !host.paused() && node(host).ready();
+  }
+
+  /** Waits for every node to be ready, and fails naming those that are not. */
+  public void awaitReady(Duration limit) {
+    long endNanos = world.nowNanos() + limit.toNanos();
+    while (true) {
+      List<String> late =
+          world.hosts().stream().filter(host -> !ready(host)).map(SimHost::id).toList();
+      if (late.isEmpty()) {
+        return;
+      }
+      if (world.nowNanos() > endNanos) {
+        throw world.failure("NoProgress: not ready after " + limit.toSeconds() + " s: " + late);
+      }
+      world.runFor(Duration.ofMillis(50));
+    }
+  }
+
+  /** A gateway that would take a connection now. */
+  Optional<Gateway> anyGateway() {
+    SimHost host = world.pick(world.hosts(Role.GATEWAY));
+    return host.running() && !host.paused()
+        ? Optional.ofNullable(gateways.get(host.id()))
+        : Optional.empty();
+  }
+
+  /** A counter, summed over all hosts. */
+  public long count(String metric) {
+    return (long) world.hosts().stream().mapToDouble(host -> host.metrics().sum(metric)).sum();
+  }
+}

@@ -1,0 +1,22 @@
+package io.skerry.sim.faults;
+
+/** The kinds of fault. A run draws a subset, so that rare mixes are not drowned by common ones. */
+public enum Fault {
+  KILL,
+  POWER_LOSS,
+  POWER_LOSS_INSIDE_JOB,
+  POWER_LOSS_OF_ALL_LOG_NODES,
+  ORDERLY_RESTART,
+  PAUSE,
+  ISOLATION,
+  ONE_WAY_CUT,
+  SPLIT,
+  BAD_NETWORK,
+  EMPTY_DISK,
+  OLD_DISK,
+  CORRUPT_DISK,
+  FULL_DISK,
+  CLOCK_JUMP,
+  STORE_ERRORS,
+  SLOW_JOBS
+}

@@ -1,0 +1,62 @@
+package io.skerry.sim.history;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Every write in the order sent, and every successful read in the order answered. */
+public final class History {
+  private final List<Write> writes = new ArrayList<>();
+  private final List<List<Batch>> batches = new ArrayList<>();
+  private final List<Read> reads = new ArrayList<>();
+
+  public History(int regions) {
+    for (int region = 0; region < regions; region++) {
+      batches.add(new ArrayList<>());
+    }
+  }
+
+  public Write begin(String gateway, long nowNanos) {
+    Write write = new Write(writes.size(), gateway, nowNanos);
+    writes.add(write);
+    return write;
+  }
+
+  public void add(Batch batch) {
+    batch.write().batches().add(batch);
+    batches.get(batch.region()).add(batch);
+  }
+
+  public void add(Read read) {
+    reads.add(read);
+  }
+
+  /** Notes that a gateway is or was stopped, which excuses the writes it holds from deadlines. */
+  public void disturb(String gateway) {
+    for (Write write : writes) {
+      if (write.outcome() == Write.Outcome.UNANSWERED && write.gateway().equals(gateway)) {
+        write.disturb();
+      }
+    }
+  }
+
+  public int regions() {
+    return batches.size();
+  }
+
+  /** Indexed by id. */
+  public List<Write> writes() {
+    return writes;
+  }
+
+  public List<Batch> batches(int region) {
+    return batches.get(region);
+  }
+
+  public List<Read> reads() {
+    return reads;
+  }
+
+  public long count(Write.Outcome outcome) {
+    return writes.stream().filter(write -> write.outcome() == outcome).count();
+  }
+}

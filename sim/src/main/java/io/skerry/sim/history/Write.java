@@ -1,0 +1,84 @@
+package io.skerry.sim.history;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** One write request. Every point it carries has its id as the value. */
+public final class Write {
+  /** A moment that has not come. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** What the client was told. */
+  public enum Outcome {
+    UNANSWERED,
+    ACKNOWLEDGED,
+    REFUSED,
+    IN_DOUBT
+  }
+
+  private final int id;
+  private final String gateway;
+  private final long sentNanos;
+  private final List<Batch> batches = new ArrayList<>();
+  private Outcome outcome = Outcome.UNANSWERED;
+  private long answeredNanos = NEVER;
+  private boolean gatewayDisturbed;
+
+  Write(int id, String gateway, long sentNanos) {
+    this.id = id;
+    this.gateway = gateway;
+    this.sentNanos = sentNanos;
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public String gateway() {
+    return gateway;
+  }
+
+  public long sentNanos() {
+    return sentNanos;
+  }
+
+  public List<Batch> batches() {
+    return batches;
+  }
+
+  public Outcome outcome() {
+    return outcome;
+  }
+
+  public long answeredNanos() {
+    return answeredNanos;
+  }
+
+  public long acknowledgedNanos() {
+    return outcome == Outcome.ACKNOWLEDGED ? answeredNanos : NEVER;
+  }
+
+  /** Whether its gateway stopped or stood still before answering, so no deadline could hold. */
+  public boolean gatewayDisturbed() {
+    return gatewayDisturbed;
+  }
+
+  void disturb() {
+    gatewayDisturbed = true;
+  }
+
+  public void answer(Outcome answer, long nowNanos) {
+    if (outcome != Outcome.UNANSWERED) {
+      throw new IllegalStateException(this + " was answered again: " + answer);
+    }
+    outcome = answer;
+    answeredNanos = nowNanos;
+  }
+
+  @Override
+  public String toString() {
+    String end = answeredNanos == NEVER ? "" : " at " + answeredNanos / 1_000_000 + " ms";
+    return "write %d (via %s at %d ms, %s%s)"
+        .formatted(id, gateway, sentNanos / 1_000_000, outcome, end);
+  }
+}

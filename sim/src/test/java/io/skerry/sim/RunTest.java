@@ -1,0 +1,55 @@
+package io.skerry.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The quick, fixed set of seeds. {@code sim/simulate} runs more. */
+final class RunTest {
+  private static Tally run(Scenario scenario, int seeds) {
+    return LongStream.range(0, seeds)
+        .parallel()
+        .mapToObj(seed -> Run.of(seed, scenario))
+        .reduce(Tally.ZERO, Tally::plus);
+  }
+
+  @Test
+  void everyPromiseHoldsThroughChaos() {
+    Tally tally = run(Scenario.CHAOS, 200);
+    assertThat(tally.acknowledged()).isGreaterThan(10_000);
+    assertThat(tally.reads()).isGreaterThan(2_000);
+    assertThat(tally.fenced()).isPositive();
+  }
+
+  @Test
+  void movesAloneCauseNoError() {
+    Tally tally = run(Scenario.MOVES, 10);
+    assertThat(tally.moves()).isGreaterThan(100);
+    assertThat(tally.refused() + tally.inDoubt()).isZero();
+  }
+
+  @Test
+  void aFrozenLeaderIsFencedAndWritesPauseTwoSecondsAtMost() {
+    assertThat(run(Scenario.FROZEN_LEADER, 30).fenced()).isPositive();
+  }
+
+  @Test
+  void writesResumeWhenANodeDiesMidMove() {
+    assertThat(run(Scenario.DEATH_MID_MOVE, 30).acknowledged()).isPositive();
+  }
+
+  @Test
+  void aStoreOutageRefusesWritesButLeavesNoneInDoubt() {
+    Tally tally = run(Scenario.STORE_OUTAGE, 6);
+    assertThat(tally.refused()).isPositive();
+    assertThat(tally.inDoubt()).isZero();
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    for (long seed = 0; seed < 10; seed++) {
+      assertThat(Run.of(seed)).isEqualTo(Run.of(seed));
+    }
+  }
+}
