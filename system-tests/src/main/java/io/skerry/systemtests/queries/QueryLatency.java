@@ -1,0 +1,209 @@
+package io.skerry.systemtests.queries;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.Background;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.Programs;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Loads both stores, asks them the same queries in turn, and compares every answer. */
+@CommandLine.Command(
+    name = "query-latency",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
+public final class QueryLatency implements Callable<Integer> {
+  private static final int SAMPLES_MIN = 3;
+
+  @Option(names = "--devices", description = "Devices, each with ten series.")
+  private int devices = 200_000;
+
+  @Option(names = "--up", description = "Options of `skerry up`.")
+  private String upOptions = "--storage 3 --regions 48 --write-buffer 2GiB";
+
+  @Option(names = "--seconds", description = "Time spent on each kind of query.")
+  private double seconds = 2;
+
+  @Option(names = "--seed")
+  private long seed = 1;
+
+  @Option(
+      names = "--hold",
+      description = "Leaves both stores running before the flush, for profiling.")
+  private boolean hold;
+
+  private record Timed(double millis, byte[] body) {}
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new QueryLatency()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    Path dir = Files.createTempDirectory("query-latency");
+    long today = Instant.now().getEpochSecond() / GridDay.DAY_SECONDS * GridDay.DAY_SECONDS;
+    var day = new GridDay(devices, today - GridDay.DAY_SECONDS, seed);
+    URI peer = URI.create("http://127.0.0.1:" + Programs.freePort());
+    try (LocalCluster cluster = LocalCluster.start(dir, upOptions);
+        var _ = Programs.start(dir.resolve("peer.log"), peerCommand(dir, peer))) {
+      Await.until("VictoriaMetrics is up", () -> get(peer, "/health").body.length > 0);
+      Future<Integer> loadingPeer =
+          Background.call(
+              () -> {
+                day.writeTo(peer);
+                return 0;
+              });
+      day.writeTo(cluster.url());
+      loadingPeer.get();
+      get(peer, "/internal/force_flush");
+      System.out.printf(
+          "Skerry at %s with %,d bytes in buffers; VictoriaMetrics at %s%n",
+          cluster.url(), bufferedBytes(cluster), peer);
+      awaitMerges(peer);
+      compare("buffers", day, cluster.url(), peer);
+      if (hold) {
+        Thread.sleep(Duration.ofDays(1));
+      }
+      cluster.client().post("/admin/flush");
+      compare("files", day, cluster.url(), peer);
+    } finally {
+      Programs.run("rm", "-rf", dir.toString());
+    }
+    return 0;
+  }
+
+  private static List<String> peerCommand(Path dir, URI url) {
+    return List.of(
+        "victoria-metrics",
+        "-storageDataPath=" + dir.resolve("peer"),
+        "-httpListenAddr=" + url.getAuthority(),
+        "-search.disableCache",
+        "-search.maxUniqueTimeseries=100000000",
+        "-search.maxQueryDuration=5m");
+  }
+
+  private static void awaitMerges(URI peer) throws InterruptedException {
+    Await.until(
+        "VictoriaMetrics has finished merging",
+        () ->
+            new String(get(peer, "/metrics").body, UTF_8)
+                .lines()
+                .filter(line -> line.startsWith("vm_active_merges"))
+                .allMatch(line -> line.endsWith(" 0")));
+  }
+
+  private static long bufferedBytes(LocalCluster cluster) throws IOException {
+    return cluster
+        .client()
+        .get("/admin/regions")
+        .valueStream()
+        .mapToLong(region -> region.get("buffer_bytes").asLong())
+        .sum();
+  }
+
+  private void compare(String phase, GridDay day, URI skerry, URI peer) throws IOException {
+    System.out.printf(
+        "%-8s%-23s%6s%18s%18s%7s%n",
+        phase, "ms", "asked", "Skerry p50/p90", "VictoriaMetrics", "ratio");
+    var random = new Random(seed + phase.length());
+    for (Question question : Question.about(day)) {
+      for (URI store : List.of(skerry, peer)) {
+        long warmUntil = System.nanoTime() + (long) (seconds * 0.5e9);
+        do {
+          get(store, question.path().apply(random));
+        } while (System.nanoTime() < warmUntil);
+      }
+      List<Double> ours = new ArrayList<>();
+      List<Double> theirs = new ArrayList<>();
+      long until = System.nanoTime() + (long) (seconds * 1e9);
+      while (ours.size() < SAMPLES_MIN || System.nanoTime() < until) {
+        String path = question.path().apply(random);
+        Timed our = get(skerry, path);
+        Timed their = get(peer, path);
+        requireSame(path, our.body, their.body);
+        ours.add(our.millis);
+        theirs.add(their.millis);
+      }
+      System.out.printf(
+          "%-8s%-23s%6d%9.2f%9.2f%9.2f%9.2f%7.2f%n",
+          phase,
+          question.name(),
+          ours.size(),
+          quantile(ours, 0.5),
+          quantile(ours, 0.9),
+          quantile(theirs, 0.5),
+          quantile(theirs, 0.9),
+          quantile(ours, 0.5) / quantile(theirs, 0.5));
+    }
+  }
+
+  private static double quantile(List<Double> values, double fraction) {
+    return values.stream().sorted().toList().get((int) (fraction * values.size()));
+  }
+
+  private static Timed get(URI store, String path) throws IOException {
+    long start = System.nanoTime();
+    var connection = (HttpURLConnection) store.resolve(path).toURL().openConnection();
+    if (connection.getResponseCode() != 200) {
+      throw new IOException(
+          store + path + ": " + new String(connection.getErrorStream().readAllBytes(), UTF_8));
+    }
+    try (var in = connection.getInputStream()) {
+      byte[] body = in.readAllBytes();
+      return new Timed((System.nanoTime() - start) / 1e6, body);
+    }
+  }
+
+  private static void requireSame(String path, byte[] ours, byte[] theirs) throws IOException {
+    Map<String, Double> expected = points(theirs);
+    Map<String, Double> actual = points(ours);
+    if (expected.isEmpty() || !expected.keySet().equals(actual.keySet())) {
+      throw new IOException(
+          "%s: %d points against the peer's %d".formatted(path, actual.size(), expected.size()));
+    }
+    for (var point : expected.entrySet()) {
+      double value = actual.getOrDefault(point.getKey(), Double.NaN);
+      if (!(Math.abs(value - point.getValue()) <= 1e-9 * Math.abs(value))) {
+        throw new IOException("%s: %s against the peer's %s".formatted(path, value, point));
+      }
+    }
+  }
+
+  /** Each value by its labels and time. VictoriaMetrics keeps some names that PromQL drops. */
+  private static Map<String, Double> points(byte[] answer) {
+    Map<String, Double> points = new HashMap<>();
+    JsonNode result = JsonMapper.shared().readTree(answer).at("/data/result");
+    for (JsonNode series : result) {
+      Map<String, String> labels = new TreeMap<>();
+      series.get("metric").forEachEntry((name, value) -> labels.put(name, value.asString()));
+      if (result.size() == 1) {
+        labels.remove("__name__");
+      }
+      String prefix = labels.toString();
+      for (JsonNode point :
+          series.has("values") ? series.get("values") : List.of(series.get("value"))) {
+        points.put(prefix + point.get(0).asLong(), Double.parseDouble(point.get(1).asString()));
+      }
+    }
+    return points;
+  }
+}
