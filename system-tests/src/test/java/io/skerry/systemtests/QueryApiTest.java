@@ -209,7 +209,7 @@ class QueryApiTest {
   private static double scans() throws IOException {
     double scans = 0;
     for (NodeProcess node : cluster.nodes("storage")) {
-      scans += node.metric("skerry_storage_scans ");
+      scans += node.metric("skerry_storage_scans_running ");
     }
     return scans;
   }

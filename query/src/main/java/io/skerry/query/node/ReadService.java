@@ -36,7 +36,7 @@ public final class ReadService {
             new SliceScheduler(settings.parallelism()),
             new QueryMemory(settings.memoryBytes()));
     started = context.metrics().counter("skerry_storage_scans_total", "Scans started");
-    active = context.metrics().gauge("skerry_storage_scans", "Scans in progress");
+    active = context.metrics().gauge("skerry_storage_scans_running", "Scans in progress");
     channel = context.network().open(ReadMessage.PROTOCOL, this::onMessage);
   }
 
