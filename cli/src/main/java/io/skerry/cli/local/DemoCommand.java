@@ -6,6 +6,7 @@ import io.skerry.bench.Report;
 import io.skerry.bench.check.Verdict;
 import io.skerry.cli.options.Settings;
 import io.skerry.cli.options.TimeSpan;
+import io.skerry.runtime.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    checkLoadOptions();
     Path directory = Files.createTempDirectory("skerry-demo");
     UpOptions options = new UpOptions();
     Settings.registerTypes(new CommandLine(options))
@@ -62,19 +64,31 @@ public final class DemoCommand implements Callable<Integer> {
     return passed ? 0 : 1;
   }
 
+  /** Finds a mistake before any node starts. */
+  private void checkLoadOptions() throws IOException {
+    try {
+      var _ = load("--no-flush");
+    } catch (CommandLine.ParameterException | IllegalArgumentException mistake) {
+      throw new StartupException(String.valueOf(mistake.getMessage()), mistake);
+    }
+  }
+
+  private Bench load(String extraOption) throws IOException {
+    return Bench.of(
+        extraOption,
+        "--series=" + series,
+        "--rate=" + rate,
+        "--duration=" + Math.max(1, duration.duration().toSeconds()) + "s",
+        "--moves-per-second=2",
+        "--progress");
+  }
+
   private boolean run(LocalCluster cluster, Path directory)
       throws IOException, InterruptedException {
     System.out.printf(
         "Writing %s points a second to %s series for %s, while regions move. Watch at %s%n",
         rate, series, duration, cluster.url());
-    Bench bench =
-        Bench.of(
-            "--cluster=" + directory,
-            "--series=" + series,
-            "--rate=" + rate,
-            "--duration=" + duration.duration().toMillis() + "ms",
-            "--moves-per-second=2",
-            "--progress");
+    Bench bench = load("--cluster=" + directory);
     LocalNode victim = cluster.nodes(Role.STORAGE).getLast();
     CompletableFuture<?> killed =
         CompletableFuture.runAsync(
