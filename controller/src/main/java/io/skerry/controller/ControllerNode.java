@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 public final class ControllerNode implements Node {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
 
+  /** A deposed controller that writes nothing, and that no node knows of, finds out this way. */
+  private static final int EPOCH_CHECK_TICKS = 5 * Ticks.PER_SECOND;
+
   /** What the process is doing. */
   sealed interface Duty permits Standby, ActiveController {
     void tick();
@@ -32,6 +35,7 @@ public final class ControllerNode implements Node {
   private final ControlState state = new ControlState();
   private final Metrics.Gauge activeGauge;
   private Duty duty;
+  private Log.Call epochCheck = () -> {};
 
   public ControllerNode(NodeContext context, ControllerSettings settings) {
     Ticks ticks = new Ticks();
@@ -72,6 +76,11 @@ public final class ControllerNode implements Node {
     around.ticks().advance();
     around.liveness().tick();
     duty.tick();
+    if (active() && around.ticks().every(EPOCH_CHECK_TICKS)) {
+      epochCheck.cancel();
+      epochCheck =
+          around.log().describe(around.cluster().controlRegion(), seen -> sawEpoch(seen.epoch()));
+    }
     around.link().setReady(ready());
   }
 

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Placer {
   /** How far above the lightest node, as a share of the mean, one with the topic still wins. */
-  private static final double TOPIC_BONUS = 0.08;
+  private static final double TOPIC_BONUS = 0.2;
+
+  /** The share of the mean up to which that holds: short of where the balancer would step in. */
+  private static final double TOPIC_CEILING = 1.07;
 
   /** Likewise for a follower, which has nothing to replay. */
   private static final double FOLLOWER_BONUS = 0.25;
@@ -23,12 +26,14 @@ final class Placer {
 
   private static final double IDLE_SHARE_OF_MEAN = 0.02;
 
+  private final Roster roster;
   private final List<Member> nodes;
   private final long now;
   private final double idleWeight;
   private final double mean;
 
   Placer(Roster roster, Ticks ticks, int regions) {
+    this.roster = roster;
     nodes = roster.usable(Role.STORAGE);
     now = ticks.now();
     double rate = 0;
@@ -57,18 +62,22 @@ final class Placer {
   }
 
   /** How much lighter than it is a node counts when it competes for this region. */
-  double bonus(Region region, Member node) {
-    return mean * (node.leadsByTopic[region.topic] > 0 ? TOPIC_BONUS : 0);
+  private double bonus(Region region, double regionWeight, Member node) {
+    boolean neighbour = node.leadsByTopic[region.topic] > 0;
+    return neighbour && weight(node) + regionWeight <= TOPIC_CEILING * mean
+        ? mean * TOPIC_BONUS
+        : 0;
   }
 
   /** The best node to lead a region next, among those allowed. */
   @Nullable Member leaderFor(Region region, Predicate<Member> allowed) {
+    double regionWeight = weight(region, roster.get(region.placement.leader()));
     List<String> followers = region.placement.followers();
     return lowest(
         allowed,
         node ->
             weight(node)
-                - bonus(region, node)
+                - bonus(region, regionWeight, node)
                 - (followers.contains(node.id()) ? mean * FOLLOWER_BONUS : 0)
                 + (node.avoidUntil > now ? mean : 0));
   }

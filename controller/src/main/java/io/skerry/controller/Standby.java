@@ -63,7 +63,9 @@ final class Standby implements ControllerNode.Duty {
   @Override
   public void tick() {
     if (latest != null) {
-      around.link().watch(latest.owner().address());
+      if (latest.epoch() > 0) {
+        around.link().watch(latest.owner().address());
+      }
       claimIfVacant(latest);
     }
   }

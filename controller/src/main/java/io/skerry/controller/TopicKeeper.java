@@ -6,7 +6,6 @@ import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.Session;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -117,26 +116,37 @@ final class TopicKeeper {
     if (kept.size() < voters.size() && !overdue(activatedAt)) {
       return null;
     }
-    boolean repair = kept.size() < ClusterSpec.REPLICAS;
-    Member outgoing = null;
-    if (!repair) {
-      outgoing = Collections.max(kept, leastWanted(topics, kept));
-      kept.remove(outgoing);
-      repair = outgoing.record.drained() || dead(outgoing);
+    if (kept.size() < ClusterSpec.REPLICAS) {
+      // A founder that has never been heard from.
+      return with(kept, newcomer(topics, topic, kept, usable, MAX_REPAIRS_PER_NODE));
     }
-    if (kept.size() != ClusterSpec.REPLICAS - 1) {
-      return kept.size() == ClusterSpec.REPLICAS ? kept : null;
+    kept.sort(leastWanted(topics, List.copyOf(kept)).reversed());
+    if (kept.size() > ClusterSpec.REPLICAS) {
+      return without(kept, kept.getFirst());
     }
-    Member incoming = newcomer(topics, topic, kept, usable, repair);
-    if (incoming != null
-        && (repair || (outgoing != null && improves(topics, topic, kept, outgoing, incoming)))) {
-      kept.add(incoming);
-      return kept;
-    } else if (outgoing != null && !topics.learners(topic).isEmpty()) {
-      kept.add(outgoing);
-      return kept;
+    for (Member outgoing : kept) {
+      List<Member> rest = without(kept, outgoing);
+      boolean repair = outgoing.record.drained() || dead(outgoing);
+      Member incoming =
+          newcomer(
+              topics, topic, rest, usable, repair ? MAX_REPAIRS_PER_NODE : MAX_SHIFTS_PER_NODE);
+      if (incoming != null && (repair || improves(topics, topic, rest, outgoing, incoming))) {
+        return with(rest, incoming);
+      } else if (repair) {
+        break;
+      }
     }
-    return null;
+    return topics.learners(topic).isEmpty() ? null : kept;
+  }
+
+  private static @Nullable List<Member> with(List<Member> two, @Nullable Member third) {
+    return third == null || two.size() != ClusterSpec.REPLICAS - 1
+        ? null
+        : List.of(two.getFirst(), two.getLast(), third);
+  }
+
+  private static List<Member> without(List<Member> nodes, Member left) {
+    return nodes.stream().filter(node -> !node.equals(left)).toList();
   }
 
   private Comparator<Member> leastWanted(Topics topics, List<Member> voters) {
@@ -148,8 +158,7 @@ final class TopicKeeper {
   }
 
   private @Nullable Member newcomer(
-      Topics topics, int topic, List<Member> kept, List<Member> usable, boolean repair) {
-    int limit = repair ? MAX_REPAIRS_PER_NODE : MAX_SHIFTS_PER_NODE;
+      Topics topics, int topic, List<Member> kept, List<Member> usable, int limit) {
     // The best node is waited for even when it is busy, so haste never costs a zone.
     return usable.stream()
         .filter(node -> !topics.voters(topic).contains(node.id()))

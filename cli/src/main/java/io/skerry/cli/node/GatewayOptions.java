@@ -1,6 +1,7 @@
 package io.skerry.cli.node;
 
 import io.skerry.api.admin.AdminApi;
+import io.skerry.api.console.ConsoleApi;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.write.WriteApi;
 import io.skerry.base.cluster.NodeContext;
@@ -74,6 +75,7 @@ public final class GatewayOptions implements RoleOptions {
     ReadSettings reads =
         ReadSettings.defaults().withMemoryBytes(Runtime.getRuntime().maxMemory() / 4);
     routes.addAll(new ReadApi(context, gateway.routes(), reads).routes());
+    routes.addAll(ConsoleApi.routes());
     return new Built(gateway, routes);
   }
 }

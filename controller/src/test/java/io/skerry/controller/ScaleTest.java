@@ -1,0 +1,102 @@
+package io.skerry.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.testkit.SimWorld;
+import java.util.Collections;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The controller's work at size, counted in messages and in looks at regions. With {@code
+ * -Dskerry.full} it has 1,000 nodes and 80,000 regions.
+ */
+class ScaleTest {
+  private static final int NODES = Boolean.getBoolean("skerry.full") ? 1_000 : 100;
+  private static final int REGIONS = 80 * NODES;
+
+  private final ModelCluster cluster =
+      new ModelCluster(
+          1, SimWorld.spec(REGIONS, REGIONS / 200, 3), ControllerSettings.defaults(), 3);
+  private long messages;
+  private long bytes;
+
+  private record Cost(long millis, long messages, long bytes, long visits) {}
+
+  @Test
+  void workFollowsNodesAndChanges() {
+    cluster.world.network().addFilter(this::count);
+    IntStream.range(0, REGIONS).forEach(region -> cluster.setRate(region, 5_000));
+
+    Cost start = measure("cold start", () -> startNodes());
+    assertThat(start.visits).isLessThan(4L * REGIONS);
+    assertThat(cluster.counts()).containsOnly(80);
+
+    cluster.run(5_000);
+    Cost calm = measure("ten calm seconds", () -> cluster.run(10_000));
+    assertThat(calm.visits).isZero();
+    assertThat(calm.messages).isLessThan(140L * (NODES + 4));
+
+    long epochs = cluster.epochs();
+    Cost handover = measure("controller replaced", this::replaceController);
+    assertThat(handover.visits).isLessThan(3L * REGIONS);
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+
+    int lost = NODES / 20;
+    Cost failover = measure(lost + " nodes lose power", () -> loseNodes(lost));
+    assertThat(failover.millis).isLessThan(2_000);
+    assertThat(failover.visits).isLessThan(5L * 80 * lost);
+    assertThat(Collections.max(cluster.counts())).isLessThan(92);
+  }
+
+  private void startNodes() {
+    for (int i = 0; i < 100; i++) {
+      cluster.addStorage(NODES / 100);
+      cluster.run(200);
+    }
+    cluster.awaitServed(30_000);
+  }
+
+  private void replaceController() {
+    cluster.activeController().kill();
+    cluster.run(2_000);
+    assertThat(cluster.stateOf("s" + NODES)).isEqualTo("up");
+  }
+
+  private void loseNodes(int count) {
+    IntStream.range(0, count).forEach(i -> cluster.world.host("s" + (1 + 20 * i)).losePower());
+    cluster.awaitServed(10_000);
+  }
+
+  private Cost measure(String name, Runnable phase) {
+    Cost before = total();
+    phase.run();
+    Cost after = total();
+    Cost cost =
+        new Cost(
+            after.millis - before.millis,
+            after.messages - before.messages,
+            after.bytes - before.bytes,
+            after.visits - before.visits);
+    System.out.printf("%d nodes, %s: %s%n", NODES, name, cost);
+    return cost;
+  }
+
+  private Cost total() {
+    double visits =
+        cluster.world.hosts(Role.CONTROLLER).stream()
+            .mapToDouble(host -> host.metrics().sum("skerry_controller_region_visits_total"))
+            .sum();
+    return new Cost(cluster.world.nowNanos() / 1_000_000, messages, bytes, (long) visits);
+  }
+
+  private boolean count(String from, String to, Object message) {
+    if (message instanceof ControlMessage control) {
+      messages++;
+      bytes += ControlMessage.PROTOCOL.codec().encode(control).length;
+    }
+    return true;
+  }
+}

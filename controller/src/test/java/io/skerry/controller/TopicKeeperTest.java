@@ -1,0 +1,176 @@
+package io.skerry.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
+import io.skerry.control.LogLink;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.wire.TopicStatus;
+import io.skerry.testkit.SimWorld;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** The controller's choice of log nodes, against topics that take one step for each wish. */
+class TopicKeeperTest {
+  private static final int TOPICS = 6;
+
+  private static final class Topic {
+    final List<String> voters = new ArrayList<>();
+    final List<String> learners = new ArrayList<>();
+    String leader = "";
+  }
+
+  private final List<Topic> topics = new ArrayList<>();
+  private final ModelCluster cluster;
+  private int steps;
+
+  TopicKeeperTest() {
+    // The model log, which holds the controller's own state, is on l1 and outside these topics.
+    cluster =
+        new ModelCluster(1, SimWorld.spec(TOPICS, TOPICS, 3), ControllerSettings.defaults(), 2);
+    for (int i = 0; i < TOPICS; i++) {
+      Topic topic = new Topic();
+      topic.voters.addAll(List.of("a1", "b1", "c0"));
+      topic.leader = "a1";
+      topics.add(topic);
+    }
+    List.of("a1", "b1", "c0").forEach(this::addLogNode);
+    cluster.run(3_000);
+  }
+
+  @Test
+  void spreadsLeaders() {
+    cluster.run(30_000);
+    assertThat(
+            topics.stream()
+                .collect(Collectors.groupingBy(t -> t.leader, Collectors.counting()))
+                .values())
+        .containsExactly(2L, 2L, 2L);
+  }
+
+  @Test
+  void sharesReplicasWithANewNodeWithinItsZoneAndThenRests() {
+    addLogNode("b2");
+    cluster.run(60_000);
+    assertThat(List.of(held("a1"), held("b1"), held("b2"), held("c0"))).containsExactly(6, 3, 3, 6);
+    int settled = steps;
+    cluster.run(60_000);
+    assertThat(steps).isEqualTo(settled);
+  }
+
+  @Test
+  void drainsOnlyWithASpareAndThroughAChangeOfController() {
+    assertThat(cluster.call(new AdminRequest.Drain("a1"))).isInstanceOf(AdminReply.Failed.class);
+    addLogNode("a2");
+    addLogNode("b2");
+    cluster.run(1_000);
+    var drain = cluster.send(new AdminRequest.Drain("a1"));
+    cluster.run(1_500);
+    cluster.activeController().kill();
+    assertThat(cluster.finish(drain)).isEqualTo(new AdminReply.Done());
+    assertThat(List.of(held("a1"), held("a2"))).containsExactly(0, 6);
+    assertThat(cluster.stateOf("a1")).isEqualTo("drained");
+  }
+
+  @Test
+  void replacesADeadNodeAfterAWaitAndMendsTheZonesLater() {
+    cluster.world.host("c0").kill();
+    addLogNode("a2");
+    cluster.run(25_000);
+    assertThat(held("c0")).isEqualTo(6);
+    cluster.run(20_000);
+    assertThat(List.of(held("c0"), held("a2"))).containsExactly(0, 6);
+    addLogNode("c9");
+    cluster.run(60_000);
+    assertThat(List.of(held("b1"), held("c9"))).containsExactly(6, 6);
+  }
+
+  @Test
+  void picksAnotherNewcomerWhenTheFirstDies() {
+    addLogNode("a2");
+    addLogNode("a3");
+    cluster.run(1_000);
+    var drain = cluster.send(new AdminRequest.Drain("a1"));
+    cluster.await(
+        "a learner", 5_000, () -> topics.stream().anyMatch(t -> t.learners.contains("a2")));
+    cluster.world.host("a2").kill();
+    assertThat(cluster.finish(drain)).isEqualTo(new AdminReply.Done());
+    assertThat(held("a3")).isEqualTo(6);
+  }
+
+  private int held(String node) {
+    return (int) topics.stream().filter(topic -> topic.voters.contains(node)).count();
+  }
+
+  /** A node's zone is the first letter of its id. */
+  private void addLogNode(String id) {
+    cluster
+        .world
+        .addHost(Role.LOG, id, id.substring(0, 1))
+        .start(context -> new ModelLogNode(context));
+  }
+
+  private final class ModelLogNode implements LogLink.Listener {
+    private final String id;
+    private final LogLink link;
+
+    ModelLogNode(NodeContext context) {
+      id = context.self().id();
+      link = new LogLink(context, this);
+      link.setReady(true);
+    }
+
+    @Override
+    public List<TopicStatus> topics() {
+      List<TopicStatus> replicas = new ArrayList<>();
+      for (int i = 0; i < TOPICS; i++) {
+        Topic topic = topics.get(i);
+        List<String> alive =
+            topic.voters.stream().filter(node -> cluster.world.host(node).running()).toList();
+        if (topic.voters.contains(id)) {
+          boolean leader = topic.leader.equals(id);
+          replicas.add(
+              new TopicStatus(
+                  i, steps, leader, topic.voters, topic.learners, alive, 0, List.of(), ""));
+        }
+      }
+      return replicas;
+    }
+
+    @Override
+    public void onReconfigure(int number, List<NodeInfo> voters) {
+      Topic topic = topics.get(number);
+      List<String> wanted = voters.stream().map(NodeInfo::id).toList();
+      assertThat(wanted).hasSize(3).doesNotHaveDuplicates();
+      String missing =
+          wanted.stream().filter(node -> !topic.voters.contains(node)).findFirst().orElse("");
+      if (!topic.leader.equals(id) || topic.learners.retainAll(wanted)) {
+        return;
+      } else if (topic.learners.remove(missing)) {
+        topic.voters.add(missing);
+      } else if (!missing.isEmpty()) {
+        topic.learners.add(missing);
+      } else if (!wanted.contains(id)) {
+        topic.leader = wanted.getFirst();
+      } else {
+        topic.voters.retainAll(wanted);
+      }
+      steps++;
+      link.statusChanged();
+    }
+
+    @Override
+    public void onTransferLeader(int number, String to) {
+      if (topics.get(number).leader.equals(id)) {
+        topics.get(number).leader = to;
+        steps++;
+        link.statusChanged();
+      }
+    }
+  }
+}

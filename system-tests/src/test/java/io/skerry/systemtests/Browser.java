@@ -1,0 +1,167 @@
+package io.skerry.systemtests;
+
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.Programs;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** One tab of a headless Chromium, driven through its DevTools protocol. */
+final class Browser implements AutoCloseable {
+  private static final JsonMapper JSON = new JsonMapper();
+
+  private final HttpClient http = HttpClient.newHttpClient();
+  private final Map<Integer, CompletableFuture<JsonNode>> calls = new ConcurrentHashMap<>();
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+  private final List<String> exceptions = new CopyOnWriteArrayList<>();
+  private final Programs.Running chromium;
+  private final WebSocket socket;
+
+  Browser(Path dir) throws IOException, InterruptedException {
+    Path profile = Files.createTempDirectory(dir, "browser");
+    chromium =
+        Programs.start(
+            dir.resolve("chromium.log"),
+            List.of(
+                "chromium",
+                "--headless",
+                "--no-sandbox",
+                "--disable-gpu",
+                "--disable-dev-shm-usage",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--no-proxy-server",
+                "--host-resolver-rules=MAP * ~NOTFOUND , EXCLUDE 127.0.0.1",
+                "--remote-debugging-port=0",
+                "--user-data-dir=" + profile,
+                "about:blank"));
+    Path portFile = profile.resolve("DevToolsActivePort");
+    Await.until("Chromium listens", () -> Files.readAllLines(portFile).size() >= 2);
+    URI newTab =
+        URI.create("http://127.0.0.1:" + Files.readAllLines(portFile).getFirst() + "/json/new");
+    HttpRequest open =
+        HttpRequest.newBuilder(newTab).PUT(HttpRequest.BodyPublishers.noBody()).build();
+    JsonNode tab = JSON.readTree(http.send(open, HttpResponse.BodyHandlers.ofString()).body());
+    socket =
+        http.newWebSocketBuilder()
+            .buildAsync(URI.create(tab.path("webSocketDebuggerUrl").asString()), new Events())
+            .join();
+    call("Runtime.enable", Map.of());
+    call("Network.enable", Map.of());
+    call(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 1500, "height", 1180, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  void open(URI page) throws InterruptedException {
+    call("Page.navigate", Map.of("url", page.toString()));
+    await("location.protocol === 'http:' && document.readyState === 'complete'");
+  }
+
+  JsonNode evaluate(String script) {
+    return call("Runtime.evaluate", Map.of("expression", script, "returnByValue", true))
+        .path("result")
+        .path("value");
+  }
+
+  void await(String condition) throws InterruptedException {
+    Await.until(condition, () -> evaluate(condition).asBoolean(false));
+  }
+
+  void awaitText(String selector, String part) throws InterruptedException {
+    Await.until(selector + " shows " + part, () -> text(selector).contains(part));
+  }
+
+  String text(String selector) {
+    return evaluate(find(selector) + "?.textContent").asString("");
+  }
+
+  int count(String selector) {
+    return evaluate("document.querySelectorAll(" + JSON.writeValueAsString(selector) + ").length")
+        .asInt();
+  }
+
+  void click(String selector) {
+    evaluate(find(selector) + ".click()");
+  }
+
+  /** Replaces a field's text as a user would, and presses Enter. */
+  void type(String selector, String text) {
+    evaluate(find(selector) + ".focus();" + find(selector) + ".select()");
+    call("Input.insertText", Map.of("text", text));
+    call("Input.dispatchKeyEvent", Map.of("type", "keyDown", "key", "Enter", "text", "\r"));
+  }
+
+  void screenshot(Path file) throws IOException {
+    String picture = call("Page.captureScreenshot", Map.of()).path("data").asString();
+    Files.write(file, Base64.getDecoder().decode(picture));
+  }
+
+  /** Every URL that the page has asked for. */
+  List<String> requests() {
+    return requests;
+  }
+
+  /** What the page's scripts have thrown. */
+  List<String> exceptions() {
+    return exceptions;
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+    chromium.close();
+  }
+
+  private static String find(String selector) {
+    return "document.querySelector(" + JSON.writeValueAsString(selector) + ")";
+  }
+
+  private JsonNode call(String method, Map<String, ?> parameters) {
+    int id = calls.size() + 1;
+    CompletableFuture<JsonNode> answer = new CompletableFuture<>();
+    calls.put(id, answer);
+    String message =
+        JSON.writeValueAsString(Map.of("id", id, "method", method, "params", parameters));
+    socket.sendText(message, true).join();
+    return answer.orTimeout(2, TimeUnit.MINUTES).join().path("result");
+  }
+
+  private final class Events implements WebSocket.Listener {
+    private final StringBuilder text = new StringBuilder();
+
+    @Override
+    public CompletionStage<?> onText(WebSocket from, CharSequence part, boolean last) {
+      text.append(part);
+      if (last) {
+        JsonNode message = JSON.readTree(text.toString());
+        text.setLength(0);
+        JsonNode details = message.path("params");
+        switch (message.path("method").asString("")) {
+          case "" -> calls.get(message.path("id").asInt()).complete(message);
+          case "Network.requestWillBeSent" ->
+              requests.add(details.path("request").path("url").asString());
+          case "Runtime.exceptionThrown" -> exceptions.add(details.toString());
+          default -> {}
+        }
+      }
+      from.request(1);
+      return null;
+    }
+  }
+}
