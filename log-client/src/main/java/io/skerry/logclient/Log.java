@@ -21,8 +21,8 @@ public interface Log {
   Call claim(
       int region, long expectedEpoch, WriterListener listener, Consumer<ClaimResult> onResult);
 
-  /** The regions' epochs, in order, as of some moment after this call. */
-  Call confirm(int[] regions, Consumer<long[]> onEpochs);
+  /** Where the regions stand, as of some moment after this call. */
+  Call confirm(int[] regions, Consumer<Confirmation> onConfirmed);
 
   /**
    * Reads the next entries of a region: at least one if there is one, and about {@code maxBytes}.
@@ -46,6 +46,9 @@ public interface Log {
    * checkpoint covers that sequence, the reader must go on from the checkpoint.
    */
   record Page(RegionState state, List<Slice> entries) {}
+
+  /** Each region's epoch and next sequence, in the order asked. */
+  record Confirmation(long[] epochs, long[] nextSequences) {}
 
   /** How a claim ended. */
   sealed interface ClaimResult {

@@ -77,10 +77,10 @@ public final class LogClient implements Log {
   }
 
   @Override
-  public Call confirm(int[] regions, Consumer<long[]> onEpochs) {
-    long[] epochs = new long[regions.length];
+  public Call confirm(int[] regions, Consumer<Confirmation> onConfirmed) {
+    Confirmation all = new Confirmation(new long[regions.length], new long[regions.length]);
     if (regions.length == 0) {
-      return loop.after(Duration.ZERO, () -> onEpochs.accept(epochs))::cancel;
+      return loop.after(Duration.ZERO, () -> onConfirmed.accept(all))::cancel;
     }
     Map<Integer, List<Integer>> placesByTopic = new TreeMap<>();
     for (int i = 0; i < regions.length; i++) {
@@ -97,10 +97,11 @@ public final class LogClient implements Log {
           Consumer<LogMessage.Confirmed> onReply =
               reply -> {
                 for (int i = 0; i < asked.length; i++) {
-                  epochs[places.get(i)] = reply.epochs()[i];
+                  all.epochs()[places.get(i)] = reply.epochs()[i];
+                  all.nextSequences()[places.get(i)] = reply.nextSequences()[i];
                 }
                 if (--unanswered[0] == 0) {
-                  onEpochs.accept(epochs);
+                  onConfirmed.accept(all);
                 }
               };
           calls.add(

@@ -84,9 +84,9 @@ public sealed interface LogMessage {
   @Tag(11)
   record State(int topic, long id, RegionState state) implements Reply {}
 
-  /** The epochs, in the order asked. */
+  /** Where each region stands, in the order asked. */
   @Tag(12)
-  record Confirmed(int topic, long id, long[] epochs) implements Reply {}
+  record Confirmed(int topic, long id, long[] epochs, long[] nextSequences) implements Reply {}
 
   /**
    * Consecutive entries from the sequence asked for, each as a varint length and its bytes. There

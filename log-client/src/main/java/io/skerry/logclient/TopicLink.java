@@ -16,7 +16,9 @@ final class TopicLink {
   private static final long RESEND_NANOS = 500_000_000;
 
   private static final long STALLED_NANOS = 2_000_000_000;
-  private static final long PRESSURE_NANOS = 1_000_000_000;
+
+  /** The log repeats its notice every 200 ms while the pressure lasts. */
+  private static final long PRESSURE_NANOS = 500_000_000;
 
   private static final class Pending {
     final LogMessage.Request request;

@@ -149,7 +149,8 @@ final class Client {
     long atLeast = history.epoch(region);
     log.confirm(
         new int[] {region},
-        epochs -> history.check(epochs[0] >= atLeast, "a stale epoch of region " + region));
+        confirmed ->
+            history.check(confirmed.epochs()[0] >= atLeast, "a stale epoch of region " + region));
   }
 
   /** Runs an asynchronous call on this client's loop, and waits for its result. */

@@ -65,15 +65,15 @@ final class Reads implements RegionSource {
         finish();
       } else if (!led.isEmpty()) {
         int[] ledIds = led.stream().mapToInt(one -> one.region.id()).toArray();
-        confirming = services.log().confirm(ledIds, epochs -> onConfirmed(led, epochs));
+        confirming = services.log().confirm(ledIds, confirmed -> onConfirmed(led, confirmed));
       }
       followed.forEach(Wanted::run);
     }
 
-    private void onConfirmed(List<Wanted> led, long[] epochs) {
+    private void onConfirmed(List<Wanted> led, Log.Confirmation confirmed) {
       confirming = null;
-      for (int i = 0; i < epochs.length; i++) {
-        led.get(i).onConfirmed(epochs[i]);
+      for (int i = 0; i < led.size(); i++) {
+        led.get(i).onConfirmed(confirmed.epochs()[i], confirmed.nextSequences()[i] - 1);
       }
     }
 
@@ -102,7 +102,7 @@ final class Reads implements RegionSource {
     private final Request request;
     private final Region region;
     private final @Nullable Leader leader;
-    private final long sequence;
+    private long sequence;
     private boolean answered;
 
     Wanted(Request request, Region region, @Nullable Leader leader, long sequence) {
@@ -112,8 +112,10 @@ final class Reads implements RegionSource {
       this.sequence = sequence;
     }
 
-    void onConfirmed(long epoch) {
+    /** The log may have committed, and a follower shown, more than the leader has heard of. */
+    void onConfirmed(long epoch, long committed) {
       if (leader != null && leader.epoch() == epoch) {
+        sequence = committed;
         run();
       } else {
         region.checkEpoch();

@@ -358,6 +358,7 @@ final class Region {
       if (intake.behind()) {
         replayer.proceed();
       }
+      wakeReads();
     }
 
     @Override

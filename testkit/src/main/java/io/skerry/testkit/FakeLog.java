@@ -100,7 +100,10 @@ public final class FakeLog {
               new LogMessage.Confirmed(
                   topic,
                   id,
-                  Arrays.stream(asked).mapToLong(region -> state(region).epoch()).toArray()));
+                  Arrays.stream(asked).mapToLong(region -> state(region).epoch()).toArray(),
+                  Arrays.stream(asked)
+                      .mapToLong(region -> state(region).nextSequence())
+                      .toArray()));
       case LogMessage.Read read -> read(new Waiter(from, read));
       default -> throw new IllegalArgumentException("not a request: " + message);
     }

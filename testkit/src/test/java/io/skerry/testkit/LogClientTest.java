@@ -99,7 +99,9 @@ final class LogClientTest {
     assertThat(deposed.fencedBy).isEqualTo(2);
     assertThat(deposed.committed).isZero();
     assertThat(log.entries(0)).isEmpty();
-    assertThat(LogClientTest.<long[]>answer(world, on -> first.confirm(new int[] {1, 0}, on)))
+    assertThat(
+            LogClientTest.<Log.Confirmation>answer(world, on -> first.confirm(new int[] {1, 0}, on))
+                .epochs())
         .containsExactly(0, 2);
   }
 

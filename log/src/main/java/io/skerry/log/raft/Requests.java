@@ -10,8 +10,8 @@ import io.skerry.log.store.Room;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.logclient.LogMessage;
+import io.skerry.logclient.RegionState;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,12 +171,18 @@ final class Requests implements TopicLog.Listener {
     long confirmed = leader.confirmedRound();
     while (!confirmations.isEmpty() && confirmations.getFirst().round <= confirmed) {
       Confirmation due = confirmations.removeFirst();
-      long[] epochs =
-          Arrays.stream(due.request.regions())
-              .mapToLong(region -> log.state().region(region).epoch())
-              .toArray();
+      int[] regions = due.request.regions();
+      long[] epochs = new long[regions.length];
+      long[] nextSequences = new long[regions.length];
+      for (int i = 0; i < regions.length; i++) {
+        RegionState state = log.state().region(regions[i]);
+        epochs[i] = state.epoch();
+        nextSequences[i] = state.nextSequence();
+      }
       host.clients()
-          .send(due.client, new LogMessage.Confirmed(log.topic(), due.request.id(), epochs));
+          .send(
+              due.client,
+              new LogMessage.Confirmed(log.topic(), due.request.id(), epochs, nextSequences));
     }
     if (!confirmations.isEmpty()) {
       scheduleRound();
