@@ -4,25 +4,28 @@ import io.skerry.base.env.Loop;
 import java.time.Duration;
 
 /**
- * Chooses when the next tick runs. Every frame and part costs the cluster about the same whatever
- * its size, so the pause after a tick grows with how many it sent: next to nothing after a lone
- * small write, and the longest allowed under load.
+ * Chooses when the next tick runs. Whatever it carries, a tick costs the cluster a chain of
+ * wake-ups, sends and syncs on every node it reaches, so ticks are spaced out whenever there is
+ * something to gather. A lone sender that waits for each answer gains nothing by that, and its
+ * writes go at once.
  */
 final class Pacer {
-  private static final long NANOS_PER_FRAME = 250_000;
-  private static final long NANOS_PER_PART = 25_000;
+  /** For this many periods after two writes overlapped, more are expected to. */
+  private static final int BUSY_PERIODS = 10;
 
   private final Loop loop;
-  private final long longestNanos;
+  private final long periodNanos;
   private final Runnable tick;
+  private long busyUntilNanos;
   private long earliestNanos;
   private boolean armed;
 
-  Pacer(Loop loop, Duration longest, Runnable tick) {
+  Pacer(Loop loop, Duration period, Runnable tick) {
     this.loop = loop;
-    this.longestNanos = longest.toNanos();
+    this.periodNanos = period.toNanos();
     this.tick = tick;
     earliestNanos = loop.nowNanos();
+    busyUntilNanos = earliestNanos;
   }
 
   /** Makes sure that a tick is coming. */
@@ -39,9 +42,11 @@ final class Pacer {
     }
   }
 
-  void sent(long nowNanos, int frames, int parts) {
-    earliestNanos =
-        nowNanos + Math.min(longestNanos, frames * NANOS_PER_FRAME + parts * NANOS_PER_PART);
+  void ticked(long nowNanos, long openWrites) {
+    if (openWrites > 1) {
+      busyUntilNanos = nowNanos + BUSY_PERIODS * periodNanos;
+    }
+    earliestNanos = nowNanos - busyUntilNanos < 0 ? nowNanos + periodNanos : nowNanos;
   }
 
   private void run() {

@@ -41,13 +41,34 @@ final class FieldParser {
   String cause = "";
 
   /**
-   * Converts the value at a position and returns the position after it, which the caller checks.
-   * Short decimals and integers take the first path, with no branch on their lengths.
+   * Converts the value at a position and returns the position after it, which the caller checks. A
+   * decimal of up to eight characters is read from one word, with no branch on its length or sign.
    *
    * @param outLimit where a string must end by
    */
   int readValue(byte[] text, int position, int end, byte[] out, int at, int outLimit) {
-    int negative = (((text[position] & 0xFF) ^ '-') - 1) >>> 31;
+    long word = Bytes.getLong(text, position);
+    int length = Words.firstMarked(Words.markBelow(word, ',' + 1));
+    int negative = ((((int) word & 0xFF) ^ '-') - 1) >>> 31;
+    // A minus sign becomes a leading zero.
+    word += (long) negative * ('0' - '-');
+    int point = Words.countDigits(word);
+    if (point < length - 1 && text[position + point] == '.' && text[position + length] <= ',') {
+      long before = (1L << (point << 3)) - 1;
+      long digits = (word & before) | ((word >>> 8) & ~before);
+      long mantissa = Words.parseDigits(digits, length - 1);
+      // Negative zero is no decimal, hence the second test.
+      if (Words.countDigits(digits) >= length - 1 && mantissa >= negative) {
+        written = Values.putDecimal(out, at, (mantissa ^ -negative) + negative, length - 1 - point);
+        return position + length;
+      }
+    }
+    return readLonger(text, position, end, out, at, outLimit, negative);
+  }
+
+  /** Takes up to eight digits before the point and seven after, or leaves it to the others. */
+  private int readLonger(
+      byte[] text, int position, int end, byte[] out, int at, int outLimit, int negative) {
     int next = position + negative;
     long word = Bytes.getLong(text, next);
     int digits = Words.countDigits(word);
@@ -60,7 +81,6 @@ final class FieldParser {
         int scale = Words.countDigits(word);
         next += 1 + scale;
         mantissa = mantissa * POWERS_OF_TEN[scale] + Words.parseDigits(word, scale);
-        // Negative zero is no decimal, hence the last test.
         if (scale > 0 && scale < Long.BYTES && text[next] <= ',' && mantissa >= negative) {
           written = Values.putDecimal(out, at, (mantissa ^ -negative) + negative, scale);
           return next;
