@@ -68,7 +68,9 @@ public final class Simulate {
     failures.sort(Comparator.comparingLong(Failure::seed));
     failures.forEach(
         failure -> byKind.computeIfAbsent(failure.kind(), _ -> new ArrayList<>()).add(failure));
-    for (List<Failure> alike : byKind.values()) {
+    List<List<Failure>> groups = new ArrayList<>(byKind.values());
+    groups.sort(Comparator.comparingInt(alike -> -alike.size()));
+    for (List<Failure> alike : groups) {
       Failure first = alike.getFirst();
       System.out.printf(
           "%d like this, such as %s%n  %s: %.500s%n",
