@@ -128,11 +128,7 @@ final class Chaos {
       case 11 -> images.put(id, host.disk().image());
       case 12, 13, 14 -> spoilDisk(host);
       case 15, 16 -> wishForMembers();
-      case 17 -> {
-        int topic = random.nextInt(topics);
-        String to = world.pick(cluster.ids());
-        host.post(() -> cluster.node(id).transferLeader(topic, to));
-      }
+      case 17 -> cluster.transferLeader(id, random.nextInt(topics), world.pick(cluster.ids()));
       case 18 -> startStopped();
       default -> heal();
     }

@@ -111,6 +111,10 @@ final class LogCluster {
     }
   }
 
+  void transferLeader(String from, int topic, String to) {
+    host(from).post(() -> node(from).transferLeader(topic, to));
+  }
+
   void reconfigure(int topic, List<String> voters) {
     await(
         "the voters " + voters,

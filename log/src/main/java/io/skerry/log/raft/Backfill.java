@@ -65,12 +65,13 @@ final class Backfill {
 
   /** Works toward a peer's snapshot, unless it is already working toward an earlier one. */
   void reach(Snapshot snapshot, String offeredBy) {
-    log.raiseFloors(snapshot);
-    if (target == null && snapshot.position().index() > log.committed()) {
-      if (log.contains(snapshot.position())) {
-        replica.take(snapshot);
-        return;
+    long before = log.committed();
+    log.learnFrom(snapshot);
+    if (snapshot.position().index() <= log.committed()) {
+      if (log.committed() > before) {
+        replica.onCaughtUpToSnapshot();
       }
+    } else if (target == null) {
       target = snapshot;
       source = offeredBy;
     }

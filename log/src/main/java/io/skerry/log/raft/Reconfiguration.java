@@ -46,7 +46,7 @@ final class Reconfiguration {
     }
     if (stored.forced() && current.version() == stored.version()) {
       // Logging the forced voters as an ordinary change ends the waiver on blank disks.
-      leader.configure(current.next(current.voters(), Optional.empty()));
+      leader.configure(current.withLearner(Optional.empty()));
     } else if (current.version() == log.state().membership().version()) {
       if (stored.version() < current.version()) {
         StoredMembership next = stored.followedBy(current, log.state().applied());
@@ -64,11 +64,13 @@ final class Reconfiguration {
     if (!wanted.isEmpty() && !learner.map(wanted::contains).orElse(false)) {
       Optional<String> missing = wanted.stream().filter(id -> !voters.contains(id)).findFirst();
       if (!missing.equals(learner)) {
-        leader.configure(current.next(voters, missing));
+        leader.configure(current.withLearner(missing));
       }
     } else if (learner.isPresent() && leader.inSync(learner.get())) {
-      if (vacancy) {
-        leader.configure(current.next(current.members(), Optional.empty()));
+      if (current.nominated()) {
+        leader.configure(current.promotingLearner());
+      } else if (vacancy) {
+        leader.configure(current.nominatingLearnerBeside(voters));
       } else if (!wanted.isEmpty()) {
         makeRoom(current);
       }
@@ -80,7 +82,7 @@ final class Reconfiguration {
     for (String voter : replica.othersAmong(current.voters())) {
       List<String> staying = current.voters().stream().filter(id -> !id.equals(voter)).toList();
       if (!wanted.contains(voter) && staying.stream().allMatch(leader::inSync)) {
-        leader.configure(current.next(staying, current.learner()));
+        leader.configure(current.nominatingLearnerBeside(staying));
         return;
       }
     }

@@ -184,12 +184,15 @@ public final class Replica {
 
   /** Moves to a peer's committed state, all of whose unflushed entries are held here. */
   void take(Snapshot snapshot) {
-    if (log.contains(snapshot.position())) {
-      log.commit(snapshot.position().index(), TopicLog.Listener.NONE);
-    } else {
+    log.learnFrom(snapshot);
+    if (log.committed() < snapshot.position().index()) {
       LOG.info("topic {} jumps from {} to {}", log.topic(), log.last(), snapshot.position());
       host.store().install(log, snapshot);
     }
+    onCaughtUpToSnapshot();
+  }
+
+  void onCaughtUpToSnapshot() {
     switch (phase) {
       case Recovery recovery -> recovery.onSnapshotTaken();
       case Follower follower -> follower.onSnapshotTaken();
@@ -312,7 +315,7 @@ public final class Replica {
   Membership membership() {
     Membership logged = log.membership();
     return stored != null && stored.forcedVersion() > logged.version()
-        ? new Membership(stored.forcedVersion(), stored.survivors(), Optional.empty())
+        ? Membership.of(stored.forcedVersion(), stored.survivors())
         : logged;
   }
 

@@ -8,7 +8,6 @@ import io.skerry.log.state.Position;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -44,7 +43,7 @@ public record StoredMembership(
 
   /** Skips a version, which the lost replicas may have logged without storing it. */
   public StoredMembership forcedTo(List<String> voters) {
-    Membership next = new Membership(version() + 2, voters, Optional.empty());
+    Membership next = Membership.of(version() + 2, voters);
     return new StoredMembership(
         next, forcedTerm() + FORCED_TERM_JUMP, Position.START, next.version(), voters);
   }

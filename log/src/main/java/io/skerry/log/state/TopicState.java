@@ -7,6 +7,7 @@ import io.skerry.logclient.AppendRecords;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Owner;
 import io.skerry.logclient.RegionState;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -18,12 +19,15 @@ import java.util.stream.IntStream;
  * so no judgement is ever undone, and every answer tells of committed state alone.
  */
 public final class TopicState {
+  private static final int TERMS_REMEMBERED = 64;
+
   private final TopicRegions regions;
   private final long[] epochs;
   private final long[] nextSequences;
   private final Owner[] owners;
   private final Checkpoint[] checkpoints;
   private final AppendRecords cursor = new AppendRecords();
+  private final ArrayDeque<Position> termEnds;
   private Position applied;
   private Membership membership;
 
@@ -50,6 +54,7 @@ public final class TopicState {
     Invariant.check(snapshot.regions().size() == regions.count(), "a snapshot fits its topic");
     this.regions = regions;
     applied = snapshot.position();
+    termEnds = new ArrayDeque<>(snapshot.termEnds());
     membership = snapshot.membership();
     List<RegionState> states = snapshot.regions();
     epochs = states.stream().mapToLong(RegionState::epoch).toArray();
@@ -88,11 +93,20 @@ public final class TopicState {
 
   public Snapshot snapshot() {
     return new Snapshot(
-        applied, membership, IntStream.range(0, epochs.length).mapToObj(this::at).toList());
+        applied,
+        List.copyOf(termEnds),
+        membership,
+        IntStream.range(0, epochs.length).mapToObj(this::at).toList());
   }
 
   /** Judges the entry after {@link #applied}. */
   public Verdict apply(Entry entry, Effects effects) {
+    if (entry.term() != applied.term()) {
+      termEnds.addLast(applied);
+      if (termEnds.size() > TERMS_REMEMBERED) {
+        termEnds.removeFirst();
+      }
+    }
     applied = new Position(entry.term(), applied.index() + 1);
     return switch (entry.command()) {
       case Command.Records(Slice records) -> append(records, effects);

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,10 +27,16 @@ final class Catalog {
   /** The segments that images, durable or queued, refer to for their unapplied entries. */
   private final TreeMap<Long, Set<Long>> awaitedByImage = new TreeMap<>();
 
+  private final FloorFiles floorFiles;
+  private final Collection<TopicLog> topics;
+  private int floorBytesReserved;
   private boolean deleting;
+  private boolean failing;
 
   Catalog(NodeContext context, DiskContents contents) {
     this.context = context;
+    floorFiles = contents.floorFiles;
+    topics = contents.topics.values();
     files.addAll(contents.files);
     generation = files.isEmpty() ? 0 : files.getLast().generation;
     imageGeneration = contents.imageGeneration;
@@ -75,33 +83,51 @@ final class Catalog {
     return files.stream().mapToLong(file -> file.bytesOf(topic)).sum();
   }
 
-  /**
-   * Needs no record of its own: the checkpoints that freed a file are committed, so a replica that
-   * restarts without knowing them learns them before it serves.
-   */
   void deleteGarbage() {
-    List<StoredFile> garbage = deleting ? List.of() : files.stream().filter(this::dead).toList();
-    if (garbage.isEmpty()) {
+    if (deleting) {
       return;
     }
+    List<StoredFile> garbage = files.stream().filter(this::dead).toList();
+    int floorBytes = FloorFiles.bytesFor(topics);
+    if (!garbage.isEmpty()) {
+      List<Floors> floors = topics.stream().map(Floors::of).toList();
+      tidy(
+          () -> {
+            floorFiles.write(floors);
+            for (StoredFile file : garbage) {
+              context.disk().delete(file.name());
+            }
+            return garbage;
+          },
+          deleted -> deleted.forEach(files::remove));
+    } else if (floorBytes > floorBytesReserved) {
+      tidy(
+          () -> {
+            floorFiles.reserve(floorBytes);
+            return floorBytes;
+          },
+          reserved -> floorBytesReserved = reserved);
+    }
+  }
+
+  private <T> void tidy(Callable<T> job, Consumer<T> onDone) {
     deleting = true;
     context
         .loop()
         .offload(
             Loop.Pool.BACKGROUND,
-            () -> {
-              for (StoredFile file : garbage) {
-                context.disk().delete(file.name());
-              }
-              return garbage;
-            },
-            deleted -> {
+            job,
+            result -> {
               deleting = false;
-              deleted.forEach(files::remove);
+              failing = false;
+              onDone.accept(result);
             },
             failure -> {
+              if (!failing) {
+                LOG.warn("cannot trim the log: {}", failure.toString());
+              }
               deleting = false;
-              LOG.warn("cannot delete a trimmed file: {}", failure.toString());
+              failing = true;
             });
   }
 

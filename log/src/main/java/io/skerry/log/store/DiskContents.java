@@ -26,6 +26,7 @@ public final class DiskContents implements TopicLog.Recorder {
 
   final Map<Integer, TopicLog> topics = new TreeMap<>();
   final List<StoredFile> files = new ArrayList<>();
+  final FloorFiles floorFiles;
 
   /** The generation of the image that was loaded; 0 if none was. */
   long imageGeneration;
@@ -40,6 +41,7 @@ public final class DiskContents implements TopicLog.Recorder {
 
   private DiskContents(Disk disk, ClusterSpec cluster, LogSettings settings) {
     this.disk = disk;
+    floorFiles = new FloorFiles(disk);
     this.cluster = cluster;
     this.settings = settings;
   }
@@ -48,10 +50,15 @@ public final class DiskContents implements TopicLog.Recorder {
   public static DiskContents load(Disk disk, ClusterSpec cluster, LogSettings settings)
       throws IOException {
     DiskContents contents = new DiskContents(disk, cluster, settings);
+    List<Floors> floors = contents.floorFiles.load();
     contents.listFiles();
     contents.loadImage();
     if (contents.imageGeneration > 0) {
       contents.replay();
+      for (Floors topic : floors) {
+        Optional.ofNullable(contents.topics.get(topic.topic()))
+            .ifPresent(log -> topic.applyTo(log.since(), log.regions()));
+      }
       contents.loadExtents();
     }
     return contents;
@@ -98,7 +105,7 @@ public final class DiskContents implements TopicLog.Recorder {
     nextBatch = image.nextBatch();
     for (Image.Topic topic : image.topics()) {
       TopicLog log = new TopicLog(cluster, topic, this);
-      topics.put(topic.topic(), log);
+      topics.put(log.topic(), log);
       for (Image.Located located : topic.unapplied()) {
         StoredFile segment = segments.get(located.segment());
         if (segment == null) {

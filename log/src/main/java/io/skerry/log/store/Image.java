@@ -15,16 +15,10 @@ record Image(long nextBatch, List<Topic> topics) {
   /**
    * One replica.
    *
-   * @param since files of earlier generations hold nothing of this replica
    * @param unapplied the entries after the snapshot
    */
   record Topic(
-      int topic,
-      long since,
-      long term,
-      boolean whole,
-      Snapshot snapshot,
-      List<Located> unapplied) {}
+      Floors floors, long term, boolean whole, Snapshot snapshot, List<Located> unapplied) {}
 
   /** An entry, and the offset at which its record ends in its segment. */
   record Located(long segment, int end, Entry entry) {}

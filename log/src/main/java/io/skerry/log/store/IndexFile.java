@@ -1,7 +1,6 @@
 package io.skerry.log.store;
 
 import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.Disk;
@@ -50,10 +49,7 @@ final class IndexFile {
 
   /** Writes a file that is, after any crash, whole or absent. */
   static Layout write(Disk disk, String name, Header header, List<Slice> body) throws IOException {
-    Slice encoded = FORMAT.encode(header);
-    ByteWriter out = new ByteWriter();
-    out.writeInt(encoded.length());
-    out.write(encoded);
+    ByteWriter out = Framed.of(FORMAT.encode(header));
     long slotStart = out.size();
     long size = 0;
     try (DiskFile file = disk.open(name + UNFINISHED)) {
@@ -81,29 +77,14 @@ final class IndexFile {
     return length;
   }
 
-  /**
-   * Reads a header, unless it is damaged. A sound header of an unknown version throws, since to
-   * take it for damage would discard data that another release can read.
-   */
+  /** Reads a header, unless it is damaged. */
   static Optional<Layout> read(Disk disk, String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
       long size = file.size();
-      byte[] prefix = new byte[Integer.BYTES];
-      if (size < prefix.length) {
-        return Optional.empty();
-      }
-      file.read(0, prefix, 0, prefix.length);
-      int length = Bytes.getInt(prefix, 0);
-      if (length <= Integer.BYTES || length > size - prefix.length) {
-        return Optional.empty();
-      }
-      byte[] header = new byte[length];
-      file.read(prefix.length, header, 0, length);
-      int checked = length - Integer.BYTES;
-      if (Bytes.crc32c(header, 0, checked) != Bytes.getInt(header, checked)) {
-        return Optional.empty();
-      }
-      return Optional.of(new Layout(FORMAT.decode(header), (long) prefix.length + length, size));
+      return Framed.read(file)
+          .map(
+              header ->
+                  new Layout(FORMAT.decode(header), (long) Integer.BYTES + header.length, size));
     }
   }
 }

@@ -52,13 +52,13 @@ public final class TopicLog {
 
   TopicLog(ClusterSpec cluster, Image.Topic image, Recorder recorder) {
     this.recorder = recorder;
-    topic = image.topic();
-    since = image.since();
+    topic = image.floors().topic();
+    since = image.floors().since();
     term = image.term();
     whole = image.whole();
     regions = TopicRegions.of(cluster, topic);
     index = new TopicIndex(topic, regions);
-    index.raiseFloors(image.snapshot());
+    image.floors().applyTo(since, index.all());
     state = new TopicState(regions, image.snapshot());
     tail = new Tail(state.applied(), 0);
     membership = state.membership();
@@ -67,7 +67,9 @@ public final class TopicLog {
   static TopicLog empty(ClusterSpec cluster, int topic, long since, Recorder recorder) {
     Snapshot initial = Snapshot.initial(cluster, topic);
     return new TopicLog(
-        cluster, new Image.Topic(topic, since, 0, false, initial, List.of()), recorder);
+        cluster,
+        new Image.Topic(new Floors(topic, since, new long[0]), 0, false, initial, List.of()),
+        recorder);
   }
 
   public int topic() {
@@ -234,9 +236,17 @@ public final class TopicLog {
     return index.of(region);
   }
 
-  /** Frees what a snapshot shows to be flushed, whether or not it is ever installed. */
-  public void raiseFloors(Snapshot snapshot) {
+  /**
+   * Uses a peer's snapshot, whether or not it is ever installed: frees what it shows to be flushed,
+   * and applies what it shows to be committed, of which this may be the last sound copy.
+   */
+  public void learnFrom(Snapshot snapshot) {
     index.raiseFloors(snapshot);
+    long at = lastIndex();
+    while (at > committed() && !snapshot.commits(positionAt(at))) {
+      at--;
+    }
+    commit(at, Listener.NONE);
   }
 
   /** Jumps to a snapshot, which is durable once the given batch is. */
@@ -275,6 +285,6 @@ public final class TopicLog {
             .mapToObj(tail::at)
             .map(item -> new Image.Located(item.segment().generation, item.end(), item.entry()))
             .toList();
-    return new Image.Topic(topic, since, term, whole, state.snapshot(), unapplied);
+    return new Image.Topic(Floors.of(this), term, whole, state.snapshot(), unapplied);
   }
 }

@@ -1,0 +1,78 @@
+package io.skerry.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.testkit.SimDisk;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Replacing the nodes of a topic. */
+class MembershipTest {
+  private final LogCluster cluster = LogCluster.small(4);
+  private final SimWorld world = cluster.world;
+  private final Client client = new Client(cluster, new History(world), "s1");
+  private final Client.Lease lease = client.takeOver(0);
+
+  @Test
+  void aDeadReplicaIsReplacedAndTheTopicThenSurvivesRestarts() {
+    client.write(lease, 40, 1000);
+    cluster.host("l1").losePower();
+    cluster.add("l4");
+    cluster.reconfigure(0, List.of("l2", "l3", "l4"));
+    world.runFor(Duration.ofSeconds(1));
+    cluster.running().forEach(cluster::restart);
+    assertThat(client.takeOver(0).committed).isEqualTo(40);
+  }
+
+  @Test
+  void removedMembersWithOldDisksFormNoGhostGroup() {
+    client.write(lease, 5, 100);
+    Map<String, SimDisk.Image> images = new TreeMap<>();
+    cluster.ids().forEach(id -> images.put(id, cluster.host(id).disk().image()));
+    List<String> successors = List.of("l4", "l5", "l6");
+    successors.forEach(cluster::add);
+    cluster.reconfigure(0, successors);
+    client.write(lease, 5, 100);
+
+    successors.forEach(world.network()::isolate);
+    images.forEach(
+        (id, image) -> {
+          cluster.host(id).losePower();
+          cluster.host(id).disk().restore(image);
+          cluster.start(id);
+        });
+    world.runFor(Duration.ofSeconds(10));
+    for (String ghost : images.keySet()) {
+      assertThat(cluster.node(ghost).topics()).isEmpty();
+      assertThat(cluster.host(ghost).disk().usedBytes()).isLessThan(1000);
+    }
+    world.network().heal();
+    assertThat(client.takeOver(0).committed).isEqualTo(10);
+  }
+
+  @Test
+  void noChangeFollowsOneThatTheObjectStoreLacks() {
+    cluster.add("l4");
+    world.store().failPuts(key -> key.startsWith("log/"));
+    for (int second = 0; second < 10; second++) {
+      cluster.want(0, List.of("l2", "l3", "l4"));
+      client.write(lease, 1, 10);
+      world.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(cluster.leaderStatus(0).voters()).containsExactly("l1", "l2", "l3");
+    world.store().failPuts(_ -> false);
+    cluster.reconfigure(0, List.of("l2", "l3", "l4"));
+  }
+
+  @Test
+  void leadersStartSpreadOverTheNodes() {
+    LogCluster wide = new LogCluster(5, 6, 3, LogSettings.tiny());
+    wide.awaitReady();
+    assertThat(IntStream.range(0, 3).mapToObj(wide::leader)).containsExactly("l1", "l2", "l3");
+  }
+}

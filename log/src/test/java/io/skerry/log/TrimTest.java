@@ -1,0 +1,123 @@
+package io.skerry.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Trimming, side files, replay and full disks. */
+class TrimTest {
+  private static final long BUDGET = LogSettings.tiny().topicBudgetBytes();
+
+  private final LogCluster cluster = LogCluster.small(3);
+  private final SimWorld world = cluster.world;
+  private final History history = new History(world);
+  private final Client client = new Client(cluster, history, "s1");
+  private final Client other = new Client(cluster, history, "s2");
+
+  @Test
+  void regionsThatCannotFlushAreNamedAndPinOnlyTheirOwnBytes() {
+    Client.Lease idle = client.takeOver(0);
+    Client.Lease stuck = client.takeOver(1);
+    Client.Lease busy = client.claim(2);
+    client.write(idle, 3, 10);
+    for (int round = 0; round < 100; round++) {
+      client.write(busy, 7, 1000);
+      client.write(stuck, 1, 100);
+    }
+    world.runFor(Duration.ofSeconds(6));
+
+    assertThat(stuck.flushRequests).isPositive();
+    assertThat(cluster.leaderStatus(0).pinnedBy()).containsExactly(1, 0);
+    for (String id : cluster.ids()) {
+      assertThat(cluster.host(id).disk().usedBytes()).isLessThan(2 * BUDGET + 100 * 100);
+    }
+    cluster.ids().forEach(cluster::restart);
+    assertThat(other.takeOver(0).committed).isEqualTo(3);
+    other.flush(other.leases.get(0));
+    other.flush(other.takeOver(1));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.leaderStatus(0).pinnedBy()).doesNotContain(0, 1);
+    assertThat(cluster.host("l1").disk().fileNames()).noneMatch(name -> name.startsWith("side"));
+  }
+
+  @Test
+  void idleRegionsMoveAndNodesRestartWhileTrimmingRuns() {
+    Client.Lease busy = client.claim(2);
+    for (int round = 1; round <= 20; round++) {
+      Client owner = round % 2 == 0 ? client : other;
+      owner.write(owner.takeOver(0), 1, 10);
+      assertThat(owner.leases.get(0).committed).isEqualTo(round);
+      client.write(busy, 20, 1000);
+      cluster.restart(world.pick(cluster.ids()));
+    }
+  }
+
+  @Test
+  void replayAfterARestartEqualsWhatWasWritten() {
+    List<Client.Lease> leases = IntStream.range(0, 4).mapToObj(client::takeOver).toList();
+    for (int round = 0; round < 300; round++) {
+      int padding = world.chance(0.02) ? 30_000 : world.random().nextInt(20);
+      client.run(() -> leases.forEach(lease -> lease.append(padding)));
+      client.settle();
+    }
+    cluster.ids().forEach(cluster::restart);
+    for (int region = 0; region < 4; region++) {
+      assertThat(other.readAll(region, 1 << (4 * region))).isEqualTo(300);
+    }
+  }
+
+  @Test
+  void aSilentAndFullyFlushedRegionIsCaughtUpAtOnce() {
+    Client.Lease lease = client.claim(0);
+    client.write(lease, 100, 1000);
+    client.flush(lease);
+    long startNanos = world.nowNanos();
+    assertThat(other.readAll(0, 4096)).isZero();
+    assertThat(Duration.ofNanos(world.nowNanos() - startNanos)).isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
+  void aReplicaThatLagsPastTheTailFetchesOnlyWhatIsUnflushed() {
+    String lagging = cluster.followers(0).getFirst();
+    world.network().isolate(lagging);
+    Client.Lease kept = client.takeOver(0);
+    Client.Lease flushed = client.claim(1);
+    client.write(kept, 10, 100);
+    client.write(flushed, 200, 1000);
+    client.flush(flushed);
+    world.network().heal();
+    cluster.await("three in sync", () -> cluster.leaderStatus(0).inSync().size() == 3);
+    assertThat(cluster.sum("skerry_log_fetched_bytes_total")).isBetween(1000.0, 1200.0);
+  }
+
+  @Test
+  void fullDisksGiveRefusalsUntilTheRegionsFlush() {
+    cluster.ids().forEach(id -> cluster.host(id).disk().setCapacity(200_000));
+    Client.Lease lease = client.takeOver(0);
+    while (!client.log.congested(0)) {
+      client.write(lease, 1, 500);
+    }
+    assertThat(lease.committed).isBetween(100L, 400L);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(client.log.congested(0)).isTrue();
+
+    client.flush(lease);
+    cluster.await("the pressure to end", () -> !client.log.congested(0));
+    client.write(lease, 10, 500);
+  }
+
+  @Test
+  void oneFullDiskStopsNothingAndCatchesUpOnceThereIsRoom() {
+    String full = cluster.leader(0);
+    cluster.host(full).disk().setCapacity(0);
+    Client.Lease lease = client.claim(0);
+    client.write(lease, 200, 1000);
+    assertThat(cluster.node(full).ready()).isFalse();
+    cluster.host(full).disk().setCapacity(1L << 40);
+    cluster.await("three in sync", () -> cluster.leaderStatus(0).inSync().size() == 3);
+  }
+}
