@@ -2,6 +2,7 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.logclient.Log;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
@@ -53,10 +54,11 @@ class FenceTest {
           lease.flush();
         });
     old.host.resume();
-    long[] epochs = old.call("epochs", done -> old.log.confirm(new int[] {0}, done));
+    Log.Confirmation confirmation =
+        old.call("epochs", done -> old.log.confirm(new int[] {0}, done));
     old.settle();
     world.runFor(Duration.ofSeconds(1));
-    assertThat(epochs).containsExactly(2);
+    assertThat(confirmation.epochs()).containsExactly(2);
     assertThat(lease.fenced).isTrue();
     assertThat(cluster.sum("skerry_log_fenced_total")).isGreaterThanOrEqualTo(2);
     Client.Lease last = successor.takeOver(0);
@@ -84,14 +86,14 @@ class FenceTest {
       world.network().cut(cluster.leader(0), other.equals(deposed) ? deposed : "s1");
       world.network().cut(other, deposed);
     }
-    List<long[]> answers = new ArrayList<>();
+    List<Log.Confirmation> answers = new ArrayList<>();
     old.run(() -> old.log.confirm(new int[] {0}, answers::add));
     cluster.host(deposed).resume();
     world.runFor(Duration.ofSeconds(3));
     assertThat(answers).isEmpty();
     world.network().heal();
     cluster.await("an answer", () -> !answers.isEmpty());
-    assertThat(answers.getFirst()).containsExactly(2);
+    assertThat(answers.getFirst().epochs()).containsExactly(2);
   }
 
   @Test

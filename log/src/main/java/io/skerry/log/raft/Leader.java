@@ -1,6 +1,7 @@
 package io.skerry.log.raft;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.env.Address;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Membership;
@@ -11,9 +12,11 @@ import io.skerry.logclient.LogMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -33,6 +36,7 @@ final class Leader implements Phase {
   private final Map<String, Progress> followers = new TreeMap<>();
   private final Requests requests;
   private final Reconfiguration reconfiguration;
+  private final Set<Address> greeted = new HashSet<>();
   private long round;
 
   /** Entries up to here are part of a group commit; later ones wait for the next. */
@@ -55,7 +59,16 @@ final class Leader implements Phase {
     replica.onLeaderKnown();
     trackMembers();
     propose(new Command.Begin());
-    replica.tellOwners(new LogMessage.Leading(log.topic()));
+    announce();
+  }
+
+  /** Runs again once established, for the owners whose claims were not yet applied here. */
+  private void announce() {
+    for (Address owner : log.state().ownerAddresses()) {
+      if (greeted.add(owner)) {
+        replica.host().clients().send(owner, new LogMessage.Leading(log.topic()));
+      }
+    }
   }
 
   @Override
@@ -207,7 +220,11 @@ final class Leader implements Phase {
   private void advance() {
     long reached = reachedByQuorum(log.durableIndex(), Progress::durable);
     if (reached > log.committed() && log.positionAt(reached).term() == log.term()) {
+      boolean first = !established();
       log.commit(reached, requests);
+      if (first) {
+        announce();
+      }
       requests.onCommitted();
     }
     log.forget(settled(), replica.host().settings().tailBytes());

@@ -38,6 +38,10 @@ final class Requests implements TopicLog.Listener {
   private final AppendRecords cursor = new AppendRecords();
   private final ArrayDeque<Promise> promises = new ArrayDeque<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+
+  /** The clients whose requests a hand-over has dropped, each with the id of one. */
+  private final Map<Address, Long> turnedAway = new LinkedHashMap<>();
+
   private boolean roundScheduled;
   private boolean abandoned;
   private long ticks;
@@ -101,9 +105,9 @@ final class Requests implements TopicLog.Listener {
   }
 
   private void propose(Address client, LogMessage.Request request, Command command) {
-    if (!leader.handingOver()
-        && !host.store().backlogged()
-        && uncommitted() < 2L * host.settings().tailBytes()) {
+    if (leader.handingOver()) {
+      turnedAway.put(client, request.id());
+    } else if (!host.store().backlogged() && uncommitted() < 2L * host.settings().tailBytes()) {
       promises.addLast(new Promise(leader.propose(command), client, request.id()));
     }
   }
@@ -200,7 +204,7 @@ final class Requests implements TopicLog.Listener {
   /** Sends each waiting client on to look for the next leader. */
   void abandon() {
     abandoned = true;
-    Map<Address, Long> waiting = new LinkedHashMap<>();
+    Map<Address, Long> waiting = new LinkedHashMap<>(turnedAway);
     promises.forEach(promise -> waiting.put(promise.client, promise.id));
     confirmations.forEach(due -> waiting.put(due.client, due.request.id()));
     reads.forEachWaiting(waiting::put);

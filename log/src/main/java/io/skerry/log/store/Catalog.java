@@ -79,6 +79,21 @@ final class Catalog {
     awaitedByImage.headMap(of).clear();
   }
 
+  /**
+   * Whether a full segment is kept only for entries that the image lacks and are applied by now.
+   */
+  boolean imageOutdated(long segmentBytes) {
+    Set<Long> awaited = awaitedByImage.lastEntry().getValue();
+    return files.stream()
+        .anyMatch(
+            file ->
+                file.kind == StoredFile.Kind.JOURNAL
+                    && awaited.contains(file.generation)
+                    && file.size >= segmentBytes
+                    && file.extents.isEmpty()
+                    && topics.stream().noneMatch(log -> log.awaits(file)));
+  }
+
   long retainedBytes(int topic) {
     return files.stream().mapToLong(file -> file.bytesOf(topic)).sum();
   }

@@ -185,6 +185,9 @@ public final class LogStore {
   public void tick() {
     if (ticks++ % TICKS_PER_SPACE_CHECK == 0 && !checkingSpace) {
       checkSpace();
+      if (catalog.imageOutdated(settings.segmentBytes())) {
+        roll(false);
+      }
     }
     trimmer.tick();
   }

@@ -271,6 +271,12 @@ public final class TopicLog {
     return new JournalRecord.Standing(topic, term, whole);
   }
 
+  /** Whether an unapplied entry lies in the segment. */
+  boolean awaits(StoredFile segment) {
+    return LongStream.rangeClosed(committed() + 1, lastIndex())
+        .anyMatch(at -> tail.at(at).segment() == segment);
+  }
+
   long since() {
     return since;
   }
