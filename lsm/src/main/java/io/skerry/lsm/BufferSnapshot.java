@@ -1,25 +1,25 @@
 package io.skerry.lsm;
 
 import io.skerry.lsm.buffer.BufferContents;
-import io.skerry.lsm.buffer.RowTable;
+import io.skerry.lsm.buffer.Inbox;
 
 /**
  * The whole batches that a {@link WriteBuffer} had at one moment. Immutable, safe for any thread,
  * and freed by the collector once nothing refers to it.
  */
 public final class BufferSnapshot {
-  static final BufferSnapshot EMPTY = new BufferSnapshot(new RowTable().contents(), 0);
+  static final BufferSnapshot EMPTY = new BufferSnapshot(new Inbox().mark(), 0);
 
-  private final BufferContents contents;
+  private final Inbox.Mark mark;
   private final long memoryBytes;
 
-  BufferSnapshot(BufferContents contents, long memoryBytes) {
-    this.contents = contents;
+  BufferSnapshot(Inbox.Mark mark, long memoryBytes) {
+    this.mark = mark;
     this.memoryBytes = memoryBytes;
   }
 
   public boolean isEmpty() {
-    return contents.rowCount() == 0;
+    return memoryBytes == 0;
   }
 
   /** The buffer's {@link WriteBuffer#memoryBytes} at that moment. */
@@ -28,6 +28,6 @@ public final class BufferSnapshot {
   }
 
   BufferContents contents() {
-    return contents;
+    return mark.contents();
   }
 }

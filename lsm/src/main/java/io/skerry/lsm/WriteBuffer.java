@@ -1,70 +1,56 @@
 package io.skerry.lsm;
 
 import io.skerry.base.Invariant;
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.buffer.RowLoader;
-import io.skerry.lsm.buffer.RowTable;
+import io.skerry.lsm.buffer.Inbox;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A region's committed rows that are not yet in a file. It belongs to one thread, and other threads
  * read it through {@link #snapshot}s. An empty buffer holds no memory.
- *
- * <p>A shuffled request brings a region a row or two, whose look-ups would each wait for main
- * memory three times. So small batches first gather in an inbox, and are indexed together.
  */
 public final class WriteBuffer {
   private static final long FULL_BYTES = 256L << 20;
-  private static final int INBOX_BYTES = 8 * 1024;
 
-  private @Nullable RowTable table;
-  private @Nullable ByteWriter inbox;
+  private @Nullable Inbox inbox;
   private @Nullable BufferSnapshot snapshot;
-  private long tableBytes;
+  private long memoryBytes;
   private boolean frozen;
 
   /** Copies in a batch in the {@link io.skerry.rows} format. Later rows win over earlier ones. */
   public void append(Slice batch) {
     Invariant.check(!frozen, "a frozen buffer takes no rows");
+    if (inbox == null) {
+      inbox = new Inbox();
+    }
+    inbox.add(batch);
+    memoryBytes = inbox.heapBytes();
     snapshot = null;
-    if (inbox != null && inbox.size() + batch.length() + 2 * Long.BYTES > INBOX_BYTES) {
-      emptyInbox();
-    }
-    if (batch.length() + 2 * Long.BYTES > INBOX_BYTES) {
-      RowLoader.loadBatch(table(), batch);
-      tableBytes = table().heapBytes();
-    } else {
-      if (inbox == null) {
-        inbox = new ByteWriter(Integer.highestOneBit(batch.length() + 2 * Long.BYTES));
-      }
-      inbox.writeSized(batch);
-    }
   }
 
   /** Whether nothing has been appended. */
   public boolean isEmpty() {
-    return table == null && inbox == null;
+    return inbox == null;
   }
 
   /** Whether the buffer must be frozen before more is appended. Batches under 64 MiB then fit. */
   public boolean isFull() {
-    return tableBytes >= FULL_BYTES;
+    return memoryBytes >= FULL_BYTES;
   }
 
-  /** The heap that the rows and indexes take. It changes only in this class's other methods. */
+  /** The heap that the rows and indexes took at the last call of one of the other methods. */
   public long memoryBytes() {
-    return tableBytes + (inbox == null ? 0 : inbox.array().length);
+    return memoryBytes;
   }
 
-  /** Every batch appended so far, and none of those to come. */
+  /** Every batch appended so far, and none of those to come. Takes constant time. */
   public BufferSnapshot snapshot() {
-    if (isEmpty()) {
+    if (inbox == null) {
       return BufferSnapshot.EMPTY;
     }
+    memoryBytes = inbox.heapBytes();
     if (snapshot == null) {
-      emptyInbox();
-      snapshot = new BufferSnapshot(table().contents(), memoryBytes());
+      snapshot = new BufferSnapshot(inbox.mark(), memoryBytes);
     }
     return snapshot;
   }
@@ -72,21 +58,10 @@ public final class WriteBuffer {
   /** Ends the appending and returns the last snapshot. */
   public BufferSnapshot freeze() {
     frozen = true;
+    if (inbox != null) {
+      inbox.close();
+      snapshot = null;
+    }
     return snapshot();
-  }
-
-  private void emptyInbox() {
-    if (inbox != null && inbox.size() > 0) {
-      RowLoader.loadBatches(table(), inbox.array(), inbox.size());
-      inbox.reset();
-      tableBytes = table().heapBytes();
-    }
-  }
-
-  private RowTable table() {
-    if (table == null) {
-      table = new RowTable();
-    }
-    return table;
   }
 }

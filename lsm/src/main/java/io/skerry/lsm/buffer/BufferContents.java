@@ -62,10 +62,6 @@ public final class BufferContents implements Source {
     this.maxNanos = maxNanos;
   }
 
-  public int rowCount() {
-    return rowCount;
-  }
-
   @Override
   public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
     return rowCount == 0 || maxNanos < selection.minNanos() || minNanos > selection.maxNanos()

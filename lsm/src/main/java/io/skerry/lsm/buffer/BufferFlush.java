@@ -7,6 +7,7 @@ import io.skerry.lsm.coding.LastWrites;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileWriter;
 import io.skerry.rows.ValueReader;
+import io.skerry.rows.Values;
 import java.util.Arrays;
 
 /** Turns a buffer's rows into a file's columns, a key at a time. */
@@ -92,13 +93,32 @@ final class BufferFlush {
         cursors[row] = addresses[start + from + row] + RowLog.HEADER_BYTES;
       }
       for (int metric : metrics(stream)) {
-        column.clear();
-        column.extend(points);
-        for (int row = 0; row < points; row++) {
-          cursors[row] = readValue(cursors[row], row);
-        }
+        readField(points);
         file.addChunk(metric, rank, run, column, 0, points);
       }
+    }
+  }
+
+  /** Reads into the column the value at each row's cursor, and moves the cursors on. */
+  private void readField(int rows) {
+    column.clear();
+    column.extend(rows);
+    long[] numbers = column.numbers();
+    byte[] tags = column.tags();
+    // A local reader stays in registers.
+    ValueReader reader = new ValueReader();
+    for (int row = 0; row < rows; row++) {
+      int address = cursors[row];
+      byte[] page = pages[RowLog.page(address)];
+      reader.reset(page, RowLog.offset(address));
+      int tag = reader.next();
+      tags[row] = (byte) tag;
+      numbers[row] =
+          tag == Values.STRING
+              ? column.addText(
+                  page, reader.position() - (int) reader.number(), (int) reader.number())
+              : reader.number();
+      cursors[row] = RowLog.address(RowLog.page(address), reader.position());
     }
   }
 
@@ -123,7 +143,11 @@ final class BufferFlush {
 
   private void readTimes(int start, int count) {
     for (int row = 0; row < count; row++) {
-      times[row] = timestamp(addresses[start + row]);
+      int address = addresses[start + row];
+      times[row] = timestamp(address);
+      byte[] page = pages[RowLog.page(address)];
+      int offset = RowLog.offset(address);
+      cursors[0] += page[Math.min(page.length - 1, offset + 48)];
     }
   }
 

@@ -10,7 +10,7 @@ import io.skerry.rows.Partitioner;
  * Moves batches into a {@link RowTable} a group of rows at a time. It holds nothing between calls,
  * and there is one for each thread rather than for each buffer, so that its arrays stay cached.
  */
-public final class RowLoader {
+final class RowLoader {
   private static final int GROUP_ROWS = 64;
   private static final ThreadLocal<RowLoader> OF_THREAD = ThreadLocal.withInitial(RowLoader::new);
 
@@ -25,23 +25,28 @@ public final class RowLoader {
 
   private RowLoader() {}
 
-  public static void loadBatch(RowTable table, Slice rows) {
-    RowLoader loader = OF_THREAD.get();
-    loader.count = 0;
+  static void loadBatch(RowTable table, Slice rows) {
+    RowLoader loader = start(table, rows.length());
     loader.read(table, rows.array(), rows.offset(), rows.length());
     loader.addGroup(table, rows.array());
   }
 
   /** Loads batches that each follow their length as a varint. */
-  public static void loadBatches(RowTable table, byte[] source, int size) {
-    RowLoader loader = OF_THREAD.get();
-    loader.count = 0;
-    loader.framing.reset(source, 0, size);
+  static void loadBatches(RowTable table, byte[] source, int from, int to) {
+    RowLoader loader = start(table, to - from);
+    loader.framing.reset(source, from, to - from);
     while (loader.framing.hasRemaining()) {
       int length = loader.framing.readVarInt();
       loader.read(table, source, loader.framing.skip(length), length);
     }
     loader.addGroup(table, source);
+  }
+
+  private static RowLoader start(RowTable table, int bytes) {
+    RowLoader loader = OF_THREAD.get();
+    loader.count = 0;
+    loader.scratch[GROUP_ROWS] = table.warmIndex(bytes);
+    return loader;
   }
 
   private void read(RowTable table, byte[] source, int offset, int length) {

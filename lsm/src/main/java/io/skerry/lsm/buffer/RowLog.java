@@ -44,8 +44,8 @@ final class RowLog {
   /** Appends a row and returns its address. */
   int append(
       int stream, int previous, boolean peak, long nanos, byte[] source, int values, int length) {
-    if (current.length - used < HEADER_BYTES + length) {
-      addPage(HEADER_BYTES + length);
+    if (current.length - used < HEADER_BYTES + length + Long.BYTES) {
+      addPage(HEADER_BYTES + length + Long.BYTES);
     }
     int offset = used;
     long link = Integer.toUnsignedLong(peak ? previous | Integer.MIN_VALUE : previous);

@@ -13,7 +13,7 @@ import java.util.Arrays;
  * {@link RowLog}. Arrays grow by copying and entries are never reused, so {@link BufferContents}
  * need only remember the arrays and their counts.
  */
-public final class RowTable {
+final class RowTable {
   /** Ends a key's list of streams. Above every stream. */
   static final int NO_STREAM = Integer.MAX_VALUE;
 
@@ -21,6 +21,7 @@ public final class RowTable {
   private static final int FIXED_BYTES = 512;
 
   private static final int STRING_OVERHEAD_BYTES = 48;
+  private static final int CACHE_LINE_BYTES = 64;
 
   private final RowLog rows = new RowLog();
   private final ByteKeyTable keys = new ByteKeyTable();
@@ -41,7 +42,7 @@ public final class RowTable {
   private long minNanos = Long.MAX_VALUE;
   private long maxNanos = Long.MIN_VALUE;
 
-  public long heapBytes() {
+  long heapBytes() {
     return FIXED_BYTES
         + rows.heapBytes()
         + keys.heapBytes()
@@ -55,7 +56,7 @@ public final class RowTable {
   }
 
   /** What the table holds now, for any thread to read while rows keep coming. */
-  public BufferContents contents() {
+  BufferContents contents() {
     return new BufferContents(
         rows,
         rows.limit(),
@@ -101,6 +102,13 @@ public final class RowTable {
     for (int row = 0; row < count; row++) {
       scratch[row] = (int) slots[hashes[row] & mask];
     }
+    for (int row = 0; row < count; row++) {
+      int index = hashes[row] & mask;
+      while (slots[index] != 0 && (int) (slots[index] >>> Integer.SIZE) != hashes[row]) {
+        index = (index + 1) & mask;
+      }
+      scratch[row] = (int) slots[index];
+    }
     int sum = 0;
     for (int row = 0; row < count; row++) {
       int stream = Math.max(0, scratch[row] - 1);
@@ -112,6 +120,30 @@ public final class RowTable {
       int start = Streams.keyStart(records, scratch[row]);
       int end = start + Streams.keyLength(records, scratch[row]);
       sum += arena[Math.min(start, arena.length - 1)] + arena[Math.max(0, end - 1)];
+    }
+    return sum;
+  }
+
+  /**
+   * Reads through the whole index if a load of this size would touch much of it anyway: a cache
+   * line costs a tenth as much in sequence as at random. Returns a sum, as {@link #warm} does.
+   */
+  int warmIndex(int loadBytes) {
+    int keyBytes = keys.start(keys.size());
+    int recordLongs = streamCount * Streams.STRIDE;
+    if (keyBytes + (long) Long.BYTES * (slots.length + recordLongs) > 8L * loadBytes) {
+      return 0;
+    }
+    int sum = 0;
+    for (int index = 0; index < recordLongs; index += CACHE_LINE_BYTES / Long.BYTES) {
+      sum += (int) records[index];
+    }
+    for (int index = 0; index < slots.length; index += CACHE_LINE_BYTES / Long.BYTES) {
+      sum += (int) slots[index];
+    }
+    byte[] arena = keys.arena();
+    for (int index = 0; index < keyBytes; index += CACHE_LINE_BYTES) {
+      sum += arena[index];
     }
     return sum;
   }

@@ -144,7 +144,8 @@ public final class Column {
     return gathered;
   }
 
-  private long addText(byte[] source, int offset, int length) {
+  /** Stores a string and returns its number. */
+  public long addText(byte[] source, int offset, int length) {
     long span = textSpan(text.size(), length);
     text.write(source, offset, length);
     return span;

@@ -1,0 +1,127 @@
+package io.skerry.lsm.buffer;
+
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches on their way into a {@link RowTable}. A shuffled request brings a region a row or two,
+ * and looking each up at once would wait for main memory at every step. So the one writer only
+ * copies batches here, and they are loaded thousands of rows at a time: by the writer when the
+ * inbox is full, or by a reader that needs them.
+ *
+ * <p>The lock guards the table and the array's identity. The writer adds to the array without it,
+ * beyond every {@link Mark}.
+ */
+public final class Inbox {
+  /** Loading this much takes about a millisecond, which is the longest the writer can wait. */
+  private static final int BYTES_MAX = 1 << 20;
+
+  private static final int BYTES_MIN = 4 << 10;
+
+  /** Otherwise the inbox takes at most this fraction of the table's memory. */
+  private static final int SHARE_DIVISOR = 6;
+
+  private static final int LENGTH_BYTES_MAX = 5;
+
+  private final RowTable table = new RowTable();
+  private final Queue<Mark> marks = new ConcurrentLinkedQueue<>();
+  private byte[] array = Slice.EMPTY.array();
+  private int size;
+  private int loaded;
+  private volatile long tableBytes = table.heapBytes();
+
+  /** A point between two batches, and the table as it is there. */
+  public final class Mark {
+    private final int position = size;
+    private volatile @Nullable BufferContents contents;
+
+    private Mark() {}
+
+    /** For any thread. */
+    public BufferContents contents() {
+      if (contents == null) {
+        reach(this);
+      }
+      return Objects.requireNonNull(contents);
+    }
+  }
+
+  /** For the writer, like all that follow. */
+  public void add(Slice batch) {
+    int needed = LENGTH_BYTES_MAX + batch.length();
+    if (array.length - size >= needed || makeRoom(needed)) {
+      int start = Bytes.putVarLong(array, size, batch.length());
+      System.arraycopy(batch.array(), batch.offset(), array, start, batch.length());
+      size = start + batch.length();
+    } else {
+      loadDirectly(batch);
+    }
+  }
+
+  public Mark mark() {
+    Mark mark = new Mark();
+    marks.add(mark);
+    return mark;
+  }
+
+  public long heapBytes() {
+    return tableBytes + array.length;
+  }
+
+  /** Loads what is left and frees the array. */
+  public synchronized void close() {
+    empty();
+    array = Slice.EMPTY.array();
+  }
+
+  /** Grows or empties the array, and says whether the bytes now fit. */
+  private synchronized boolean makeRoom(int needed) {
+    int limit = Math.clamp(tableBytes / SHARE_DIVISOR, BYTES_MIN, BYTES_MAX);
+    int grown = Math.max(2 * array.length, size + needed);
+    if (loaded == 0 && grown <= limit) {
+      array = Arrays.copyOf(array, grown);
+    } else {
+      empty();
+      if (needed > array.length && needed <= limit) {
+        array = new byte[needed];
+      }
+    }
+    return array.length - size >= needed;
+  }
+
+  private synchronized void loadDirectly(Slice batch) {
+    RowLoader.loadBatch(table, batch);
+    tableBytes = table.heapBytes();
+  }
+
+  private synchronized void empty() {
+    while (!marks.isEmpty()) {
+      reach(marks.element());
+    }
+    loadUpTo(size);
+    size = 0;
+    loaded = 0;
+  }
+
+  private synchronized void reach(Mark wanted) {
+    while (wanted.contents == null) {
+      Mark next = marks.element();
+      loadUpTo(next.position);
+      next.contents = table.contents();
+      marks.remove();
+    }
+  }
+
+  private synchronized void loadUpTo(int position) {
+    if (position > loaded) {
+      RowLoader.loadBatches(table, array, loaded, position);
+      loaded = position;
+      tableBytes = table.heapBytes();
+    }
+  }
+}
