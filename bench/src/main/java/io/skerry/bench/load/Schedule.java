@@ -65,6 +65,11 @@ public final class Schedule {
     return Math.min(ticket.dueNanos, System.nanoTime());
   }
 
+  /** Returns whether the phase was stopped before this request fell due. */
+  boolean isCancelled(Ticket ticket) {
+    return ticket.dueNanos >= endNanos;
+  }
+
   /**
    * Notes a batch that was acknowledged with no attempt left in doubt. No other is ever corrected,
    * since an attempt in doubt may still land after the correction, and rightly win.

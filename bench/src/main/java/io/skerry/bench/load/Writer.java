@@ -59,6 +59,9 @@ public final class Writer implements Runnable {
   private void deliver(Ticket ticket) {
     Body body = encoder.encode(ticket.batch(), ticket.correction());
     long startNanos = shared.schedule.awaitTurn(ticket);
+    if (shared.schedule.isCancelled(ticket)) {
+      return;
+    }
     boolean doubted = false;
     Outcome outcome;
     do {

@@ -27,7 +27,7 @@ final class MoveScenarios {
   private static final Duration LEADER_FREEZE = Duration.ofSeconds(15);
   private static final Duration DOWNTIME = Duration.ofSeconds(2);
   private static final int MAX_STAGGER_MICROS = 6_000;
-  private static final String FENCE_COUNTER = "skerry_log_fenced";
+  private static final String FENCE_COUNTER = "skerry_log_fenced_total";
 
   private final LocalCluster cluster;
   private final Random random;
@@ -101,8 +101,8 @@ final class MoveScenarios {
           Route route = chooseRoute();
           NodeProcess victim = choice.on(route);
           List<Future<Double>> moves = startMoves(route);
-          victim.kill();
           reportProgress(moves);
+          victim.kill();
           Thread.sleep(DOWNTIME);
           victim.start();
           awaitEnd(moves);
