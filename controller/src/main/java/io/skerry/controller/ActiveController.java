@@ -6,14 +6,12 @@ import io.skerry.base.env.Metrics;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.ControlMessage.Heartbeat;
 import io.skerry.control.wire.Feed;
-import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.control.wire.NodeStatus;
 import io.skerry.control.wire.TopicStatus;
 import io.skerry.controller.state.ControlState;
 import io.skerry.controller.state.StateWriter;
 import io.skerry.logclient.Log;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +33,7 @@ final class ActiveController implements ControllerNode.Duty {
   private final Surveys surveys;
   private final Balancer balancer;
   private final TopicKeeper topicKeeper;
+  private final Identities identities;
   private final Views views;
   private final Admin admin;
   private final Metrics.Counter messages;
@@ -58,6 +57,7 @@ final class ActiveController implements ControllerNode.Duty {
     surveys = new Surveys(around, regions);
     balancer = new Balancer(around, roster, regions, moves, surveys);
     topicKeeper = new TopicKeeper(around, roster);
+    identities = new Identities(around.context(), writer);
     views = new Views(around, roster, regions);
     admin = new Admin(around, roster, regions, moves, surveys, views);
     Metrics metrics = around.metrics();
@@ -148,7 +148,8 @@ final class ActiveController implements ControllerNode.Duty {
         node.bytesPerSecond = storage.bytesPerSecond();
       }
       case NodeStatus.Topics(List<TopicStatus> replicas) -> process.replicas = replicas;
-      case NodeStatus.Gateway(boolean needsIdentity) when needsIdentity -> identify(node, process);
+      case NodeStatus.Gateway(boolean needsIdentity) when needsIdentity ->
+          identities.give(node, process, () -> acknowledge(node, process));
       case NodeStatus.Gateway _, NodeStatus.None _ -> {}
     }
     process.orders.forgetBlanksThrough(process.cursor.received());
@@ -166,24 +167,6 @@ final class ActiveController implements ControllerNode.Duty {
     if (due) {
       acknowledge(node, process);
     }
-  }
-
-  /** An identity is given only once it is durable, so that no two processes can share one. */
-  private void identify(Member gateway, Member.Incarnation process) {
-    if (process.identifying) {
-      return;
-    }
-    process.identifying = true;
-    if (gateway.record.incarnation() != process.id) {
-      gateway.record = gateway.record.nextGeneration(process.id);
-    }
-    var identity = new GatewayIdentity(gateway.record.number(), gateway.record.generation());
-    writer.write(
-        gateway.record,
-        () -> {
-          process.identity = Optional.of(identity);
-          acknowledge(gateway, process);
-        });
   }
 
   private void acknowledge(Member node, Member.Incarnation process) {

@@ -208,7 +208,7 @@ final class Roster {
   private Member enrol(NodeInfo node) {
     Member member = members.get(node.id());
     if (member == null) {
-      member = add(new NodeRecord(node, withRole(node.role()).size(), false, 0, 0));
+      member = add(new NodeRecord(node, withRole(node.role()).size(), false, 0));
     } else if (member.record.info().equals(node)) {
       return member;
     }

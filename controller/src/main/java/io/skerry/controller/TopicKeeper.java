@@ -117,8 +117,7 @@ final class TopicKeeper {
       return null;
     }
     if (kept.size() < ClusterSpec.REPLICAS) {
-      // A founder that has never been heard from.
-      return with(kept, newcomer(topics, topic, kept, usable, MAX_REPAIRS_PER_NODE));
+      return toppedUp(topics, topic, kept, usable);
     }
     kept.sort(leastWanted(topics, List.copyOf(kept)).reversed());
     if (kept.size() > ClusterSpec.REPLICAS) {
@@ -131,7 +130,7 @@ final class TopicKeeper {
           newcomer(
               topics, topic, rest, usable, repair ? MAX_REPAIRS_PER_NODE : MAX_SHIFTS_PER_NODE);
       if (incoming != null && (repair || improves(topics, topic, rest, outgoing, incoming))) {
-        return with(rest, incoming);
+        return List.of(rest.getFirst(), rest.getLast(), incoming);
       } else if (repair) {
         break;
       }
@@ -139,10 +138,18 @@ final class TopicKeeper {
     return topics.learners(topic).isEmpty() ? null : kept;
   }
 
-  private static @Nullable List<Member> with(List<Member> two, @Nullable Member third) {
-    return third == null || two.size() != ClusterSpec.REPLICAS - 1
-        ? null
-        : List.of(two.getFirst(), two.getLast(), third);
+  /** For a topic with a founder that never came, or that an operator has cut down to survivors. */
+  private @Nullable List<Member> toppedUp(
+      Topics topics, int topic, List<Member> voters, List<Member> usable) {
+    List<Member> goal = new ArrayList<>(voters);
+    while (goal.size() < ClusterSpec.REPLICAS) {
+      Member incoming = newcomer(topics, topic, goal, usable, MAX_REPAIRS_PER_NODE);
+      if (incoming == null) {
+        return null;
+      }
+      goal.add(incoming);
+    }
+    return goal;
   }
 
   private static List<Member> without(List<Member> nodes, Member left) {
@@ -161,7 +168,7 @@ final class TopicKeeper {
       Topics topics, int topic, List<Member> kept, List<Member> usable, int limit) {
     // The best node is waited for even when it is busy, so haste never costs a zone.
     return usable.stream()
-        .filter(node -> !topics.voters(topic).contains(node.id()))
+        .filter(node -> !topics.voters(topic).contains(node.id()) && !kept.contains(node))
         .min(
             Comparator.<Member>comparingLong(node -> inZone(kept, node))
                 .thenComparing(node -> !topics.learners(topic).contains(node.id()))

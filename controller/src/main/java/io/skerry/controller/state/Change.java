@@ -12,22 +12,20 @@ public sealed interface Change {
    * A node that has joined.
    *
    * @param number dense within the role; a gateway's slot
-   * @param generation for a gateway, how many processes have been given the slot
-   * @param incarnation for a gateway, the process that has that generation
+   * @param generation for a gateway, that of the last process to be given the slot
    */
   @Tag(1)
-  record NodeRecord(NodeInfo info, int number, boolean drained, long generation, long incarnation)
-      implements Change {
+  record NodeRecord(NodeInfo info, int number, boolean drained, long generation) implements Change {
     public NodeRecord withInfo(NodeInfo newInfo) {
-      return new NodeRecord(newInfo, number, drained, generation, incarnation);
+      return new NodeRecord(newInfo, number, drained, generation);
     }
 
     public NodeRecord withDrained(boolean nowDrained) {
-      return new NodeRecord(info, number, nowDrained, generation, incarnation);
+      return new NodeRecord(info, number, nowDrained, generation);
     }
 
-    public NodeRecord nextGeneration(long process) {
-      return new NodeRecord(info, number, drained, generation + 1, process);
+    public NodeRecord withGeneration(long newGeneration) {
+      return new NodeRecord(info, number, drained, newGeneration);
     }
   }
 

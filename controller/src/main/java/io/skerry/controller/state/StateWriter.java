@@ -50,6 +50,9 @@ public final class StateWriter {
 
   /** Writes a change. Callbacks run in order, and never if this controller is deposed first. */
   public void write(Change change, Runnable onCommitted) {
+    if (closed) {
+      return;
+    }
     if (changes.isEmpty()) {
       context.loop().atTurnEnd(this::append);
     }

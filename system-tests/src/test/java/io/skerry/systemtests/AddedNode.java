@@ -1,0 +1,28 @@
+package io.skerry.systemtests;
+
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.Programs;
+import io.skerry.systemtests.harness.Scale;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Starts a node that the cluster has never seen, as an operator would. */
+final class AddedNode {
+  private AddedNode() {}
+
+  static Programs.Running start(LocalCluster cluster, String role, String id) throws IOException {
+    Path dir = cluster.dataDir();
+    return Programs.start(
+        dir.resolve(id + ".log"),
+        List.of(
+            Programs.skerry(),
+            role,
+            "--id=" + id,
+            "--store=" + dir.resolve("store"),
+            "--dir=" + dir.resolve(id),
+            "--listen=127.0.0.1:" + Programs.freePort(),
+            "--peer-listen=127.0.0.1:" + Programs.freePort(),
+            "--small=" + Scale.pick(true, false)));
+  }
+}

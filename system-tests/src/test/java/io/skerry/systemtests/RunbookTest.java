@@ -1,0 +1,133 @@
+package io.skerry.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.NodeProcess;
+import io.skerry.systemtests.harness.Programs;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The procedures of {@code docs/runbook.md}, step by step. */
+class RunbookTest {
+  private static final String SHAPE = "--small --storage 2 --regions 12 --topics 2";
+  private static final String LOAD = "--series 10k --rate 20k --batch 100";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path dir;
+
+  @Test
+  void replaceALiveLogNodeAndThenADeadOne() throws Exception {
+    try (var cluster = LocalCluster.start(dir, SHAPE + " --replace-log-after 2s");
+        var _ = AddedNode.start(cluster, "log", "l4")) {
+      var load = new SteadyLoad(cluster, LOAD);
+      Await.until(
+          "l4 has joined", () -> cluster.client().get("/admin/nodes").toString().contains("l4"));
+      String url = cluster.url().toString();
+      load.time(
+          "log node drained", () -> Programs.run(Programs.skerry(), "drain", "l1", "--url", url));
+      awaitInSync(cluster, "l2", "l3", "l4");
+      cluster.client().post("/admin/nodes/l1/undrain");
+      cluster.node("l2").kill();
+      load.time("dead log node replaced", () -> awaitInSync(cluster, "l1", "l3", "l4"));
+      load.finish();
+    }
+  }
+
+  @Test
+  void backUpAndRestore() throws Exception {
+    try (var cluster = LocalCluster.start(dir, SHAPE)) {
+      var load = new SteadyLoad(cluster, LOAD);
+      cluster.client().post("/admin/flush");
+      Thread.sleep(500);
+      load.finish();
+      cluster.killAll();
+      List<Path> state = new ArrayList<>(List.of(cluster.dataDir().resolve("store")));
+      cluster.nodes("log").forEach(node -> state.add(node.dir()));
+      for (Path path : state) {
+        Programs.run("cp", "-a", path.toString(), path + ".backup");
+      }
+
+      cluster.reopen();
+      assertThat(cluster.write("later value=1").statusCode()).isEqualTo(204);
+      cluster.client().post("/admin/flush");
+      cluster.killAll();
+
+      for (NodeProcess node : cluster.nodes()) {
+        node.wipe();
+      }
+      for (Path path : state) {
+        Programs.run("rm", "-rf", path.toString());
+        Programs.run("mv", path + ".backup", path.toString());
+      }
+      cluster.reopen();
+      load.check();
+      assertThat(cluster.client().get("/api/v1/series?match%5B%5D=later_value").path("data"))
+          .isEmpty();
+      new SteadyLoad(cluster, LOAD).finish();
+    }
+  }
+
+  @Test
+  void lostQuorum() throws Exception {
+    try (var cluster = LocalCluster.start(dir, SHAPE)) {
+      var load = new SteadyLoad(cluster, LOAD);
+      load.finish();
+      awaitInSync(cluster, "l1", "l2", "l3");
+      for (NodeProcess node : cluster.nodes()) {
+        if (!node.id().equals("l3")) {
+          node.kill();
+        }
+      }
+      cluster.node("l1").wipe();
+      cluster.node("l2").wipe();
+
+      String store = cluster.dataDir().resolve("store").toString();
+      for (String topic : List.of("0", "1")) {
+        Programs.run(
+            Programs.skerry(),
+            "force-recovery",
+            "--store=" + store,
+            "--topic=" + topic,
+            "--survivors=l3",
+            "--accept-data-loss");
+      }
+      for (NodeProcess node : cluster.nodes()) {
+        if (!node.isAlive()) {
+          node.start();
+        }
+      }
+      awaitInSync(cluster, "l1", "l2", "l3");
+      cluster.awaitHealthy();
+      load.check();
+      new SteadyLoad(cluster, LOAD).finish();
+    }
+  }
+
+  private static boolean awaitInSync(LocalCluster cluster, String... nodes)
+      throws InterruptedException {
+    List<String> wanted = List.of(nodes);
+    Await.until(
+        "every topic is on " + wanted,
+        () ->
+            cluster
+                .client()
+                .get("/admin/topics")
+                .valueStream()
+                .allMatch(
+                    topic ->
+                        ids(topic, "replicas").equals(wanted)
+                            && ids(topic, "in_sync").equals(wanted)));
+    return true;
+  }
+
+  private static List<String> ids(JsonNode topic, String field) {
+    return topic.path(field).valueStream().map(JsonNode::asString).sorted().toList();
+  }
+}
