@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Placer {
   /** How far above the lightest node, as a share of the mean, one with the topic still wins. */
-  private static final double TOPIC_BONUS = 0;
+  private static final double TOPIC_BONUS = 0.2;
 
   /** The share of the mean up to which that holds: short of where the balancer would step in. */
   private static final double TOPIC_CEILING = 1.07;

@@ -147,7 +147,7 @@ final class RegionKeeper {
     }
   }
 
-  /** Deals regions out in turn, so that each node has a few of every topic. */
+  /** Gives each node one run of consecutive regions, which lie in as few topics as can be. */
   private boolean placeAll(long quietTicks) {
     List<Member> nodes = new ArrayList<>(roster.usable(Role.STORAGE));
     nodes.sort(
@@ -160,7 +160,7 @@ final class RegionKeeper {
     LOG.info("placing {} regions on {} storage nodes", count, nodes.size());
     for (Region region : regions.all()) {
       if (region.placement.leader().isEmpty()) {
-        Member node = nodes.get(region.id % nodes.size());
+        Member node = nodes.get((int) ((long) region.id * nodes.size() / count));
         regions.place(region, region.placement.ledBy(node.id()));
       }
     }
