@@ -76,6 +76,15 @@ class PushDownTest {
     assertThat(fragments.getFirst().pipeline().output()).isInstanceOf(Pipeline.Aggregation.class);
   }
 
+  @Test
+  void operatorsBetweenTheFieldsOfADeviceStayOnTheNodes() {
+    List<Fragment> fragments =
+        TestStore.plan("sum(a * b)", QueryTimes.instant(0), true, TestStore.budget()).fragments();
+    assertThat(fragments)
+        .extracting(fragment -> fragment.pipeline().output().getClass().getSimpleName())
+        .containsExactly("KeptAsPartner", "Aggregation");
+  }
+
   /** Empty if the data makes the query fail, as duplicate matches do. */
   private static Optional<List<Result.Series>> answer(
       String text, QueryTimes times, boolean pushDown, List<SeriesSnapshot> shards) {

@@ -19,18 +19,20 @@ final class RandomQueries {
    */
   TestStore store() {
     var store = new TestStore();
+    Labels key = Labels.EMPTY;
     for (int series = 0; series < 120; series++) {
-      Labels labels =
-          Labels.of(
-              "__name__",
-              pick("a", "b"),
-              "zone",
-              pick("x", "y", "é", ""),
-              "le",
-              pick("1", "2", "+Inf"),
-              "id",
-              "" + series / 2);
-      long millis = random.nextInt(900_000);
+      if (series % 2 == 0 || random.nextInt(4) == 0) {
+        key =
+            Labels.of(
+                "zone",
+                pick("x", "y", "é", ""),
+                "le",
+                pick("1", "2", "+Inf"),
+                "id",
+                "" + series / 2);
+      }
+      Labels labels = key.with("__name__", series % 2 == 0 ? "a" : pick("a", "b", "b", "b"));
+      long millis = random.nextInt(500_000);
       for (int point = random.nextInt(30); point > 0; point--) {
         millis += 1 + random.nextInt(random.nextInt(10) == 0 ? 400_000 : 40_000);
         int odd = random.nextInt(300);
@@ -65,7 +67,7 @@ final class RandomQueries {
       return selector() + shift();
     }
     String inner = vector(depth - 1 - random.nextInt(depth) / 2);
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(14)) {
       case 0, 1 -> pick("sum", "min", "max", "count", "group") + grouping() + "(" + inner + ")";
       case 2 -> pick("topk", "bottomk", "limitk") + grouping() + "(" + scalar() + "," + inner + ")";
       case 3 ->
@@ -82,6 +84,12 @@ final class RandomQueries {
               + inner
               + pick(" or ", " and on(zone) ", " unless ", " + ", " > on(id) group_left() ")
               + vector(depth - 1)
+              + ")";
+      case 11, 12 ->
+          "("
+              + inner
+              + pick(" * ", " > ", " == bool ", " and ", " unless ")
+              + vector(random.nextInt(2))
               + ")";
       case 10 -> "clamp(" + inner + "," + scalar() + ",7)";
       default -> "histogram_quantile(0.9, sum by (le) (" + inner + "))";

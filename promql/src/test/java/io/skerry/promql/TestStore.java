@@ -18,6 +18,7 @@ import io.skerry.series.Points;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,15 +36,20 @@ final class TestStore {
     series.computeIfAbsent(labels, _ -> new TreeMap<>()).put(millis * 1_000_000, value);
   }
 
-  /** Deals the series out to this many snapshots. */
+  /** Deals the series out to this many snapshots, ignoring metric names as partitioning does. */
   List<SeriesSnapshot> shards(int count, Random random) {
     List<Map<Labels, Points>> shards =
         Stream.<Map<Labels, Points>>generate(LinkedHashMap::new).limit(count).toList();
+    Map<Labels, Integer> homes = new HashMap<>();
     series.forEach(
         (labels, values) -> {
           var points = new Points();
           values.forEach(points::addFloat);
-          shards.get(random.nextInt(count)).put(labels, points);
+          shards
+              .get(
+                  homes.computeIfAbsent(
+                      labels.without(Labels.METRIC_NAME), _ -> random.nextInt(count)))
+              .put(labels, points);
         });
     return shards.stream().<SeriesSnapshot>map(MemorySnapshot::new).toList();
   }
@@ -56,7 +62,7 @@ final class TestStore {
     return new QueryMemory(256 << 20).newBudget();
   }
 
-  /** Runs a query, with pipelines and partials passing through their wire form. */
+  /** Runs a query, with pipelines passing through their wire form. Shards may share a runner. */
   static Answer run(
       String text,
       QueryTimes times,
@@ -64,19 +70,34 @@ final class TestStore {
       List<SeriesSnapshot> shards,
       QueryBudget budget) {
     Query query = plan(text, times, pushDown, budget);
-    List<List<Partial>> outputs = new ArrayList<>();
-    for (Fragment fragment : query.fragments()) {
-      List<Partial> output = new ArrayList<>();
-      for (SeriesSnapshot shard : shards) {
-        var runner = new FragmentRunner(overWire(Pipeline.class, fragment.pipeline()), budget);
-        SeriesCursor cursor = shard.open(fragment.selection(), budget);
+    List<Fragment> fragments = query.fragments();
+    List<Pipeline> pipelines =
+        fragments.stream().map(fragment -> overWire(Pipeline.class, fragment.pipeline())).toList();
+    List<List<Partial>> outputs =
+        Stream.<List<Partial>>generate(ArrayList::new).limit(fragments.size()).toList();
+    Partial.Sink sink =
+        (fragment, partial) -> {
+          budget.reserve(partial.heapBytes());
+          outputs
+              .get(fragment)
+              .add(new Partial(partial.labels(), partial.nanos(), partial.values().clone()));
+        };
+    var runner = new FragmentRunner(pipelines, budget);
+    var combined = new FragmentRunner(pipelines, budget);
+    for (int shard = 0; shard < shards.size(); shard++) {
+      for (int fragment = 0; fragment < fragments.size(); fragment++) {
+        SeriesCursor cursor = shards.get(shard).open(fragments.get(fragment).selection(), budget);
         while (cursor.next()) {
-          runner.accept(cursor.key(), cursor.points());
+          runner.accept(fragment, cursor.key(), cursor.points(), sink);
         }
-        runner.finish().forEach(partial -> output.add(overWire(Partial.class, partial)));
       }
-      outputs.add(output);
+      runner.endRegion();
+      if (shard % 3 > 0) {
+        runner.drain(shard % 3 == 1 ? combined::merge : sink);
+      }
     }
+    runner.drain(sink);
+    combined.drain(sink);
     return new Answer(query.finish(outputs), query.notes());
   }
 

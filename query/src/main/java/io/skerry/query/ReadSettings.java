@@ -13,6 +13,11 @@ public record ReadSettings(long memoryBytes, int parallelism, int pageBytes, int
     return new ReadSettings(256 << 20, 4, 256 << 10, 1 << 22);
   }
 
+  /** How large one scan thread's aggregates may grow before it hands them on. */
+  public long workerAggregateBytes() {
+    return Math.min(memoryBytes / 8 / parallelism, 64L * pageBytes);
+  }
+
   public ReadSettings withMemoryBytes(long bytes) {
     return new ReadSettings(bytes, parallelism, pageBytes, sliceWork);
   }

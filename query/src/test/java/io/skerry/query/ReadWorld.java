@@ -16,7 +16,6 @@ import io.skerry.query.node.ReadService;
 import io.skerry.query.node.RegionSource;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.rows.Partitioner;
-import io.skerry.series.LabelKeys;
 import io.skerry.series.Labels;
 import io.skerry.series.MemorySnapshot;
 import io.skerry.series.Points;
@@ -116,7 +115,7 @@ final class ReadWorld {
   }
 
   int regionOf(Labels labels) {
-    return new Partitioner(world.cluster()).regionOf(Slice.of(LabelKeys.encode(labels)));
+    return new Partitioner(world.cluster()).regionOf(Slice.of(labels.key()));
   }
 
   /** Starts a node. A new process holds no snapshots. */

@@ -55,15 +55,9 @@ public final class ByteKeyTable {
    */
   public int intern(byte[] bytes, int from, int to) {
     int hash = hash(bytes, from, to);
-    int mask = slots.length - 1;
-    int index = hash & mask;
-    for (long slot = slots[index]; slot != 0; slot = slots[index]) {
-      int number = (int) slot - 1;
-      if ((int) (slot >>> 32) == hash
-          && Arrays.equals(arena, start(number), end(number), bytes, from, to)) {
-        return number;
-      }
-      index = (index + 1) & mask;
+    int index = probe(hash, bytes, from, to);
+    if (slots[index] != 0) {
+      return (int) slots[index] - 1;
     }
     store(bytes, from, to);
     slots[index] = ((long) hash << 32) | size;
@@ -71,6 +65,26 @@ public final class ByteKeyTable {
       rehash();
     }
     return size - 1;
+  }
+
+  /** The number of {@code bytes[from..to)}, or -1. */
+  public int find(byte[] bytes, int from, int to) {
+    return (int) slots[probe(hash(bytes, from, to), bytes, from, to)] - 1;
+  }
+
+  /** The slot that holds the key, or the free one where it belongs. */
+  private int probe(int hash, byte[] bytes, int from, int to) {
+    int mask = slots.length - 1;
+    int index = hash & mask;
+    for (long slot = slots[index]; slot != 0; slot = slots[index]) {
+      int number = (int) slot - 1;
+      if ((int) (slot >>> 32) == hash
+          && Arrays.equals(arena, start(number), end(number), bytes, from, to)) {
+        break;
+      }
+      index = (index + 1) & mask;
+    }
+    return index;
   }
 
   private void store(byte[] bytes, int from, int to) {

@@ -24,7 +24,7 @@ final class DistinctLabels {
           while (position < key.offset() + key.length()) {
             long name = LabelKeys.spanAt(key.bytes(), position);
             reportIfNew(seen, key.bytes(), name, names);
-            position = LabelKeys.end(LabelKeys.spanAt(key.bytes(), LabelKeys.end(name)));
+            position = LabelKeys.labelEnd(key.bytes(), position);
           }
         });
   }

@@ -2,11 +2,10 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 
 /**
- * Reads and writes label keys, the stored form of a label set without its metric name.
+ * Reads label keys, the stored form of a label set without its metric name.
  *
  * <p>A key is a run of (varint length, UTF-8 name, varint length, UTF-8 value), sorted by name as
  * unsigned bytes, with no empty value. A <em>span</em> packs the start and end of one name or value
@@ -66,38 +65,8 @@ public final class LabelKeys {
     return ABSENT;
   }
 
-  /** The key of these labels, leaving out {@code __name__}. */
-  public static byte[] encode(Labels labels) {
-    var out = new ByteArrayOutputStream();
-    for (int i = 0; i < labels.size(); i++) {
-      if (!labels.name(i).equals(Labels.METRIC_NAME)) {
-        writeText(out, labels.name(i));
-        writeText(out, labels.value(i));
-      }
-    }
-    return out.toByteArray();
-  }
-
-  /** The labels of a key, with {@code __name__} added unless {@code metric} is empty. */
-  public static Labels decode(String metric, byte[] key, int offset, int length) {
-    Labels.Builder labels = Labels.builder();
-    int position = offset;
-    while (position < offset + length) {
-      long nameSpan = spanAt(key, position);
-      long valueSpan = spanAt(key, end(nameSpan));
-      labels.set(text(key, nameSpan), text(key, valueSpan));
-      position = end(valueSpan);
-    }
-    return labels.set(Labels.METRIC_NAME, metric).build();
-  }
-
-  private static void writeText(ByteArrayOutputStream out, String text) {
-    byte[] bytes = text.getBytes(UTF_8);
-    int rest = bytes.length;
-    for (; rest >= 0x80; rest >>>= 7) {
-      out.write(rest | 0x80);
-    }
-    out.write(rest);
-    out.writeBytes(bytes);
+  /** Where the name and value that start at {@code position} end. */
+  public static int labelEnd(byte[] key, int position) {
+    return end(spanAt(key, end(spanAt(key, position))));
   }
 }

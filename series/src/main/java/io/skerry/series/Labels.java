@@ -1,71 +1,104 @@
 package io.skerry.series;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.ByteWriter;
 import java.util.Arrays;
+import java.util.StringJoiner;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable label set, sorted by name in UTF-8 byte order. An empty value is the same as a
- * missing label and is never kept.
+ * An immutable label set. An empty value is the same as a missing label and is never kept.
+ *
+ * <p>It is held as stored, a metric name and a {@link LabelKeys label key}, so that a large answer
+ * passes through a gateway without being decoded and leaves the collector few objects to copy.
  */
 public final class Labels implements Comparable<Labels> {
   public static final String METRIC_NAME = "__name__";
-  public static final Labels EMPTY = new Labels(new String[0]);
+  public static final Labels EMPTY = new Labels("", new byte[0]);
 
-  /** Name, value, name, value and so on. */
-  private final String[] pairs;
+  private final String metric;
+  private final byte[] key;
 
-  private int cachedHash;
-
-  private Labels(String[] pairs) {
-    this.pairs = pairs;
+  private Labels(String metric, byte[] key) {
+    this.metric = metric;
+    this.key = key;
   }
 
   /** Labels from alternating names and values, in any order. */
   public static Labels of(String... namesAndValues) {
-    Builder builder = builder();
+    Labels labels = EMPTY;
     for (int i = 0; i < namesAndValues.length; i += 2) {
-      builder.set(namesAndValues[i], namesAndValues[i + 1]);
+      labels = labels.with(namesAndValues[i], namesAndValues[i + 1]);
     }
-    return builder.build();
+    return labels;
+  }
+
+  /** Labels that keep this key, which must not change afterwards. The metric may be empty. */
+  public static Labels wrap(String metric, byte[] key) {
+    return new Labels(metric, key);
   }
 
   public static Builder builder() {
-    return new Builder(EMPTY);
+    return new Builder();
   }
 
-  public Builder toBuilder() {
-    return new Builder(this);
+  /** The value of {@code __name__}. */
+  public String metric() {
+    return metric;
   }
 
-  public int size() {
-    return pairs.length / 2;
-  }
-
-  public String name(int index) {
-    return pairs[2 * index];
-  }
-
-  public String value(int index) {
-    return pairs[2 * index + 1];
+  /** The other labels. Not a copy. */
+  public byte[] key() {
+    return key;
   }
 
   /** The label's value, or the empty string. */
   public String get(String name) {
-    for (int i = 0; i < pairs.length; i += 2) {
-      if (pairs[i].equals(name)) {
-        return pairs[i + 1];
-      }
+    return name.equals(METRIC_NAME)
+        ? metric
+        : LabelKeys.text(key, LabelKeys.find(key, 0, key.length, name.getBytes(UTF_8)));
+  }
+
+  /** Visits each name and value: the metric name, then the others in order. */
+  public void forEach(BiConsumer<String, String> action) {
+    if (!metric.isEmpty()) {
+      action.accept(METRIC_NAME, metric);
     }
-    return "";
+    for (int position = 0; position < key.length; position = LabelKeys.labelEnd(key, position)) {
+      long name = LabelKeys.spanAt(key, position);
+      action.accept(
+          LabelKeys.text(key, name),
+          LabelKeys.text(key, LabelKeys.spanAt(key, LabelKeys.end(name))));
+    }
   }
 
-  public String metric() {
-    return get(METRIC_NAME);
-  }
-
+  /** Adds or replaces a label, or removes it if the value is empty. */
   public Labels with(String name, String value) {
-    return get(name).equals(value) ? this : toBuilder().set(name, value).build();
+    if (name.equals(METRIC_NAME)) {
+      return value.equals(metric) ? this : new Labels(value, key);
+    }
+    byte[] nameBytes = name.getBytes(UTF_8);
+    int position = 0;
+    int order = -1;
+    while (order < 0 && position < key.length) {
+      long span = LabelKeys.spanAt(key, position);
+      order =
+          Arrays.compareUnsigned(
+              key, LabelKeys.start(span), LabelKeys.end(span), nameBytes, 0, nameBytes.length);
+      position = order < 0 ? LabelKeys.labelEnd(key, position) : position;
+    }
+    var out = new ByteWriter(key.length + name.length() + value.length() + 2);
+    out.write(key, 0, position);
+    if (!value.isEmpty()) {
+      out.writeString(name);
+      out.writeString(value);
+    }
+    int rest = order == 0 ? LabelKeys.labelEnd(key, position) : position;
+    out.write(key, rest, key.length - rest);
+    return new Labels(metric, out.toArray());
   }
 
   public Labels without(String name) {
@@ -74,24 +107,19 @@ public final class Labels implements Comparable<Labels> {
 
   /** The labels whose names pass the test. */
   public Labels retain(Predicate<String> keepName) {
-    String[] kept = new String[pairs.length];
-    int used = 0;
-    for (int i = 0; i < pairs.length; i += 2) {
-      if (keepName.test(pairs[i])) {
-        kept[used++] = pairs[i];
-        kept[used++] = pairs[i + 1];
+    var out = new ByteWriter(key.length);
+    for (int position = 0; position < key.length; position = LabelKeys.labelEnd(key, position)) {
+      if (keepName.test(LabelKeys.text(key, LabelKeys.spanAt(key, position)))) {
+        out.write(key, position, LabelKeys.labelEnd(key, position) - position);
       }
     }
-    return used == pairs.length ? this : new Labels(Arrays.copyOf(kept, used));
+    return new Labels(
+        keepName.test(METRIC_NAME) ? metric : "", out.size() == key.length ? key : out.toArray());
   }
 
   /** Roughly the heap that these labels take, for memory limits. */
   public long heapBytes() {
-    long bytes = 40;
-    for (String text : pairs) {
-      bytes += 44 + text.length();
-    }
-    return bytes;
+    return 40L + key.length;
   }
 
   /**
@@ -107,38 +135,45 @@ public final class Labels implements Comparable<Labels> {
     return left.length() - right.length();
   }
 
+  /** Orders by metric name, then by each further name and value in turn. */
   @Override
   public int compareTo(Labels other) {
-    return Arrays.compare(pairs, other.pairs, Labels::compareText);
+    int order = metric.equals(other.metric) ? 0 : compareText(metric, other.metric);
+    int position = 0;
+    while (order == 0 && position < key.length && position < other.key.length) {
+      long ours = LabelKeys.spanAt(key, position);
+      long theirs = LabelKeys.spanAt(other.key, position);
+      position = LabelKeys.end(ours);
+      order =
+          Arrays.compareUnsigned(
+              key,
+              LabelKeys.start(ours),
+              position,
+              other.key,
+              LabelKeys.start(theirs),
+              LabelKeys.end(theirs));
+    }
+    return order != 0 ? order : key.length - other.key.length;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Labels labels && Arrays.equals(pairs, labels.pairs);
+    return other instanceof Labels labels
+        && metric.equals(labels.metric)
+        && Arrays.equals(key, labels.key);
   }
 
   @Override
   public int hashCode() {
-    if (cachedHash == 0) {
-      int hash = 1;
-      for (String text : pairs) {
-        // A large multiplier: with 31, numbered values of neighbouring labels collide in droves.
-        hash = (hash + text.hashCode()) * 0x9e3779b1;
-      }
-      cachedHash = hash;
-    }
-    return cachedHash;
+    return 31 * metric.hashCode() + ByteKeyTable.hash(key, 0, key.length);
   }
 
   /** As Prometheus prints labels: <code>{__name__="m", k="v"}</code>. */
   @Override
   public String toString() {
-    var out = new StringBuilder("{");
-    for (int i = 0; i < pairs.length; i += 2) {
-      out.append(i == 0 ? "" : ", ").append(quoteName(pairs[i]));
-      out.append('=').append(quote(pairs[i + 1]));
-    }
-    return out.append('}').toString();
+    var text = new StringJoiner(", ", "{", "}");
+    forEach((name, value) -> text.add(quoteName(name) + "=" + quote(value)));
+    return text.toString();
   }
 
   /** The text as a PromQL string literal. */
@@ -148,53 +183,22 @@ public final class Labels implements Comparable<Labels> {
 
   /** The label name as PromQL needs it: quoted unless it is a plain identifier. */
   public static String quoteName(String name) {
-    boolean plain = !name.isEmpty();
-    for (int i = 0; i < name.length(); i++) {
-      char c = name.charAt(i);
-      boolean letter = (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_';
-      plain &= letter || (i > 0 && c >= '0' && c <= '9');
-    }
-    return plain ? name : quote(name);
+    return name.matches("[a-zA-Z_][a-zA-Z0-9_]*") ? name : quote(name);
   }
 
-  /** Collects labels. Adding them in order is the fast path. */
+  /** Collects labels in any order. */
   public static final class Builder {
-    private String[] pairs;
-    private int used;
+    private Labels labels = EMPTY;
 
-    private Builder(Labels initial) {
-      used = initial.pairs.length;
-      pairs = Arrays.copyOf(initial.pairs, used + 12);
-    }
+    private Builder() {}
 
-    /** Adds or replaces a label, or removes it if the value is empty. */
     public Builder set(String name, String value) {
-      int at = used;
-      while (at > 0 && compareText(pairs[at - 2], name) >= 0) {
-        at -= 2;
-      }
-      boolean present = at < used && pairs[at].equals(name);
-      if (value.isEmpty()) {
-        if (present) {
-          System.arraycopy(pairs, at + 2, pairs, at, used - at - 2);
-          used -= 2;
-        }
-        return this;
-      }
-      if (!present) {
-        if (used == pairs.length) {
-          pairs = Arrays.copyOf(pairs, 2 * used);
-        }
-        System.arraycopy(pairs, at, pairs, at + 2, used - at);
-        used += 2;
-        pairs[at] = name;
-      }
-      pairs[at + 1] = value;
+      labels = labels.with(name, value);
       return this;
     }
 
     public Labels build() {
-      return used == 0 ? EMPTY : new Labels(Arrays.copyOf(pairs, used));
+      return labels;
     }
   }
 }

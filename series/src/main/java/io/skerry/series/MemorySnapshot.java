@@ -15,7 +15,7 @@ public final class MemorySnapshot implements SeriesSnapshot {
   public MemorySnapshot(Map<Labels, Points> pointsByLabels) {
     pointsByLabels.forEach(
         (labels, points) -> {
-          byte[] key = LabelKeys.encode(labels);
+          byte[] key = labels.key();
           series.add(new Stored(new SeriesKey().set(labels.metric(), key, 0, key.length), points));
         });
   }

@@ -1,5 +1,7 @@
 package io.skerry.series;
 
+import java.util.Arrays;
+
 /**
  * A reusable view of a stored series' identity: its metric name and {@link LabelKeys label key}.
  */
@@ -37,9 +39,9 @@ public final class SeriesKey {
     return length;
   }
 
-  /** Decodes the labels, {@code __name__} among them. */
+  /** A copy that outlives this view. */
   public Labels toLabels() {
-    return LabelKeys.decode(metric, bytes, offset, length);
+    return Labels.wrap(metric, Arrays.copyOfRange(bytes, offset, offset + length));
   }
 
   @Override

@@ -49,9 +49,8 @@ class MatcherTest {
   @Test
   void matchesInsideStoredKeys() {
     Labels labels = Labels.of("z", "x".repeat(300), "__name__", "m", "😀", "1", "\uffee", "2");
-    byte[] key = LabelKeys.encode(labels);
-    assertThat(LabelKeys.decode("m", key, 0, key.length)).isEqualTo(labels);
-    assertThat(labels.name(3)).isEqualTo("😀");
+    byte[] key = labels.key();
+    assertThat(labels.without("z")).hasToString("{__name__=\"m\", \"\uffee\"=\"2\", \"😀\"=\"1\"}");
     assertThat(Matcher.equal("😀", "1").matchesKey(key, 0, key.length)).isTrue();
     assertThat(Matcher.equal("missing", "").matchesKey(key, 0, key.length)).isTrue();
     assertThat(Matcher.equal("z", "x").matchesKey(key, 0, key.length)).isFalse();

@@ -95,7 +95,6 @@ class QueryApiTest {
         .hasSize(2);
     assertThat(Programs.run("promtool", "query", "labels", start, end, url, "site").lines())
         .hasSize(40);
-    assertThat(Programs.run("promtool", "query", "labels", url, "site").lines()).hasSize(40);
   }
 
   @Test

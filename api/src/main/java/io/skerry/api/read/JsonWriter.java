@@ -80,20 +80,25 @@ class JsonWriter {
   }
 
   final JsonWriter labels(Labels labels) {
-    raw('{');
-    for (int i = 0; i < labels.size(); i++) {
-      comma(i).string(labels.name(i)).raw(':').string(labels.value(i));
-    }
-    return raw('}');
+    return labels(labels.metric(), labels.key(), 0, labels.key().length);
   }
 
   final JsonWriter labels(SeriesKey key) {
-    raw("{\"__name__\":").string(key.metric());
-    boolean name = true;
-    for (int position = key.offset(); position < key.offset() + key.length(); name = !name) {
-      long span = LabelKeys.spanAt(key.bytes(), position);
-      position = LabelKeys.end(span);
-      raw(name ? ',' : ':').string(key.bytes(), LabelKeys.start(span), position);
+    return labels(key.metric(), key.bytes(), key.offset(), key.offset() + key.length());
+  }
+
+  private JsonWriter labels(String metric, byte[] key, int from, int to) {
+    raw('{');
+    int count = 0;
+    if (!metric.isEmpty()) {
+      comma(count++).raw("\"__name__\":").string(metric);
+    }
+    for (int position = from; position < to; ) {
+      long name = LabelKeys.spanAt(key, position);
+      long value = LabelKeys.spanAt(key, LabelKeys.end(name));
+      position = LabelKeys.end(value);
+      comma(count++).string(key, LabelKeys.start(name), LabelKeys.end(name));
+      raw(':').string(key, LabelKeys.start(value), position);
     }
     return raw('}');
   }

@@ -32,7 +32,12 @@ public enum Aggregator {
     return this == TOPK || this == BOTTOMK || this == LIMITK;
   }
 
+  /** Whether no summary of a group's values will do. */
+  public boolean needsEveryValue() {
+    return this == QUANTILE || this == COUNT_VALUES;
+  }
+
   public boolean hasParameter() {
-    return picksSeries() || this == QUANTILE || this == COUNT_VALUES;
+    return picksSeries() || needsEveryValue();
   }
 }

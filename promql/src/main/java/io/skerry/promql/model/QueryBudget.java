@@ -1,33 +1,48 @@
 package io.skerry.promql.model;
 
 import io.skerry.series.ScanGuard;
+import org.jspecify.annotations.Nullable;
 
 /** One query's share of memory, and the flag that stops its work. Thread-safe. */
 public final class QueryBudget implements ScanGuard, AutoCloseable {
   private final QueryMemory memory;
+  private final @Nullable QueryBudget whole;
   private long reservedBytes;
   private volatile boolean closed;
 
-  QueryBudget(QueryMemory memory) {
+  QueryBudget(QueryMemory memory, @Nullable QueryBudget whole) {
     this.memory = memory;
+    this.whole = whole;
+  }
+
+  /** A part of this budget that can be closed early. It stops when this one does. */
+  public QueryBudget newPart() {
+    return new QueryBudget(memory, this);
+  }
+
+  public synchronized long reservedBytes() {
+    return reservedBytes;
   }
 
   @Override
   public void check() {
     if (closed) {
       throw new QueryException(QueryException.Kind.CANCELLED, "the query was cancelled");
+    } else if (whole != null) {
+      whole.check();
     }
   }
 
   /** Accounts for memory about to be allocated, or throws. */
   public synchronized void reserve(long bytes) {
     check();
-    if (reservedBytes + bytes > memory.queryBytesMax()) {
+    if (whole != null) {
+      whole.reserve(bytes);
+    } else if (reservedBytes + bytes > memory.queryBytesMax()) {
       throw QueryException.execution(
           "the query needs more than its %d MiB of memory: select fewer series, aggregate, or use a larger step"
               .formatted(memory.queryBytesMax() >> 20));
-    }
-    if (!memory.tryTake(bytes, reservedBytes + bytes)) {
+    } else if (!memory.tryTake(bytes, reservedBytes + bytes)) {
       throw new QueryException(
           QueryException.Kind.UNAVAILABLE, "other queries are using all the query memory");
     }
@@ -37,7 +52,11 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
   public synchronized void release(long bytes) {
     long released = Math.min(bytes, reservedBytes);
     reservedBytes -= released;
-    memory.giveBack(released);
+    if (whole != null) {
+      whole.release(released);
+    } else {
+      memory.giveBack(released);
+    }
   }
 
   /** A new array, accounted for. */

@@ -26,7 +26,7 @@ public final class QueryMemory {
   }
 
   public QueryBudget newBudget() {
-    return new QueryBudget(this);
+    return new QueryBudget(this, null);
   }
 
   boolean tryTake(long bytes, long queryBytes) {

@@ -29,7 +29,7 @@ public record Row(Labels labels, boolean dropName, double[] values) {
 
   /** A row with no values yet. */
   public static Row empty(Labels labels, boolean dropName, int steps, QueryBudget budget) {
-    budget.reserve(64 + 8L * labels.size());
+    budget.reserve(64 + labels.heapBytes());
     double[] values = budget.doubles(steps);
     Arrays.fill(values, ABSENT);
     return new Row(labels, dropName, values);

@@ -55,9 +55,12 @@ public final class FinalAggregation {
   public List<Row> finish(String valueLabel) {
     Map<Labels, Row> counted = new TreeMap<>();
     List<Row> rows = new ArrayList<>();
-    new TreeMap<>(numbers)
-        .forEach(
-            (labels, group) -> {
+    numbers.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey())
+        .forEachOrdered(
+            entry -> {
+              Labels labels = entry.getKey();
+              int group = entry.getValue();
               if (groups instanceof Picks picks) {
                 rows.addAll(picks.picked(group));
               } else if (aggregation.aggregator() == Aggregator.COUNT_VALUES) {

@@ -7,9 +7,24 @@ import java.util.List;
 
 /**
  * A part of a query that runs beside the data. However the series are divided among runners, the
- * union of their {@link Partial}s gives the same answer, so long as each series is seen once.
+ * union of their {@link Partial}s gives the same answer, so long as each series is seen once and
+ * those that differ only in their metric name stay together.
  */
 public record Fragment(List<Matcher> matchers, Pipeline pipeline) {
+  public Fragment then(Stage stage) {
+    return new Fragment(matchers, pipeline.then(stage));
+  }
+
+  public Fragment yielding(Pipeline.Output output) {
+    return new Fragment(matchers, pipeline.yielding(output));
+  }
+
+  /** Whether all its series have the same metric name, and so differ in their other labels. */
+  public boolean hasOneMetric() {
+    return matchers.stream()
+        .anyMatch(matcher -> matcher.onMetricName() && matcher.type() == Matcher.Type.EQUAL);
+  }
+
   public Selection selection() {
     RangeCall source = pipeline.source();
     var need = source.needsOnlyLatest() ? Selection.Need.LATEST_NUMBER : Selection.Need.ALL_POINTS;

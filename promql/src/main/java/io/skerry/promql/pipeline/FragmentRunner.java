@@ -5,95 +5,121 @@ import io.skerry.promql.function.Samples;
 import io.skerry.promql.function.Window;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
-import io.skerry.series.LabelKeys;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Feeds stored series through a pipeline. Used by one thread at a time. */
+/**
+ * Feeds stored series through a query's pipelines. Used by one thread at a time.
+ *
+ * <p>Within each region the caller supplies the fragments in order, then calls {@link #endRegion}.
+ * A region holds all the metrics of a label set, so binary operators find their partners in it.
+ */
 public final class FragmentRunner {
-  private final Pipeline pipeline;
-  private final QueryBudget budget;
-  private final Samples samples = new Samples();
-  private final Window window = new Window();
-  private final double[] sourceValues;
-  private final List<UnaryOperator<double[]>> stages;
-  private final List<Partial> series = new ArrayList<>();
-  private final @Nullable Groups groups;
-  private final @Nullable GroupFinder groupFinder;
+  /** One pipeline with its working memory. */
+  private final class Lane {
+    final Pipeline pipeline;
+    final boolean erasesName;
+    final double[] sourceValues;
+    final List<UnaryOperator<double[]>> stages;
+    final Partners partners = new Partners();
+    @Nullable GroupedSeries grouped;
 
-  public FragmentRunner(Pipeline pipeline, QueryBudget budget) {
-    this.pipeline = pipeline;
-    this.budget = budget;
-    sourceValues = budget.doubles(pipeline.source().times().count());
-    stages = pipeline.stages().stream().map(stage -> stage.start(budget)).toList();
-    if (pipeline.output() instanceof Pipeline.Aggregation aggregation) {
-      groups = Groups.of(aggregation, pipeline.steps(), budget);
-      groupFinder = new GroupFinder(aggregation.grouping(), budget);
-    } else {
-      groups = null;
-      groupFinder = null;
+    Lane(Pipeline pipeline) {
+      this.pipeline = pipeline;
+      erasesName = pipeline.erasesName();
+      sourceValues = budget.doubles(pipeline.source().times().count());
+      stages =
+          pipeline.stages().stream()
+              .map(stage -> stage.start(budget, FragmentRunner.this::partner))
+              .toList();
+    }
+
+    GroupedSeries grouped() {
+      if (grouped == null) {
+        grouped =
+            new GroupedSeries((Pipeline.Aggregation) pipeline.output(), pipeline.steps(), budget);
+      }
+      return grouped;
     }
   }
 
-  /** Takes in one series. Allocates nothing if it falls into a known group of a reduction. */
-  public void accept(SeriesKey key, Points points) {
-    RangeCall source = pipeline.source();
+  private final QueryBudget budget;
+  private final List<Lane> lanes = new ArrayList<>();
+  private final Samples samples = new Samples();
+  private final Window window = new Window();
+  private final SeriesKey current = new SeriesKey();
+
+  public FragmentRunner(List<Pipeline> pipelines, QueryBudget budget) {
+    this.budget = budget;
+    pipelines.forEach(pipeline -> lanes.add(new Lane(pipeline)));
+  }
+
+  /** Takes in one series. Unless it is aggregated, its output goes to the sink at once. */
+  public void accept(int fragment, SeriesKey key, Points points, Partial.Sink sink) {
+    Lane lane = lanes.get(fragment);
+    RangeCall source = lane.pipeline.source();
     samples.load(points, source.function().seesStaleMarkers());
-    if (pipeline.output() instanceof Pipeline.RawPoints) {
-      if (samples.size() > 0) {
-        keep(key, samples.copyNanos(), samples.copyValues());
-      }
+    if (samples.size() == 0) {
       return;
     }
-    double[] values = sourceValues;
+    Pipeline.Output output = lane.pipeline.output();
+    if (output instanceof Pipeline.RawPoints) {
+      sink.accept(fragment, new Partial(key.toLabels(), samples.copyNanos(), samples.copyValues()));
+      return;
+    }
+    current.set(lane.erasesName ? "" : key.metric(), key.bytes(), key.offset(), key.length());
+    double[] values = lane.sourceValues;
     source.evaluate(samples, window, values, budget);
-    for (int i = 0; i < stages.size(); i++) {
-      values = stages.get(i).apply(values);
+    for (int i = 0; i < lane.stages.size(); i++) {
+      values = lane.stages.get(i).apply(values);
     }
     if (!Row.anyPresent(values)) {
       return;
     }
-    if (groups == null || groupFinder == null) {
-      keep(key, Partial.NO_NANOS, values.clone());
-    } else if (groups instanceof Picks picks) {
-      int group = groupFinder.find(key);
-      if (picks.wants(group, values)) {
-        picks.add(group, new Row(key.toLabels(), false, values.clone()));
-      }
+    if (output instanceof Pipeline.Aggregation) {
+      lane.grouped().add(current, values);
+    } else if (output instanceof Pipeline.KeptAsPartner) {
+      lane.partners.add(current, values, budget);
     } else {
-      ((Groups.Folding) groups).add(groupFinder.find(key), values);
+      sink.accept(fragment, new Partial(current.toLabels(), Partial.NO_NANOS, values));
     }
   }
 
-  /** The output for all the series taken in. Call it once. */
-  public List<Partial> finish() {
-    if (groups == null || groupFinder == null) {
-      return series;
+  public void endRegion() {
+    lanes.forEach(lane -> lane.partners.clear());
+  }
+
+  /** The memory that {@link #drain} would release. */
+  public long aggregateBytes() {
+    long bytes = 0;
+    for (Lane lane : lanes) {
+      bytes += lane.grouped == null ? 0 : lane.grouped.heapBytes();
     }
-    for (int group = 0; group < groupFinder.size(); group++) {
-      if (groups instanceof Picks picks) {
-        for (Row row : picks.picked(group)) {
-          byte[] key = LabelKeys.encode(row.labels());
-          series.add(new Partial(row.labels().metric(), key, Partial.NO_NANOS, row.values()));
-        }
-      } else {
-        for (double[] state : ((Groups.Folding) groups).states(group)) {
-          series.add(groupFinder.partial(group, state));
-        }
+    return bytes;
+  }
+
+  /** Adds what another runner of the same pipelines drained. */
+  public void merge(int fragment, Partial partial) {
+    lanes.get(fragment).grouped().merge(partial);
+  }
+
+  /** Hands on the aggregates so far, and starts them afresh. */
+  public void drain(Partial.Sink sink) {
+    for (int index = 0; index < lanes.size(); index++) {
+      int fragment = index;
+      GroupedSeries grouped = lanes.get(fragment).grouped;
+      if (grouped != null) {
+        lanes.get(fragment).grouped = null;
+        grouped.finish(partial -> sink.accept(fragment, partial));
       }
     }
-    return series;
   }
 
-  private void keep(SeriesKey key, long[] nanos, double[] values) {
-    byte[] bytes = Arrays.copyOfRange(key.bytes(), key.offset(), key.offset() + key.length());
-    var partial = new Partial(key.metric(), bytes, nanos, values);
-    budget.reserve(partial.heapBytes());
-    series.add(partial);
+  private double @Nullable [] partner(int fragment) {
+    return lanes.get(fragment).partners.find(current);
   }
 }

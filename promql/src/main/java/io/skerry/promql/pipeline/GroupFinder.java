@@ -69,10 +69,10 @@ final class GroupFinder {
     return group;
   }
 
-  Partial partial(int group, double[] state) {
+  Labels labels(int group) {
     long metric = LabelKeys.spanAt(table.arena(), table.start(group));
     byte[] key = Arrays.copyOfRange(table.arena(), LabelKeys.end(metric), table.end(group));
-    return new Partial(LabelKeys.text(table.arena(), metric), key, Partial.NO_NANOS, state);
+    return Labels.wrap(LabelKeys.text(table.arena(), metric), key);
   }
 
   private boolean isNamed(byte[] bytes, long name) {

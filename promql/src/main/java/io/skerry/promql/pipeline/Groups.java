@@ -9,6 +9,7 @@ import io.skerry.promql.model.Scalars;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** An aggregation in progress, over groups that first appear in the order 0, 1, 2 and so on. */
 sealed interface Groups permits Groups.Folding, Picks {
@@ -17,7 +18,7 @@ sealed interface Groups permits Groups.Folding, Picks {
     if (aggregator.picksSeries()) {
       return new Picks(aggregation, steps, budget);
     }
-    return aggregator.hasParameter()
+    return aggregator.needsEveryValue()
         ? new Members(aggregation.parameter(), steps, budget)
         : new Reduced(Reduction.of(aggregator), steps, budget);
   }
@@ -27,8 +28,8 @@ sealed interface Groups permits Groups.Folding, Picks {
     /** Adds one series. The array is not kept. */
     void add(int group, double[] values);
 
-    /** The group's state, in pieces small enough to send. */
-    List<double[]> states(int group);
+    /** Hands on the group's state, in one or more pieces. */
+    void states(int group, Consumer<double[]> sink);
 
     /** Adds a piece of another node's state. */
     void merge(int group, double[] state);
@@ -55,8 +56,8 @@ sealed interface Groups permits Groups.Folding, Picks {
     }
 
     @Override
-    public List<double[]> states(int group) {
-      return List.of(states.get(group));
+    public void states(int group, Consumer<double[]> sink) {
+      sink.accept(states.get(group));
     }
 
     @Override
@@ -111,15 +112,13 @@ sealed interface Groups permits Groups.Folding, Picks {
     }
 
     @Override
-    public List<double[]> states(int group) {
+    public void states(int group, Consumer<double[]> sink) {
       int pieceLength = steps * Math.max(1, PIECE_VALUES / steps);
-      List<double[]> pieces = new ArrayList<>();
+
       for (int from = 0; from < lengths[group]; from += pieceLength) {
         int to = Math.min(lengths[group], from + pieceLength);
-        pieces.add(Arrays.copyOfRange(values.get(group), from, to));
+        sink.accept(Arrays.copyOfRange(values.get(group), from, to));
       }
-      values.set(group, new double[0]);
-      return pieces;
     }
 
     @Override

@@ -26,6 +26,10 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
   public record Aggregation(Aggregator aggregator, Grouping grouping, Scalars parameter)
       implements Output {}
 
+  /** Nothing: the series wait for a later fragment's {@link Stage.WithPartner}. */
+  @Tag(4)
+  public record KeptAsPartner() implements Output {}
+
   public static Pipeline of(RangeCall source) {
     return new Pipeline(source, List.of(), new EachSeries());
   }
@@ -40,6 +44,14 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
 
   public boolean dropsName() {
     return source.function().dropsName() || stages.stream().anyMatch(Stage::dropsName);
+  }
+
+  /**
+   * Whether the name goes at once, as it does when two vectors are combined, and not at the end.
+   */
+  boolean erasesName() {
+    return stages.stream()
+        .anyMatch(stage -> stage instanceof Stage.WithPartner && stage.dropsName());
   }
 
   /** The number of values that each series has after the last stage. */

@@ -11,13 +11,20 @@ import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
 import io.skerry.promql.model.Scalars;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** One step of a pipeline: a change to a series' values that depends on no other series. */
+/** One step of a pipeline: a change to one series' values. */
 public sealed interface Stage {
+  /** Finds the values that an earlier fragment gave for the label key now being processed. */
+  @FunctionalInterface
+  interface PartnerSource {
+    double @Nullable [] partner(int fragment);
+  }
+
   boolean dropsName();
 
   /** Makes the function that does it, for one thread. Its result may be reused by its next call. */
-  UnaryOperator<double[]> start(QueryBudget budget);
+  UnaryOperator<double[]> start(QueryBudget budget, PartnerSource partners);
 
   /** A function of each value. */
   @Tag(1)
@@ -28,7 +35,7 @@ public sealed interface Stage {
     }
 
     @Override
-    public UnaryOperator<double[]> start(QueryBudget budget) {
+    public UnaryOperator<double[]> start(QueryBudget budget, PartnerSource partners) {
       return values -> {
         for (int step = 0; step < values.length; step++) {
           if (Row.present(values[step])) {
@@ -50,7 +57,7 @@ public sealed interface Stage {
     }
 
     @Override
-    public UnaryOperator<double[]> start(QueryBudget budget) {
+    public UnaryOperator<double[]> start(QueryBudget budget, PartnerSource partners) {
       return values -> {
         for (int step = 0; step < values.length; step++) {
           double value = values[step];
@@ -66,6 +73,39 @@ public sealed interface Stage {
     }
   }
 
+  /**
+   * A binary operator whose right side is the series with the same labels in an earlier fragment.
+   * Each side has one metric name, so there is at most one such series, and it is in the same
+   * region.
+   */
+  @Tag(4)
+  record WithPartner(Operator operator, boolean returnBool, int fragment) implements Stage {
+    @Override
+    public boolean dropsName() {
+      return !operator.isSetOperator() && (!operator.isComparison() || returnBool);
+    }
+
+    @Override
+    public UnaryOperator<double[]> start(QueryBudget budget, PartnerSource partners) {
+      return values -> {
+        double[] rights = partners.partner(fragment);
+        for (int step = 0; step < values.length; step++) {
+          values[step] = combine(values[step], rights == null ? Row.ABSENT : rights[step]);
+        }
+        return values;
+      };
+    }
+
+    private double combine(double left, double right) {
+      if (operator.isSetOperator()) {
+        return Row.present(right) == (operator == Operator.AND) ? left : Row.ABSENT;
+      }
+      return Row.present(left) && Row.present(right)
+          ? operator.applyOrFilter(left, right, returnBool, left)
+          : Row.ABSENT;
+    }
+  }
+
   /** A range function of a subquery, whose values so far are at {@code innerTimes}. */
   @Tag(3)
   record OverSubquery(Grid innerTimes, RangeCall call) implements Stage {
@@ -75,7 +115,7 @@ public sealed interface Stage {
     }
 
     @Override
-    public UnaryOperator<double[]> start(QueryBudget budget) {
+    public UnaryOperator<double[]> start(QueryBudget budget, PartnerSource partners) {
       budget.reserve(16L * innerTimes.count());
       var samples = new Samples();
       var window = new Window();

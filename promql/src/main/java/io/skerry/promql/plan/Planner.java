@@ -7,6 +7,7 @@ import io.skerry.promql.model.Aggregator;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Grouping;
 import io.skerry.promql.model.Notes;
+import io.skerry.promql.model.Operator;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.Row;
@@ -19,7 +20,6 @@ import io.skerry.promql.pipeline.Stage;
 import io.skerry.promql.syntax.Expr;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.promql.vector.Join;
-import io.skerry.series.Labels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -122,8 +122,7 @@ public final class Planner {
         && first.known() != null
         && second.known() != null) {
       Stage stage = bind.apply(first.known(), second.known());
-      return new VectorPlan.Pushed(
-          new Fragment(fragment.matchers(), fragment.pipeline().then(stage)));
+      return new VectorPlan.Pushed(fragment.then(stage));
     }
     var rows = rows(input);
     return new VectorPlan.Local(
@@ -141,7 +140,7 @@ public final class Planner {
         yield run -> {
           List<Row> rows = new ArrayList<>();
           for (Partial series : run.outputs().get(output)) {
-            rows.add(new Row(labels(series, run), dropName, series.values()));
+            rows.add(new Row(series.labels(), dropName, series.values()));
           }
           rows.sort(Comparator.comparing(Row::labels));
           return rows;
@@ -180,11 +179,6 @@ public final class Planner {
                 }));
   }
 
-  static Labels labels(Partial series, Run run) {
-    run.budget().reserve(series.labelBytes());
-    return series.labels();
-  }
-
   Function<Run, List<Row>> aggregateRows(
       VectorPlan input,
       Aggregator aggregator,
@@ -197,8 +191,7 @@ public final class Planner {
         && input instanceof VectorPlan.Pushed(Fragment fragment)
         && parameter.known() != null) {
       var aggregation = new Pipeline.Aggregation(aggregator, grouping, parameter.known());
-      int output =
-          fetch(new Fragment(fragment.matchers(), fragment.pipeline().yielding(aggregation)));
+      int output = fetch(fragment.yielding(aggregation));
       boolean dropName = fragment.pipeline().dropsName();
       feed =
           (run, into) ->
@@ -254,14 +247,27 @@ public final class Planner {
           (scalar, _) ->
               new Stage.WithScalar(binary.operator(), binary.returnBool(), scalarOnLeft, scalar));
     }
-    var left = planVector(binary.left(), times);
-    var right = planVector(binary.right(), times);
+    VectorPlan leftPlan = vector(binary.left(), times);
+    VectorPlan rightPlan = vector(binary.right(), times);
+    if (pushDown
+        && binary.operator() != Operator.OR
+        && binary.matching().equals(Expr.Matching.DEFAULT)
+        && leftPlan instanceof VectorPlan.Pushed(Fragment main)
+        && main.hasOneMetric()
+        && rightPlan instanceof VectorPlan.Pushed(Fragment partner)
+        && partner.hasOneMetric()) {
+      int kept = fetch(partner.yielding(new Pipeline.KeptAsPartner()));
+      return new VectorPlan.Pushed(
+          main.then(new Stage.WithPartner(binary.operator(), binary.returnBool(), kept)));
+    }
+    var left = rows(leftPlan);
+    var right = rows(rightPlan);
     return new VectorPlan.Local(
         run -> Join.evaluate(binary, left.apply(run), right.apply(run), budget));
   }
 
   private static List<Row> runStage(Stage stage, List<Row> input, Run run) {
-    UnaryOperator<double[]> function = stage.start(run.budget());
+    UnaryOperator<double[]> function = stage.start(run.budget(), _ -> null);
     List<Row> rows = new ArrayList<>();
     for (Row row : input) {
       run.budget().check();

@@ -60,9 +60,7 @@ final class RangePlanner {
           RangeCall call = bind.apply(first.evaluate(run), second.evaluate(run));
           List<Row> rows = new ArrayList<>();
           for (Partial series : run.outputs().get(output)) {
-            Row row =
-                Row.empty(
-                    Planner.labels(series, run), function.dropsName(), times.count(), run.budget());
+            Row row = Row.empty(series.labels(), function.dropsName(), times.count(), run.budget());
             call.evaluate(
                 new Samples().wrap(series.nanos(), series.values()),
                 new Window(),
@@ -89,7 +87,7 @@ final class RangePlanner {
             .map(
                 series ->
                     new Result.Series(
-                        Planner.labels(series, run),
+                        series.labels(),
                         Arrays.stream(series.nanos()).map(Grid::toMillis).toArray(),
                         series.values()))
             .toList();

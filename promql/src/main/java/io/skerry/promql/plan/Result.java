@@ -31,9 +31,14 @@ public sealed interface Result {
                   ? row.withLabels(row.labels().without(Labels.METRIC_NAME), false)
                   : row;
       List<Series> finished = new ArrayList<>();
-      for (Row row : RowSet.relabel(rows, finish, budget)) {
-        budget.reserve(96 + 16L * times.count());
-        long[] millis = new long[times.count()];
+      long[] everyStep = new long[times.count()];
+      Arrays.setAll(everyStep, times::at);
+      long[] millis = new long[times.count()];
+      for (Row row :
+          namesCannotCollide(rows)
+              ? rows.stream().map(finish).toList()
+              : RowSet.relabel(rows, finish, budget)) {
+
         double[] values = row.values();
         int count = 0;
         for (int step = 0; step < values.length; step++) {
@@ -42,13 +47,27 @@ public sealed interface Result {
             values[count++] = values[step];
           }
         }
-        finished.add(
-            count == values.length
-                ? new Series(row.labels(), millis, values)
-                : new Series(
-                    row.labels(), Arrays.copyOf(millis, count), Arrays.copyOf(values, count)));
+        if (count > 0) {
+          finished.add(
+              count == values.length
+                  ? new Series(row.labels(), everyStep, values)
+                  : new Series(
+                      row.labels(), Arrays.copyOf(millis, count), Arrays.copyOf(values, count)));
+          budget.reserve(count == values.length ? 64 : 96 + 16L * count);
+        }
       }
       return finished;
+    }
+
+    /**
+     * Rows start out distinct, and stay so if they all lose, or all keep, one and the same name.
+     */
+    private static boolean namesCannotCollide(List<Row> rows) {
+      return rows.stream()
+          .allMatch(
+              row ->
+                  row.dropName() == rows.getFirst().dropName()
+                      && row.labels().metric().equals(rows.getFirst().labels().metric()));
     }
   }
 }

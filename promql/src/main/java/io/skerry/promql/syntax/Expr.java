@@ -49,7 +49,7 @@ public sealed interface Expr {
    * @param included the labels that {@code group_left} or {@code group_right} copies
    */
   record Matching(Grouping grouping, Cardinality cardinality, List<String> included) {
-    static final Matching DEFAULT =
+    public static final Matching DEFAULT =
         new Matching(new Grouping(true, List.of()), Cardinality.ONE_TO_ONE, List.of());
   }
 

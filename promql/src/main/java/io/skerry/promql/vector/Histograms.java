@@ -61,7 +61,7 @@ public final class Histograms {
           }
           rows.add(row);
         });
-    return rows;
+    return RowSet.relabel(rows, row -> row, budget);
   }
 
   private static boolean load(Buckets buckets, List<Bucket> members, int step) {

@@ -12,29 +12,24 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the series that one worker scans into chunks. */
+/** Turns the series that one worker scans into the entries of chunks. */
 sealed interface Collector {
-  static Collector of(ReadTask task, List<Selection> selections, QueryBudget budget) {
-    return switch (task) {
+  static Collector of(ScanJob job, ByteWriter out) {
+    return switch (job.decoded().task()) {
       case ReadTask.Evaluate evaluate ->
           new Evaluating(
-              evaluate.pipelines().stream()
-                  .map(pipeline -> new FragmentRunner(pipeline, budget))
-                  .toList());
-      case ReadTask.Export _ -> new Exporting(selections);
-      case ReadTask.ListLabels list -> new Listing(list.label(), new LinkedHashSet<>(), budget);
+              job,
+              new FragmentRunner(evaluate.pipelines(), job.budget),
+              (fragment, partial) -> Chunks.writePartial(fragment, partial, out));
+      case ReadTask.Export _ -> new Exporting(job.decoded().selections(), out);
+      case ReadTask.ListLabels list -> new Listing(list.label(), new HashSet<>(), job.budget, out);
     };
-  }
-
-  /** Whether output is written as series arrive, so that a chunk may end after any of them. */
-  default boolean streams() {
-    return false;
   }
 
   /** Starts on one region for one filter. Null means that there is nothing more to do for them. */
@@ -42,34 +37,42 @@ sealed interface Collector {
     return region.open(selection, guard);
   }
 
-  default void accept(int filter, SeriesKey key, Points points, ByteWriter out) {}
+  default void accept(int filter, SeriesKey key, Points points) {}
 
-  default void finish(ByteWriter out) {}
+  /** Called after every few series. */
+  default void limitMemory() {}
 
-  record Evaluating(List<FragmentRunner> runners) implements Collector {
+  default void endRegion() {}
+
+  default void finish() {}
+
+  record Evaluating(ScanJob job, FragmentRunner runner, Partial.Sink sink) implements Collector {
     @Override
-    public void accept(int filter, SeriesKey key, Points points, ByteWriter out) {
-      runners.get(filter).accept(key, points);
+    public void accept(int filter, SeriesKey key, Points points) {
+      runner.accept(filter, key, points, sink);
     }
 
     @Override
-    public void finish(ByteWriter out) {
-      for (int fragment = 0; fragment < runners.size(); fragment++) {
-        for (Partial partial : runners.get(fragment).finish()) {
-          Chunks.writePartial(fragment, partial, out);
-        }
+    public void limitMemory() {
+      if (runner.aggregateBytes() > job.settings.workerAggregateBytes()) {
+        job.absorb(runner, sink);
       }
+    }
+
+    @Override
+    public void endRegion() {
+      runner.endRegion();
+    }
+
+    @Override
+    public void finish() {
+      job.finish(runner, sink);
     }
   }
 
-  record Exporting(List<Selection> selections) implements Collector {
+  record Exporting(List<Selection> selections, ByteWriter out) implements Collector {
     @Override
-    public boolean streams() {
-      return true;
-    }
-
-    @Override
-    public void accept(int filter, SeriesKey key, Points points, ByteWriter out) {
+    public void accept(int filter, SeriesKey key, Points points) {
       for (int earlier = 0; earlier < filter; earlier++) {
         if (selections.get(earlier).matches(key)) {
           return;
@@ -80,7 +83,7 @@ sealed interface Collector {
     }
   }
 
-  record Listing(Optional<String> label, Set<String> found, QueryBudget budget)
+  record Listing(Optional<String> label, Set<String> found, QueryBudget budget, ByteWriter out)
       implements Collector {
     @Override
     public @Nullable SeriesCursor open(
@@ -93,14 +96,10 @@ sealed interface Collector {
       return null;
     }
 
-    @Override
-    public void finish(ByteWriter out) {
-      found.forEach(out::writeString);
-    }
-
     private void add(String text) {
       if (found.add(text)) {
         budget.reserve(96 + text.length());
+        out.writeString(text);
       }
     }
   }

@@ -16,8 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +35,7 @@ final class ScanRun {
   private final QueryBudget budget;
   private final PageSender pages;
   private final Map<Integer, SeriesSnapshot> snapshots = new LinkedHashMap<>();
-  private final Queue<Pinned> unscanned = new ConcurrentLinkedQueue<>();
+  private final ScanJob job;
   private final List<ScanWorker> workers = new ArrayList<>();
 
   /** Workers that wait for the gateway to take pages. */
@@ -55,6 +53,7 @@ final class ScanRun {
     this.onEnd = onEnd;
     token = shared.loop.random().nextLong();
     budget = shared.memory.newBudget();
+    job = new ScanJob(request.task(), budget, shared.settings);
     pages = new PageSender(request.scan(), token, shared.settings.pageBytes(), budget, send);
   }
 
@@ -68,7 +67,7 @@ final class ScanRun {
       switch (answer) {
         case Pinned pinned -> {
           snapshots.put(pinned.region(), pinned.snapshot());
-          unscanned.add(pinned);
+          job.unscanned.add(pinned);
         }
         case RegionSource.NotHere away ->
             refused.add(new ReadMessage.Refusal(away.region(), away.leader()));
@@ -118,8 +117,7 @@ final class ScanRun {
   }
 
   private ScanWorker newWorker() {
-    var worker =
-        new ScanWorker(request.task(), unscanned, budget, shared.settings, shared.loop::nowNanos);
+    var worker = new ScanWorker(job, shared.loop::nowNanos);
     workers.add(worker);
     return worker;
   }

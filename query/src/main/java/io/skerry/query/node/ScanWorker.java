@@ -6,7 +6,6 @@ import io.skerry.promql.model.QueryBudget;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadMessage.Progress;
-import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -39,7 +38,7 @@ final class ScanWorker {
    */
   record Step(List<Integer> released, @Nullable Slice chunk, Progress progress, boolean done) {}
 
-  private final Slice codedTask;
+  private final ScanJob job;
   private final Queue<Pinned> regions;
   private final QueryBudget budget;
   private final ReadSettings settings;
@@ -50,20 +49,16 @@ final class ScanWorker {
   private @Nullable Pinned region;
   private int filter;
   private @Nullable SeriesCursor cursor;
-  private ByteWriter out = new ByteWriter();
+  private final ByteWriter out = new ByteWriter();
   private final List<Integer> finishedInChunk = new ArrayList<>();
 
-  ScanWorker(
-      Slice codedTask,
-      Queue<Pinned> regions,
-      QueryBudget budget,
-      ReadSettings settings,
-      LongSupplier clock) {
-    this.codedTask = codedTask;
-    this.regions = regions;
-    this.budget = budget;
-    this.settings = settings;
+  ScanWorker(ScanJob job, LongSupplier clock) {
+    this.job = job;
     this.clock = clock;
+    regions = job.unscanned;
+    budget = job.budget;
+    settings = job.settings;
+    job.addWorker();
   }
 
   /** Scans for about this long, or until a chunk is complete. */
@@ -79,17 +74,18 @@ final class ScanWorker {
         filter = 0;
       }
       if (region == null) {
-        into.finish(out);
+        into.finish();
         return endChunk(released, true);
       }
       work += advance(into, region.snapshot());
+      into.limitMemory();
       if (filter == selections.size()) {
+        into.endRegion();
         released.add(region.region());
         finishedInChunk.add(region.region());
         region = null;
       }
-      if (into.streams()
-          && out.size() >= settings.pageBytes() * (region == null ? 1 : CHUNK_PAGES_MAX)) {
+      if (out.size() >= settings.pageBytes() * (region == null ? 1 : CHUNK_PAGES_MAX)) {
         return endChunk(released, false);
       }
     } while ((work < settings.sliceWork() && clock.getAsLong() < deadline)
@@ -107,9 +103,8 @@ final class ScanWorker {
 
   private Collector collector() {
     if (collector == null) {
-      ReadTask task = ReadTask.CODEC.decode(codedTask);
-      selections = task.filters().stream().map(ReadTask.Filter::compile).toList();
-      collector = Collector.of(task, selections, budget);
+      selections = job.decoded().selections();
+      collector = Collector.of(job, out);
     }
     return collector;
   }
@@ -126,7 +121,7 @@ final class ScanWorker {
     while (series != null && series.next()) {
       Points points = series.points();
       work += SERIES_WORK + points.size();
-      into.accept(filter, series.key(), points, out);
+      into.accept(filter, series.key(), points);
       if (work >= workMax || out.size() >= bytesMax) {
         return work;
       }
@@ -138,8 +133,8 @@ final class ScanWorker {
 
   private Step endChunk(List<Integer> released, boolean done) {
     budget.reserve(out.size());
-    Slice chunk = out.slice();
-    out = new ByteWriter(done ? 0 : settings.pageBytes());
+    Slice chunk = done ? out.slice() : Slice.of(out.toArray());
+    out.reset();
     var progress =
         new Progress(List.copyOf(finishedInChunk), Optional.ofNullable(region).map(Pinned::region));
     finishedInChunk.clear();

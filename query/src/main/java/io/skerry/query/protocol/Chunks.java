@@ -22,8 +22,8 @@ public final class Chunks {
   /** An entry of {@link ReadTask.Evaluate}. */
   public static void writePartial(int fragment, Partial partial, ByteWriter out) {
     out.writeVarInt(fragment);
-    out.writeString(partial.metric());
-    out.writeSized(Slice.of(partial.key()));
+    out.writeString(partial.labels().metric());
+    out.writeSized(Slice.of(partial.labels().key()));
     out.writeVarInt(partial.nanos().length);
     writeDeltas(partial.nanos(), partial.nanos().length, out);
     out.writeVarInt(partial.values().length);
@@ -32,26 +32,31 @@ public final class Chunks {
     }
   }
 
-  /** The outputs of each fragment, ready for {@code Query.finish}. */
+  /** The outputs of each fragment, ready for {@code Query.finish}. Empties the list of chunks. */
   public static List<List<Partial>> readPartials(
       List<Slice> chunks, int fragments, QueryBudget budget) {
     List<List<Partial>> outputs =
         Stream.<List<Partial>>generate(ArrayList::new).limit(fragments).toList();
-    for (Slice chunk : chunks) {
+    String metric = "";
+    while (!chunks.isEmpty()) {
+      Slice chunk = chunks.removeLast();
       for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
         int fragment = in.readVarInt();
-        String metric = in.readString();
-        byte[] key = in.readSized().toArray();
-        long[] nanos = new long[in.readCount()];
+        String name = in.readString();
+        metric = name.equals(metric) ? metric : name;
+        Labels labels = Labels.wrap(metric, in.readSized().toArray());
+        int pointCount = in.readCount();
+        long[] nanos = pointCount == 0 ? Partial.NO_NANOS : new long[pointCount];
         readDeltas(nanos, nanos.length, in);
         double[] values = new double[in.readCount()];
         for (int i = 0; i < values.length; i++) {
           values[i] = Double.longBitsToDouble(in.readLong());
         }
-        var partial = new Partial(metric, key, nanos, values);
+        var partial = new Partial(labels, nanos, values);
         budget.reserve(partial.heapBytes());
         outputs.get(fragment).add(partial);
       }
+      budget.release(chunk.length());
     }
     return outputs;
   }

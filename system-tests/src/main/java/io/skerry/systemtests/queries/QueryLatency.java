@@ -38,7 +38,7 @@ public final class QueryLatency implements Callable<Integer> {
   private int devices = 200_000;
 
   @Option(names = "--up", description = "Options of `skerry up`.")
-  private String upOptions = "--storage 3 --regions 48 --write-buffer 2GiB";
+  private String upOptions = "--storage 3 --regions 48 --write-buffer 1536MiB";
 
   @Option(names = "--seconds", description = "Time spent on each kind of query.")
   private double seconds = 2;

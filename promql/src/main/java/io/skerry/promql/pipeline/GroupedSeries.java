@@ -1,0 +1,63 @@
+package io.skerry.promql.pipeline;
+
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.Row;
+import io.skerry.series.Labels;
+import io.skerry.series.SeriesKey;
+import java.util.function.Consumer;
+
+/** A partial aggregation of stored series, which can be handed on and started afresh. */
+final class GroupedSeries {
+  private final QueryBudget budget;
+  private final Groups groups;
+  private final GroupFinder finder;
+
+  GroupedSeries(Pipeline.Aggregation aggregation, int steps, QueryBudget queryBudget) {
+    budget = queryBudget.newPart();
+    groups = Groups.of(aggregation, steps, budget);
+    finder = new GroupFinder(aggregation.grouping(), budget);
+  }
+
+  long heapBytes() {
+    return budget.reservedBytes();
+  }
+
+  /** Allocates nothing if the series falls into a known group of a reduction. */
+  void add(SeriesKey key, double[] values) {
+    int group = finder.find(key);
+    if (groups instanceof Groups.Folding folding) {
+      folding.add(group, values);
+    } else if (groups instanceof Picks picks && picks.wants(group, values)) {
+      picks.add(group, new Row(key.toLabels(), false, values.clone()));
+    }
+  }
+
+  /** Adds a partial of the same aggregation. */
+  void merge(Partial partial) {
+    byte[] bytes = partial.labels().key();
+    SeriesKey key = new SeriesKey().set(partial.labels().metric(), bytes, 0, bytes.length);
+    if (groups instanceof Groups.Folding folding) {
+      folding.merge(finder.find(key), partial.values());
+    } else {
+      add(key, partial.values());
+    }
+  }
+
+  /** Hands on every group and releases the memory. Nothing may be added afterwards. */
+  void finish(Consumer<Partial> sink) {
+    for (int group = 0; group < finder.size(); group++) {
+      switch (groups) {
+        case Picks picks ->
+            picks
+                .picked(group)
+                .forEach(
+                    row -> sink.accept(new Partial(row.labels(), Partial.NO_NANOS, row.values())));
+        case Groups.Folding folding -> {
+          Labels labels = finder.labels(group);
+          folding.states(group, state -> sink.accept(new Partial(labels, Partial.NO_NANOS, state)));
+        }
+      }
+    }
+    budget.close();
+  }
+}

@@ -1,0 +1,86 @@
+package io.skerry.query.node;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.pipeline.FragmentRunner;
+import io.skerry.promql.pipeline.Partial;
+import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.query.ReadSettings;
+import io.skerry.query.node.RegionSource.Pinned;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Selection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** What the workers of one scan share. Thread-safe. */
+final class ScanJob {
+  /**
+   * The task, decoded by whichever worker starts first, since that compiles regular expressions.
+   */
+  record Decoded(ReadTask task, List<Selection> selections) {}
+
+  final Queue<Pinned> unscanned = new ConcurrentLinkedQueue<>();
+  final QueryBudget budget;
+  final ReadSettings settings;
+
+  private final Slice codedTask;
+  private final AtomicInteger unfinishedWorkers = new AtomicInteger();
+  private @Nullable Decoded decoded;
+
+  /** The aggregates of workers that finished or grew too large, so that the node sends one set. */
+  private @Nullable FragmentRunner combined;
+
+  ScanJob(Slice codedTask, QueryBudget budget, ReadSettings settings) {
+    this.codedTask = codedTask;
+    this.budget = budget;
+    this.settings = settings;
+  }
+
+  /** Counts a worker in. Only while another is unfinished, or before the first starts. */
+  void addWorker() {
+    unfinishedWorkers.incrementAndGet();
+  }
+
+  synchronized Decoded decoded() {
+    if (decoded == null) {
+      ReadTask task = ReadTask.CODEC.decode(codedTask);
+      decoded = new Decoded(task, task.filters().stream().map(ReadTask.Filter::compile).toList());
+    }
+    return decoded;
+  }
+
+  /** Takes over a worker's aggregates. Those that merging would not shrink go to its sink. */
+  synchronized void absorb(FragmentRunner runner, Partial.Sink sink) {
+    List<Pipeline> pipelines = ((ReadTask.Evaluate) decoded().task()).pipelines();
+    if (combined == null) {
+      combined = new FragmentRunner(pipelines, budget);
+    }
+    FragmentRunner into = combined;
+    runner.drain(
+        (fragment, partial) -> {
+          boolean keepsEveryValue =
+              pipelines.get(fragment).output() instanceof Pipeline.Aggregation aggregation
+                  && aggregation.aggregator().needsEveryValue();
+          if (keepsEveryValue) {
+            sink.accept(fragment, partial);
+          } else {
+            into.merge(fragment, partial);
+          }
+        });
+  }
+
+  /** Ends a worker's evaluation. The last one to end gets all the aggregates in its sink. */
+  synchronized void finish(FragmentRunner runner, Partial.Sink sink) {
+    boolean last = unfinishedWorkers.decrementAndGet() == 0;
+    if (!last || combined != null) {
+      absorb(runner, sink);
+    }
+    if (last) {
+      Objects.requireNonNullElse(combined, runner).drain(sink);
+    }
+  }
+}
