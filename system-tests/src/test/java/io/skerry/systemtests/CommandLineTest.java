@@ -11,6 +11,7 @@ import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The commands as an operator types them, mistakes included. */
-@Timeout(300)
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CommandLineTest {
   @TempDir Path dir;
 
@@ -113,6 +114,9 @@ class CommandLineTest {
       archives = files.filter(file -> file.toString().endsWith(".tar.gz")).toList();
     }
     assumeFalse(archives.isEmpty(), "a quick build makes no archive");
+    FileTime built = Files.getLastModifiedTime(target.resolve("skerry.jar"));
+    assumeFalse(
+        Files.getLastModifiedTime(archives.getFirst()).compareTo(built) < 0, "nor renews one");
     Path home = Files.createDirectory(dir.resolve("with space"));
     Programs.run(
         "tar",

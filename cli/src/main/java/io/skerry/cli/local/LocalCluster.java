@@ -26,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class LocalCluster implements Closeable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration STUCK_TIME = Duration.ofMinutes(5);
   private static final Duration STOP_TIME = Duration.ofSeconds(5);
   private static final int NAMES_IN_PROGRESS = 8;
 
@@ -136,6 +137,8 @@ final class LocalCluster implements Closeable {
   private void awaitReady() throws InterruptedException {
     List<LocalNode> waiting = new ArrayList<>(nodes);
     long nextReport = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
+    String lastObstacle = "";
+    long lastChange = System.nanoTime();
     while (true) {
       checkOpen();
       for (LocalNode node : nodes) {
@@ -148,10 +151,17 @@ final class LocalCluster implements Closeable {
       if (obstacle.isEmpty()) {
         return;
       }
+      String note = obstacle + "; see " + options.directory.resolve("logs");
+      if (!obstacle.equals(lastObstacle)) {
+        lastObstacle = obstacle;
+        lastChange = System.nanoTime();
+      } else if (System.nanoTime() - lastChange > STUCK_TIME.toNanos()) {
+        throw new StartupException(
+            "gave up after " + STUCK_TIME.toMinutes() + " minutes on " + note);
+      }
       if (System.nanoTime() - nextReport > 0) {
         nextReport = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
-        System.err.println(
-            "waiting for " + obstacle + "; see " + options.directory.resolve("logs"));
+        System.err.println("waiting for " + note);
       }
       Thread.sleep(POLL_INTERVAL);
     }
