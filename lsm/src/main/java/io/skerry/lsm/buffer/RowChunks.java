@@ -11,7 +11,7 @@ import java.util.Arrays;
  *
  * <pre>
  * chunk = previousChunk:u32 previousUsed:u32 maxNanosBefore:i64 row*
- * row   = number:u25 length:u7 timestamp:i64 [length:u32] values
+ * row   = see DeltaRows
  * </pre>
  *
  * <p>Rows are numbered in order of arrival over the whole buffer. {@code maxNanosBefore} is the
@@ -24,12 +24,6 @@ final class RowChunks {
   static final int CHUNK_HEADER_BYTES = 16;
   static final int OFFSET_BITS = 19;
   static final int ROWS_MAX = 1 << 25;
-
-  private static final int ROW_HEADER_BYTES = 12;
-  private static final int LENGTH_BITS = 7;
-
-  /** In the short length field, says that the long one is present. */
-  private static final int LONG_VALUES = (1 << LENGTH_BITS) - 1;
 
   private static final int PAGES_MAX = (1 << (31 - OFFSET_BITS)) - 1;
   private static final int PAGE_BYTES_MIN = 128;
@@ -68,19 +62,8 @@ final class RowChunks {
     heapBytes += usable + 32;
   }
 
-  static int rowBytes(int valuesLength) {
-    return ROW_HEADER_BYTES + valuesLength + (valuesLength < LONG_VALUES ? 0 : Integer.BYTES);
-  }
-
-  void putRow(int address, int number, long nanos, byte[] source, int values, int length) {
-    byte[] page = pages[page(address)];
-    int row = offset(address);
-    Bytes.putInt(page, row, number << LENGTH_BITS | Math.min(length, LONG_VALUES));
-    Bytes.putLong(page, row + Integer.BYTES, nanos);
-    if (length >= LONG_VALUES) {
-      Bytes.putInt(page, row + ROW_HEADER_BYTES, length);
-    }
-    System.arraycopy(source, values, page, row + rowBytes(length) - length, length);
+  void putRow(int address, byte[] row, int length) {
+    System.arraycopy(row, 0, pages[page(address)], offset(address), length);
   }
 
   long heapBytes() {
@@ -110,23 +93,5 @@ final class RowChunks {
 
   static long maxNanosBefore(byte[] page, int chunk) {
     return Bytes.getLong(page, chunk + Long.BYTES);
-  }
-
-  static int rowNumber(byte[] page, int row) {
-    return Bytes.getInt(page, row) >>> LENGTH_BITS;
-  }
-
-  static long timestamp(byte[] page, int row) {
-    return Bytes.getLong(page, row + Integer.BYTES);
-  }
-
-  static int valuesOffset(byte[] page, int row) {
-    return row + ROW_HEADER_BYTES + ((page[row] & LONG_VALUES) < LONG_VALUES ? 0 : Integer.BYTES);
-  }
-
-  static int nextRow(byte[] page, int row) {
-    int length = page[row] & LONG_VALUES;
-    return row
-        + rowBytes(length < LONG_VALUES ? length : Bytes.getInt(page, row + ROW_HEADER_BYTES));
   }
 }

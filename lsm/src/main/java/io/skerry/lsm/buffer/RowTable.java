@@ -1,6 +1,7 @@
 package io.skerry.lsm.buffer;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.Rows;
@@ -43,6 +44,10 @@ final class RowTable {
   private int[] slots = new int[8];
 
   private long[] records = new long[2 * Streams.STRIDE];
+  private final IntList stateOfStream = new IntList();
+  private final ByteWriter coded = new ByteWriter();
+  private long[] states = new long[16];
+  private int statesUsed;
   private int streamCount;
   private int rowCount;
   private long minNanos = Long.MAX_VALUE;
@@ -58,6 +63,8 @@ final class RowTable {
         + lastStreamOfKey.heapBytes()
         + nextStreamOfKey.heapBytes()
         + labels.heapBytes()
+        + stateOfStream.heapBytes()
+        + 8L * states.length
         + (long) Integer.BYTES * slots.length
         + (long) Long.BYTES * records.length;
   }
@@ -124,6 +131,8 @@ final class RowTable {
       int next = Streams.chunk(tail) + Streams.used(tail);
       sum += arena[Math.min(start, arena.length - 1)] + arena[Math.max(0, end - 1)];
       sum += pages[RowChunks.page(next)][RowChunks.offset(next)];
+      int state = stateOfStream.get(scratch[row]);
+      sum += (int) (states[state] + states[Math.min(state + 8, states.length - 1)]);
     }
     return sum;
   }
@@ -166,29 +175,31 @@ final class RowTable {
     int stream = stream(source, Rows.keyOffset(body), Rows.keyLength(source, body), schema, hash);
     long nanos = Rows.timestamp(source, body);
     int length = Rows.valuesLength(source, body);
-    int rowBytes = RowChunks.rowBytes(length);
+    int values = Rows.valuesOffset(source, body);
+    int state = stateOfStream.get(stream);
+    byte[] row = coded.reserve(9 * length + 32);
+    int rowBytes = DeltaRows.encode(states, state, rowCount, nanos, source, values, length, row);
     long tail = Streams.tail(records, stream);
     int chunk = Streams.chunk(tail);
     int used = Streams.used(tail);
     int capacity = Streams.capacity(records, stream);
     if (capacity - used < rowBytes) {
-      capacity = nextCapacity(capacity, rowBytes);
+      DeltaRows.reset(states, state, metricsOfSchema[schema].length);
+      rowBytes = DeltaRows.encode(states, state, rowCount, nanos, source, values, length, row);
+      capacity =
+          Math.max(
+              Math.clamp(2L * capacity, CHUNK_BYTES_MIN, CHUNK_BYTES_MAX),
+              RowChunks.CHUNK_HEADER_BYTES + rowBytes + rowBytes / 2);
       chunk = chunks.addChunk(capacity, chunk, used, Streams.maxNanos(records, stream));
       used = RowChunks.CHUNK_HEADER_BYTES;
       Streams.setCapacity(records, stream, capacity);
     }
     Invariant.check(rowCount < RowChunks.ROWS_MAX, "a full write buffer takes no more rows");
-    chunks.putRow(chunk + used, rowCount++, nanos, source, Rows.valuesOffset(source, body), length);
+    chunks.putRow(chunk + used, row, rowBytes);
+    rowCount++;
     Streams.publishRow(records, stream, chunk, used + rowBytes, nanos);
     minNanos = Math.min(minNanos, nanos);
     maxNanos = Math.max(maxNanos, nanos);
-  }
-
-  /** Room for a whole number of rows like this one, which vary a little in length. */
-  private static int nextCapacity(int capacity, int rowBytes) {
-    int wanted = Math.clamp(capacity + capacity / 2L, CHUNK_BYTES_MIN, CHUNK_BYTES_MAX);
-    int rows = Math.ceilDiv(wanted - RowChunks.CHUNK_HEADER_BYTES, rowBytes);
-    return RowChunks.CHUNK_HEADER_BYTES + rows * rowBytes + Math.min(rows, 16);
   }
 
   private int stream(byte[] source, int key, int keyLength, int schema, int hash) {
@@ -219,6 +230,11 @@ final class RowTable {
     int key = keys.intern(source, keyOffset, keyOffset + keyLength);
     Streams.initialize(records, stream, keys.start(key), keyLength, schema, hash);
     nextStreamOfKey.add(NO_STREAM);
+    stateOfStream.add(statesUsed);
+    statesUsed += DeltaRows.STATE_HEAD + metricsOfSchema[schema].length;
+    if (statesUsed >= states.length) {
+      states = Arrays.copyOf(states, statesUsed + statesUsed / 2);
+    }
     if (key == firstStreamOfKey.size()) {
       firstStreamOfKey.add(stream);
       lastStreamOfKey.add(stream);

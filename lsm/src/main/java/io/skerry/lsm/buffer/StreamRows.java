@@ -1,5 +1,7 @@
 package io.skerry.lsm.buffer;
 
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.coding.LastWrites;
@@ -19,6 +21,10 @@ final class StreamRows {
   private int[] numbers = new int[8];
   private int[] cursors = new int[8];
   private int count;
+  private final ByteWriter plain = new ByteWriter();
+  private final ByteReader in = new ByteReader(new byte[0]);
+  private long[] state = new long[0];
+  private int fields;
 
   StreamRows(BufferContents contents) {
     this.contents = contents;
@@ -39,7 +45,7 @@ final class StreamRows {
 
   /** Lists a stream's rows in an inclusive range, in the order they were written. */
   void findAll(int stream, long minNanos, long maxNanos) {
-    count = 0;
+    start(stream);
     chunks.clear();
     long tail = Streams.tail(contents.records, stream);
     pages = contents.chunks.pages();
@@ -63,7 +69,7 @@ final class StreamRows {
 
   /** Lists only the last write at the latest time in the range, if there is one. */
   void findLatest(int stream, long minNanos, long maxNanos) {
-    count = 0;
+    start(stream);
     long tail = Streams.tail(contents.records, stream);
     pages = contents.chunks.pages();
     int chunk = Streams.chunk(tail);
@@ -93,22 +99,31 @@ final class StreamRows {
     count = Math.min(count, 1);
   }
 
+  private void start(int stream) {
+    count = 0;
+    plain.reset();
+    fields = contents.metricsOfSchema[Streams.schema(contents.records, stream)].length;
+    if (state.length < DeltaRows.STATE_HEAD + fields) {
+      state = new long[DeltaRows.STATE_HEAD + fields];
+    }
+  }
+
   private void addRows(int chunk, int used, long minNanos, long maxNanos) {
-    byte[] page = pages[RowChunks.page(chunk)];
-    int start = RowChunks.offset(chunk);
-    reserve(count + used / RowChunks.rowBytes(0));
-    int found = count;
-    int row = start + RowChunks.CHUNK_HEADER_BYTES;
-    for (; row < start + used; row = RowChunks.nextRow(page, row)) {
-      long nanos = RowChunks.timestamp(page, row);
-      int number = RowChunks.rowNumber(page, row);
-      if (nanos >= minNanos && nanos <= maxNanos && number < contents.rowCount) {
-        times[found] = nanos;
-        numbers[found] = number;
-        cursors[found++] = chunk - start + RowChunks.valuesOffset(page, row);
+    int first = RowChunks.offset(chunk) + RowChunks.CHUNK_HEADER_BYTES;
+    in.reset(pages[RowChunks.page(chunk)], first, used - RowChunks.CHUNK_HEADER_BYTES);
+    DeltaRows.reset(state, 0, fields);
+    while (in.hasRemaining()) {
+      int cursor = plain.size();
+      DeltaRows.decode(in, state, fields, plain);
+      if (state[1] >= minNanos && state[1] <= maxNanos && state[0] < contents.rowCount) {
+        reserve(count + 1);
+        times[count] = state[1];
+        numbers[count] = (int) state[0];
+        cursors[count++] = cursor;
+      } else {
+        plain.setSize(cursor);
       }
     }
-    count = found;
   }
 
   private void reserve(int rows) {
@@ -149,11 +164,9 @@ final class StreamRows {
     byte[] tags = into.tags();
     // A reader that is local to the loop stays in registers.
     ValueReader reader = new ValueReader();
+    byte[] page = plain.reserve(Long.BYTES);
     for (int row = 0; row < rows; row++) {
-      int address = cursors[from + row];
-      byte[] page = pages[RowChunks.page(address)];
-      int offset = RowChunks.offset(address);
-      reader.reset(page, offset);
+      reader.reset(page, cursors[from + row]);
       for (int field = 0; field < skip; field++) {
         reader.next();
       }
@@ -164,7 +177,7 @@ final class StreamRows {
       }
       tags[first + row] = (byte) tag;
       values[first + row] = number;
-      cursors[from + row] = address - offset + reader.position();
+      cursors[from + row] = reader.position();
     }
   }
 }
