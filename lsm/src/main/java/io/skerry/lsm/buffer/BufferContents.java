@@ -9,12 +9,12 @@ import io.skerry.series.Selection;
 import java.util.Optional;
 
 /**
- * A {@link RowTable} at one moment. The arrays are shared with the writer, and the counts say how
- * much of them belongs to that moment.
+ * A {@link RowTable} at one moment. The arrays are shared with the writer, and the counts and the
+ * row limit say how much of them belongs to that moment.
  */
 public final class BufferContents implements Source {
-  final RowChunks chunks;
-
+  final RowLog rows;
+  final int rowLimit;
   final int rowCount;
   final byte[] keyBytes;
   final int keyCount;
@@ -32,7 +32,8 @@ public final class BufferContents implements Source {
   private final long maxNanos;
 
   BufferContents(
-      RowChunks chunks,
+      RowLog rows,
+      int rowLimit,
       int rowCount,
       byte[] keyBytes,
       int keyCount,
@@ -45,8 +46,8 @@ public final class BufferContents implements Source {
       LabelIndex labels,
       long minNanos,
       long maxNanos) {
-    this.chunks = chunks;
-
+    this.rows = rows;
+    this.rowLimit = rowLimit;
     this.rowCount = rowCount;
     this.keyBytes = keyBytes;
     this.keyCount = keyCount;

@@ -2,37 +2,43 @@ package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.coding.LastWrites;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileWriter;
-import java.util.ArrayList;
+import io.skerry.rows.ValueReader;
+import io.skerry.rows.Values;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** Turns a buffer's rows into a file's columns, a key at a time. */
 final class BufferFlush {
   private final BufferContents contents;
+  private final byte[][] pages;
   private final FileWriter file;
+  private final int[] addresses;
+  private final int[] starts;
 
   /** For each schema, the file's number for each of its metrics. */
   private final int[][] metricsOfSchema;
 
-  /** For each metric, the rank of the last key that was seen to have it, plus one. */
+  /** For each metric, the last key that was seen to have it, plus one. */
   private final int[] lastKeyOfMetric;
 
   private final Column column = new Column();
+  private final ValueReader values = new ValueReader();
   private final LastWrites lastWrites = new LastWrites();
-  private final InterleavedSeries interleaved = new InterleavedSeries();
-  private final StreamRows rows;
+  private final int[] cursors = new int[Column.CHUNK_POINTS];
+  private long[] times = new long[16];
 
   BufferFlush(BufferContents contents) {
     this.contents = contents;
-    rows = new StreamRows(contents);
+    pages = contents.rows.pages();
     Slice[] keys = new Slice[contents.keyCount];
     Arrays.setAll(keys, contents::key);
     file = new FileWriter(keys);
+    RowsByStream rows = RowsByStream.of(contents);
+    addresses = rows.addresses();
+    starts = rows.starts();
     metricsOfSchema = new int[contents.schemaCount][];
     for (int schema = 0; schema < contents.schemaCount; schema++) {
       metricsOfSchema[schema] =
@@ -42,24 +48,18 @@ final class BufferFlush {
   }
 
   FileImage write() {
-    int[] streams = new int[contents.streamCount];
-    int[] ends = new int[contents.keyCount];
-    int count = 0;
+    IntList streams = new IntList();
     for (int rank = 0; rank < contents.keyCount; rank++) {
+      streams.clear();
       int stream = contents.firstStreamOfKey[file.keyAtRank(rank)];
       for (; stream < contents.streamCount; stream = contents.nextStreamOfKey[stream]) {
-        streams[count++] = stream;
+        streams.add(stream);
       }
-      ends[rank] = count;
-    }
-    ChunkWarmer warmer = new ChunkWarmer(contents, streams);
-    for (int rank = 0, start = 0; rank < contents.keyCount; start = ends[rank++]) {
-      if (ends[rank] - start > 1 && shareMetric(streams, start, ends[rank], rank)) {
-        writeInterleaved(Arrays.copyOfRange(streams, start, ends[rank]), rank);
+      if (streams.size() > 1 && shareMetric(streams, rank)) {
+        writeInterleaved(streams, rank);
       } else {
-        for (int index = start; index < ends[rank]; index++) {
-          warmer.approach(index);
-          writeStream(streams[index], rank);
+        for (int index = 0; index < streams.size(); index++) {
+          writeStream(streams.get(index), rank);
         }
       }
     }
@@ -70,9 +70,9 @@ final class BufferFlush {
     return metricsOfSchema[Streams.schema(contents.records, stream)];
   }
 
-  private boolean shareMetric(int[] streams, int from, int to, int rank) {
-    for (int index = from; index < to; index++) {
-      for (int metric : metrics(streams[index])) {
+  private boolean shareMetric(IntList streams, int rank) {
+    for (int index = 0; index < streams.size(); index++) {
+      for (int metric : metrics(streams.get(index))) {
         if (lastKeyOfMetric[metric] == rank + 1) {
           return true;
         }
@@ -84,59 +84,162 @@ final class BufferFlush {
 
   /** The usual case: the stream alone has its metrics, so whole rows are ordered, and only once. */
   private void writeStream(int stream, int rank) {
-    rows.findAll(stream, Long.MIN_VALUE, Long.MAX_VALUE);
-    rows.resolve(lastWrites);
-    for (int from = 0; from < rows.count(); from += Column.CHUNK_POINTS) {
-      int points = Math.min(Column.CHUNK_POINTS, rows.count() - from);
-      int run = file.addTimes(rows.times(), from, points);
+    int start = starts[stream];
+    int count = orderRows(start, starts[stream + 1] - start);
+    for (int from = 0; from < count; from += Column.CHUNK_POINTS) {
+      int points = Math.min(Column.CHUNK_POINTS, count - from);
+      int run = file.addTimes(times, from, points);
+      for (int row = 0; row < points; row++) {
+        cursors[row] = addresses[start + from + row] + RowLog.HEADER_BYTES;
+      }
       for (int metric : metrics(stream)) {
-        column.clear();
-        rows.readValues(from, points, 0, column, column.extend(points));
+        readField(points);
         file.addChunk(metric, rank, run, column, 0, points);
       }
     }
   }
 
-  /** Streams that share a metric. Each metric is gathered from all the streams that have it. */
-  private void writeInterleaved(int[] streams, int rank) {
-    record Field(FieldCursor cursor, int index) {}
-    Map<Integer, List<Field>> fieldsOfMetric = new TreeMap<>();
-    for (int stream : streams) {
-      FieldCursor cursor = new FieldCursor(stream);
-      int[] metrics = metrics(stream);
-      for (int index = 0; index < metrics.length; index++) {
-        fieldsOfMetric
-            .computeIfAbsent(metrics[index], _ -> new ArrayList<>())
-            .add(new Field(cursor, index));
+  /** Reads into the column the value at each row's cursor, and moves the cursors on. */
+  private void readField(int rows) {
+    column.clear();
+    column.extend(rows);
+    long[] numbers = column.numbers();
+    byte[] tags = column.tags();
+    // A local reader stays in registers.
+    ValueReader reader = new ValueReader();
+    for (int row = 0; row < rows; row++) {
+      int address = cursors[row];
+      byte[] page = pages[RowLog.page(address)];
+      reader.reset(page, RowLog.offset(address));
+      int tag = reader.next();
+      tags[row] = (byte) tag;
+      numbers[row] =
+          tag == Values.STRING
+              ? column.addText(
+                  page, reader.position() - (int) reader.number(), (int) reader.number())
+              : reader.number();
+      cursors[row] = RowLog.address(RowLog.page(address), reader.position());
+    }
+  }
+
+  /** Leaves the winning rows' addresses and times in time order, and returns their count. */
+  private int orderRows(int start, int count) {
+    if (times.length < count) {
+      times = new long[count + count / 2];
+    }
+    readTimes(start, count);
+    if (LastWrites.strictlyAscending(times, count)) {
+      return count;
+    }
+    int kept = lastWrites.choose(times, count);
+    int[] winners = lastWrites.winners();
+    for (int row = 0; row < kept; row++) {
+      winners[row] = addresses[start + winners[row]];
+    }
+    System.arraycopy(winners, 0, addresses, start, kept);
+    readTimes(start, kept);
+    return kept;
+  }
+
+  private void readTimes(int start, int count) {
+    for (int row = 0; row < count; row++) {
+      int address = addresses[start + row];
+      times[row] = timestamp(address);
+      byte[] page = pages[RowLog.page(address)];
+      int offset = RowLog.offset(address);
+      cursors[0] += page[Math.min(page.length - 1, offset + 48)];
+    }
+  }
+
+  private long timestamp(int address) {
+    return RowLog.timestamp(pages[RowLog.page(address)], RowLog.offset(address));
+  }
+
+  /** Reads the value at an address into the column, and returns the address of the next. */
+  private int readValue(int address, int index) {
+    byte[] page = pages[RowLog.page(address)];
+    values.reset(page, RowLog.offset(address));
+    column.setValue(index, values, page);
+    return RowLog.address(RowLog.page(address), values.position());
+  }
+
+  /**
+   * Streams that share a metric, as when a correction has only some of the fields. Each metric's
+   * values are gathered from all its streams in order of arrival.
+   */
+  private void writeInterleaved(IntList streams, int rank) {
+    StreamCursor[] readers = new StreamCursor[streams.size()];
+    Arrays.setAll(readers, index -> new StreamCursor(streams.get(index)));
+    int fieldCount = Arrays.stream(readers).mapToInt(reader -> reader.metrics.length).sum();
+    long[] byMetric = new long[fieldCount];
+    int[] readerOfField = new int[fieldCount];
+    int field = 0;
+    for (int index = 0; index < readers.length; index++) {
+      readers[index].firstField = field;
+      for (int metric : readers[index].metrics) {
+        readerOfField[field] = index;
+        byMetric[field] = (long) metric << Integer.SIZE | field;
+        field++;
       }
     }
-    fieldsOfMetric.forEach(
-        (metric, fields) -> {
-          fields.forEach(field -> field.cursor.gather(field.index));
-          column.clear();
-          interleaved.drainTo(column);
-          column.resolve();
-          file.addPoints(metric, rank, column, column.size());
-        });
+    Arrays.sort(byMetric);
+    for (int from = 0, to; from < fieldCount; from = to) {
+      int metric = (int) (byMetric[from] >>> Integer.SIZE);
+      int count = 0;
+      for (to = from; to < fieldCount && byMetric[to] >>> Integer.SIZE == metric; to++) {
+        count += readers[readerOfField[(int) byMetric[to]]].valueAddresses.length;
+      }
+      long[] writes = new long[count];
+      count = 0;
+      for (int index = from; index < to; index++) {
+        StreamCursor reader = readers[readerOfField[(int) byMetric[index]]];
+        count = reader.collect((int) byMetric[index] - reader.firstField, writes, count);
+      }
+      writeSeries(metric, rank, writes);
+    }
+  }
+
+  /** Each write is a row's address in the high half and a value's in the low. */
+  private void writeSeries(int metric, int rank, long[] writes) {
+    Arrays.sort(writes);
+    column.clear();
+    column.extend(writes.length);
+    for (int index = 0; index < writes.length; index++) {
+      column.times()[index] = timestamp((int) (writes[index] >>> Integer.SIZE));
+      readValue((int) writes[index], index);
+    }
+    column.resolve();
+    file.addPoints(metric, rank, column, column.size());
   }
 
   /** A position at one field in all of a stream's rows. Moving forward is the cheap direction. */
-  private final class FieldCursor {
-    private final StreamRows streamRows = new StreamRows(contents);
-    private final int stream;
-    private int nextField = Integer.MAX_VALUE;
+  private final class StreamCursor {
+    final int[] metrics;
+    final int[] valueAddresses;
+    int firstField;
+    private final int start;
+    private int field = Integer.MAX_VALUE;
 
-    FieldCursor(int stream) {
-      this.stream = stream;
+    StreamCursor(int stream) {
+      metrics = metrics(stream);
+      start = starts[stream];
+      valueAddresses = new int[starts[stream + 1] - start];
     }
 
-    void gather(int field) {
-      if (field < nextField) {
-        streamRows.findAll(stream, Long.MIN_VALUE, Long.MAX_VALUE);
-        nextField = 0;
+    int collect(int wantedField, long[] writes, int count) {
+      boolean rewind = wantedField < field;
+      for (int row = 0; row < valueAddresses.length; row++) {
+        int rowAddress = addresses[start + row];
+        int address = rewind ? rowAddress + RowLog.HEADER_BYTES : valueAddresses[row];
+        values.reset(pages[RowLog.page(address)], RowLog.offset(address));
+        for (int skip = rewind ? wantedField : wantedField - field; skip > 0; skip--) {
+          values.next();
+        }
+        valueAddresses[row] = RowLog.address(RowLog.page(address), values.position());
+        writes[count++] = (long) rowAddress << Integer.SIZE | valueAddresses[row];
       }
-      interleaved.add(streamRows, field - nextField);
-      nextField = field + 1;
+      field = wantedField;
+      return count;
     }
   }
 }

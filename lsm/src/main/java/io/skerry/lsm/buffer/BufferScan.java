@@ -3,6 +3,8 @@ package io.skerry.lsm.buffer;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.scan.SourceScan;
+import io.skerry.rows.ValueReader;
+import io.skerry.rows.Values;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -13,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A scan of a buffer. A piece is a whole series: one field of each of the key's streams that has
@@ -25,10 +26,6 @@ final class BufferScan implements SourceScan {
   /** A member is a key number, a stream, a field, and the series' next member. */
   private static final int MEMBER_STRIDE = 4;
 
-  private static final int STREAM = 1;
-  private static final int FIELD = 2;
-  private static final int NEXT = 3;
-
   /** A metric's field in one schema, and that schema's selected (key number, stream) pairs. */
   private record Field(int index, IntList streams) {}
 
@@ -39,9 +36,12 @@ final class BufferScan implements SourceScan {
   private final Map<String, List<Field>> fieldsOfMetric = new HashMap<>();
   private final IntList members = new IntList();
   private final int[] firstMemberOfKey;
-  private final StreamRows rows;
-  private final boolean labelsOnly;
-  private @Nullable InterleavedSeries interleaved;
+  private final ValueReader values = new ValueReader();
+
+  /** The rows to read: an address in the high half and a field in the low. */
+  private long[] found = new long[8];
+
+  private int foundCount;
 
   static Optional<SourceScan> open(BufferContents contents, Selection selection, ScanGuard guard) {
     IntList keys = contents.labels.select(contents, selection, guard);
@@ -57,8 +57,6 @@ final class BufferScan implements SourceScan {
     this.minNanos = selection.minNanos();
     this.maxNanos = selection.maxNanos();
     this.keys = keys;
-    labelsOnly = selection.need() == Selection.Need.LABELS;
-    rows = new StreamRows(contents);
     firstMemberOfKey = new int[keys.size()];
     Arrays.fill(firstMemberOfKey, NO_MEMBER);
     IntList unselected = new IntList();
@@ -71,24 +69,14 @@ final class BufferScan implements SourceScan {
           IntList streams = new IntList();
           streamsOfSchema[schema] = selectFields(schema, selection, streams) ? streams : unselected;
         }
-        if (streamsOfSchema[schema] != unselected && mayOverlap(stream)) {
+        if (streamsOfSchema[schema] != unselected
+            && Streams.maxNanos(contents.records, stream) >= minNanos
+            && Streams.minNanos(contents.records, stream) <= maxNanos) {
           streamsOfSchema[schema].add(number);
           streamsOfSchema[schema].add(stream);
         }
       }
     }
-  }
-
-  /**
-   * A scan for labels reads no points, so it must look now at a stream that runs past the range.
-   */
-  private boolean mayOverlap(int stream) {
-    long latest = Streams.maxNanos(contents.records, stream);
-    if (labelsOnly && latest > maxNanos) {
-      rows.findLatest(stream, minNanos, maxNanos);
-      return rows.count() > 0;
-    }
-    return latest >= minNanos;
   }
 
   private boolean selectFields(int schema, Selection selection, IntList streams) {
@@ -139,8 +127,8 @@ final class BufferScan implements SourceScan {
       int number = members.get(member);
       if (firstMemberOfKey[number] == member) {
         firstMemberOfKey[number] = NO_MEMBER;
-        boolean alone = members.get(member + NEXT) == NO_MEMBER;
-        long latest = Streams.maxNanos(contents.records, members.get(member + STREAM));
+        boolean alone = members.get(member + 3) == NO_MEMBER;
+        long latest = Streams.maxNanos(contents.records, members.get(member + 1));
         sink.accept(number, member, alone ? latest : Long.MAX_VALUE);
       }
     }
@@ -151,32 +139,64 @@ final class BufferScan implements SourceScan {
     read((int) handle, false, into);
   }
 
+  private void read(int firstMember, boolean latestOnly, Column into) {
+    foundCount = 0;
+    boolean alone = members.get(firstMember + 3) == NO_MEMBER;
+    for (int member = firstMember; member != NO_MEMBER; member = members.get(member + 3)) {
+      walk(members.get(member + 1), members.get(member + 2), latestOnly && alone);
+    }
+    if (!alone) {
+      Arrays.sort(found, 0, foundCount);
+    }
+    byte[][] pages = contents.rows.pages();
+    int first = into.extend(foundCount);
+    for (int index = 0; index < foundCount; index++) {
+      long row = found[alone ? foundCount - 1 - index : index];
+      int address = (int) (row >>> Integer.SIZE);
+      byte[] page = pages[RowLog.page(address)];
+      into.times()[first + index] = RowLog.timestamp(page, RowLog.offset(address));
+      seekField(page, RowLog.offset(address), (int) row);
+      into.setValue(first + index, values, page);
+    }
+  }
+
   @Override
   public void readLatest(long handle, Column into) {
     read((int) handle, true, into);
   }
 
-  private void read(int firstMember, boolean latestOnly, Column into) {
-    if (members.get(firstMember + NEXT) == NO_MEMBER) {
-      findRows(firstMember, latestOnly);
-      rows.readPoints(members.get(firstMember + FIELD), into);
-      return;
+  /** Notes a stream's rows in the time range, newest write first. */
+  private void walk(int stream, int field, boolean latestOnly) {
+    int address = Streams.head(contents.records, stream);
+    byte[][] pages = contents.rows.pages();
+    while (address != RowLog.NO_ROW) {
+      byte[] page = pages[RowLog.page(address)];
+      int offset = RowLog.offset(address);
+      long nanos = RowLog.timestamp(page, offset);
+      if (nanos < minNanos) {
+        if (RowLog.isPeak(page, offset)) {
+          return;
+        }
+      } else if (nanos <= maxNanos && address < contents.rowLimit) {
+        if (foundCount == found.length) {
+          found = Arrays.copyOf(found, 2 * foundCount);
+        }
+        found[foundCount++] = (long) address << Integer.SIZE | field;
+        if (latestOnly && RowLog.isPeak(page, offset)) {
+          seekField(page, offset, field);
+          if (values.next() != Values.STRING) {
+            return;
+          }
+        }
+      }
+      address = RowLog.previous(page, offset);
     }
-    if (interleaved == null) {
-      interleaved = new InterleavedSeries();
-    }
-    for (int member = firstMember; member != NO_MEMBER; member = members.get(member + NEXT)) {
-      findRows(member, latestOnly);
-      interleaved.add(rows, members.get(member + FIELD));
-    }
-    interleaved.drainTo(into);
   }
 
-  private void findRows(int member, boolean latestOnly) {
-    if (latestOnly) {
-      rows.findLatest(members.get(member + STREAM), minNanos, maxNanos);
-    } else {
-      rows.findAll(members.get(member + STREAM), minNanos, maxNanos);
+  private void seekField(byte[] page, int offset, int field) {
+    values.reset(page, offset + RowLog.HEADER_BYTES);
+    for (int skipped = 0; skipped < field; skipped++) {
+      values.next();
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.skerry.lsm.buffer;
 
 import io.skerry.base.Invariant;
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.Rows;
@@ -11,7 +10,7 @@ import java.util.Arrays;
 
 /**
  * The writer's side of a buffer: finds each row's {@link Streams stream} and appends it to the
- * {@link RowChunks}. Arrays grow by copying and entries are never reused, so {@link BufferContents}
+ * {@link RowLog}. Arrays grow by copying and entries are never reused, so {@link BufferContents}
  * need only remember the arrays and their counts.
  */
 final class RowTable {
@@ -23,14 +22,8 @@ final class RowTable {
 
   private static final int STRING_OVERHEAD_BYTES = 48;
   private static final int CACHE_LINE_BYTES = 64;
-  private static final int STREAM_MASK = (1 << 23) - 1;
 
-  /** Chunks double up to this size, so a stream wastes at most half and has few links. */
-  private static final int CHUNK_BYTES_MAX = 2048;
-
-  private static final int CHUNK_BYTES_MIN = 64;
-
-  private final RowChunks chunks = new RowChunks();
+  private final RowLog rows = new RowLog();
   private final ByteKeyTable keys = new ByteKeyTable();
   private final ByteKeyTable schemas = new ByteKeyTable();
   private final IntList firstStreamOfKey = new IntList();
@@ -40,14 +33,10 @@ final class RowTable {
   private String[][] metricsOfSchema = new String[2][];
   private long metricBytes;
 
-  /** Open addressing: the top bits of a hash above the stream plus one, or zero when free. */
-  private int[] slots = new int[8];
+  /** Open addressing: a hash in the high half, the stream plus one in the low, zero when free. */
+  private long[] slots = new long[8];
 
   private long[] records = new long[2 * Streams.STRIDE];
-  private final IntList stateOfStream = new IntList();
-  private final ByteWriter coded = new ByteWriter();
-  private long[] states = new long[16];
-  private int statesUsed;
   private int streamCount;
   private int rowCount;
   private long minNanos = Long.MAX_VALUE;
@@ -55,7 +44,7 @@ final class RowTable {
 
   long heapBytes() {
     return FIXED_BYTES
-        + chunks.heapBytes()
+        + rows.heapBytes()
         + keys.heapBytes()
         + schemas.heapBytes()
         + metricBytes
@@ -63,16 +52,14 @@ final class RowTable {
         + lastStreamOfKey.heapBytes()
         + nextStreamOfKey.heapBytes()
         + labels.heapBytes()
-        + stateOfStream.heapBytes()
-        + 8L * states.length
-        + (long) Integer.BYTES * slots.length
-        + (long) Long.BYTES * records.length;
+        + (long) Long.BYTES * (slots.length + records.length);
   }
 
   /** What the table holds now, for any thread to read while rows keep coming. */
   BufferContents contents() {
     return new BufferContents(
-        chunks,
+        rows,
+        rows.limit(),
         rowCount,
         keys.arena(),
         keys.size(),
@@ -112,39 +99,29 @@ final class RowTable {
    */
   int warm(int[] hashes, int count, int[] scratch) {
     int mask = slots.length - 1;
+    for (int row = 0; row < count; row++) {
+      scratch[row] = (int) slots[hashes[row] & mask];
+    }
+    for (int row = 0; row < count; row++) {
+      int index = hashes[row] & mask;
+      while (slots[index] != 0 && (int) (slots[index] >>> Integer.SIZE) != hashes[row]) {
+        index = (index + 1) & mask;
+      }
+      scratch[row] = (int) slots[index];
+    }
     int sum = 0;
     for (int row = 0; row < count; row++) {
-      sum += slots[hashes[row] & mask];
-    }
-    for (int row = 0; row < count; row++) {
-      scratch[row] = Math.max(0, (slots[probe(hashes[row], hashes[row])] & STREAM_MASK) - 1);
-    }
-    for (int row = 0; row < count; row++) {
-      sum += Streams.schema(records, scratch[row]) + Streams.capacity(records, scratch[row]);
+      int stream = Math.max(0, scratch[row] - 1);
+      scratch[row] = stream;
+      sum += Streams.schema(records, stream) + (int) Streams.maxNanos(records, stream);
     }
     byte[] arena = keys.arena();
-    byte[][] pages = chunks.pages();
-    for (int row = 0; row < count && streamCount > 0; row++) {
+    for (int row = 0; row < count; row++) {
       int start = Streams.keyStart(records, scratch[row]);
       int end = start + Streams.keyLength(records, scratch[row]);
-      long tail = Streams.tail(records, scratch[row]);
-      int next = Streams.chunk(tail) + Streams.used(tail);
       sum += arena[Math.min(start, arena.length - 1)] + arena[Math.max(0, end - 1)];
-      sum += pages[RowChunks.page(next)][RowChunks.offset(next)];
-      int state = stateOfStream.get(scratch[row]);
-      sum += (int) (states[state] + states[Math.min(state + 8, states.length - 1)]);
     }
     return sum;
-  }
-
-  /** The first slot from {@code start} on that is free or has the top bits of this hash. */
-  private int probe(int hash, int start) {
-    int mask = slots.length - 1;
-    int index = start & mask;
-    while (slots[index] != 0 && ((slots[index] ^ hash) & ~STREAM_MASK) != 0) {
-      index = (index + 1) & mask;
-    }
-    return index;
   }
 
   /**
@@ -154,15 +131,15 @@ final class RowTable {
   int warmIndex(int loadBytes) {
     int keyBytes = keys.start(keys.size());
     int recordLongs = streamCount * Streams.STRIDE;
-    if (keyBytes + 4L * slots.length + 8L * recordLongs > 8L * loadBytes) {
+    if (keyBytes + (long) Long.BYTES * (slots.length + recordLongs) > 8L * loadBytes) {
       return 0;
     }
     int sum = 0;
     for (int index = 0; index < recordLongs; index += CACHE_LINE_BYTES / Long.BYTES) {
       sum += (int) records[index];
     }
-    for (int index = 0; index < slots.length; index += CACHE_LINE_BYTES / Integer.BYTES) {
-      sum += slots[index];
+    for (int index = 0; index < slots.length; index += CACHE_LINE_BYTES / Long.BYTES) {
+      sum += (int) slots[index];
     }
     byte[] arena = keys.arena();
     for (int index = 0; index < keyBytes; index += CACHE_LINE_BYTES) {
@@ -174,67 +151,52 @@ final class RowTable {
   void add(byte[] source, int body, int schema, int hash) {
     int stream = stream(source, Rows.keyOffset(body), Rows.keyLength(source, body), schema, hash);
     long nanos = Rows.timestamp(source, body);
-    int length = Rows.valuesLength(source, body);
-    int values = Rows.valuesOffset(source, body);
-    int state = stateOfStream.get(stream);
-    byte[] row = coded.reserve(9 * length + 32);
-    int rowBytes = DeltaRows.encode(states, state, rowCount, nanos, source, values, length, row);
-    long tail = Streams.tail(records, stream);
-    int chunk = Streams.chunk(tail);
-    int used = Streams.used(tail);
-    int capacity = Streams.capacity(records, stream);
-    if (capacity - used < rowBytes) {
-      DeltaRows.reset(states, state, metricsOfSchema[schema].length);
-      rowBytes = DeltaRows.encode(states, state, rowCount, nanos, source, values, length, row);
-      capacity =
-          Math.max(
-              Math.clamp(2L * capacity, CHUNK_BYTES_MIN, CHUNK_BYTES_MAX),
-              RowChunks.CHUNK_HEADER_BYTES + rowBytes + rowBytes / 2);
-      chunk = chunks.addChunk(capacity, chunk, used, Streams.maxNanos(records, stream));
-      used = RowChunks.CHUNK_HEADER_BYTES;
-      Streams.setCapacity(records, stream, capacity);
-    }
-    Invariant.check(rowCount < RowChunks.ROWS_MAX, "a full write buffer takes no more rows");
-    chunks.putRow(chunk + used, row, rowBytes);
+    int address =
+        rows.append(
+            stream,
+            Streams.head(records, stream),
+            nanos >= Streams.maxNanos(records, stream),
+            nanos,
+            source,
+            Rows.valuesOffset(source, body),
+            Rows.valuesLength(source, body));
+    Streams.addRow(records, stream, address, nanos);
     rowCount++;
-    Streams.publishRow(records, stream, chunk, used + rowBytes, nanos);
     minNanos = Math.min(minNanos, nanos);
     maxNanos = Math.max(maxNanos, nanos);
   }
 
   private int stream(byte[] source, int key, int keyLength, int schema, int hash) {
-    int index = probe(hash, hash);
-    for (; slots[index] != 0; index = probe(hash, index + 1)) {
-      int stream = (slots[index] & STREAM_MASK) - 1;
-      int start = Streams.keyStart(records, stream);
-      int end = start + Streams.keyLength(records, stream);
-      if (Streams.schema(records, stream) == schema
-          && Arrays.equals(keys.arena(), start, end, source, key, key + keyLength)) {
-        return stream;
+    int mask = slots.length - 1;
+    int index = hash & mask;
+    for (long slot = slots[index]; slot != 0; slot = slots[index]) {
+      int stream = (int) slot - 1;
+      if ((int) (slot >>> Integer.SIZE) == hash && Streams.schema(records, stream) == schema) {
+        int start = Streams.keyStart(records, stream);
+        int end = start + Streams.keyLength(records, stream);
+        if (Arrays.equals(keys.arena(), start, end, source, key, key + keyLength)) {
+          return stream;
+        }
       }
+      index = (index + 1) & mask;
     }
-    int stream = addStream(source, key, keyLength, schema, hash);
-    slots[index] = (hash & ~STREAM_MASK) | streamCount;
+    int stream = addStream(source, key, keyLength, schema);
+    slots[index] = (long) hash << Integer.SIZE | streamCount;
     if (2 * streamCount > slots.length) {
       growSlots();
     }
     return stream;
   }
 
-  private int addStream(byte[] source, int keyOffset, int keyLength, int schema, int hash) {
-    Invariant.check(streamCount < STREAM_MASK, "a full write buffer takes no more series");
+  private int addStream(byte[] source, int keyOffset, int keyLength, int schema) {
+    Invariant.check(streamCount < RowLog.STREAMS_MAX, "a full write buffer takes no more series");
     int stream = streamCount++;
     if (stream * Streams.STRIDE == records.length) {
       records = Arrays.copyOf(records, 2 * records.length);
     }
     int key = keys.intern(source, keyOffset, keyOffset + keyLength);
-    Streams.initialize(records, stream, keys.start(key), keyLength, schema, hash);
+    Streams.initialize(records, stream, keys.start(key), keyLength, schema);
     nextStreamOfKey.add(NO_STREAM);
-    stateOfStream.add(statesUsed);
-    statesUsed += DeltaRows.STATE_HEAD + metricsOfSchema[schema].length;
-    if (statesUsed >= states.length) {
-      states = Arrays.copyOf(states, statesUsed + statesUsed / 2);
-    }
     if (key == firstStreamOfKey.size()) {
       firstStreamOfKey.add(stream);
       lastStreamOfKey.add(stream);
@@ -246,15 +208,17 @@ final class RowTable {
   }
 
   private void growSlots() {
-    slots = new int[2 * slots.length];
+    long[] old = slots;
+    slots = new long[2 * old.length];
     int mask = slots.length - 1;
-    for (int stream = 0; stream < streamCount; stream++) {
-      int hash = Streams.hash(records, stream);
-      int index = hash & mask;
-      while (slots[index] != 0) {
-        index = (index + 1) & mask;
+    for (long slot : old) {
+      if (slot != 0) {
+        int index = (int) (slot >>> Integer.SIZE) & mask;
+        while (slots[index] != 0) {
+          index = (index + 1) & mask;
+        }
+        slots[index] = slot;
       }
-      slots[index] = (hash & ~STREAM_MASK) | (stream + 1);
     }
   }
 }

@@ -74,6 +74,17 @@ public final class Column {
     return first;
   }
 
+  /** Sets a point's value to the next one of a reader over {@code source}. */
+  public void setValue(int index, ValueReader reader, byte[] source) {
+    int tag = reader.next();
+    long number = reader.number();
+    if (tag == Values.STRING) {
+      number = addText(source, reader.position() - (int) number, (int) number);
+    }
+    tags[index] = (byte) tag;
+    numbers[index] = number;
+  }
+
   /** Appends one of another column's points. */
   public void addFrom(Column other, int otherIndex) {
     int index = extend(1);

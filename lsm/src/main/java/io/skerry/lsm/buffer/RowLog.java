@@ -1,0 +1,119 @@
+package io.skerry.lsm.buffer;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.bytes.Bytes;
+import java.util.Arrays;
+
+/**
+ * Rows in order of arrival, without their keys, in pages that never move. One thread appends. A
+ * row's <em>address</em> is its page and offset, so a later row has a higher address.
+ *
+ * <pre>
+ * row = link:u32 (stream + 1):u23 valuesLength:u9 timestamp:i64 values
+ * </pre>
+ *
+ * <p>The link is the address of the stream's previous row. Its top bit marks a <em>peak</em>: a row
+ * that is no older than any before it in its stream, so a walk back in search of later rows can
+ * stop there.
+ */
+final class RowLog {
+  /** The link of a stream's first row. Above every address. */
+  static final int NO_ROW = Integer.MAX_VALUE;
+
+  static final int HEADER_BYTES = 16;
+
+  /** The stored length of values that are this long or longer, and have to be measured. */
+  static final int LONG_VALUES = (1 << 9) - 1;
+
+  static final int STREAMS_MAX = (1 << 23) - 1;
+
+  private static final int LENGTH_BITS = 9;
+  private static final int OFFSET_BITS = 19;
+  private static final int PAGES_MAX = (1 << (31 - OFFSET_BITS)) - 1;
+  private static final int PAGE_BYTES_MIN = 128;
+
+  /** Eight pages and their array headers fill the collector's smallest region. */
+  private static final int PAGE_BYTES_MAX = 128 * 1024 - 32;
+
+  private volatile byte[][] pages = new byte[4][];
+  private byte[] current = new byte[0];
+  private int pageCount;
+  private int used;
+  private long allocatedBytes;
+
+  /** Appends a row and returns its address. */
+  int append(
+      int stream, int previous, boolean peak, long nanos, byte[] source, int values, int length) {
+    if (current.length - used < HEADER_BYTES + length + Long.BYTES) {
+      addPage(HEADER_BYTES + length + Long.BYTES);
+    }
+    int offset = used;
+    long link = Integer.toUnsignedLong(peak ? previous | Integer.MIN_VALUE : previous);
+    long framing = (stream + 1L) << LENGTH_BITS | Math.min(length, LONG_VALUES);
+    Bytes.putLong(current, offset, framing << Integer.SIZE | link);
+    Bytes.putLong(current, offset + Long.BYTES, nanos);
+    System.arraycopy(source, values, current, offset + HEADER_BYTES, length);
+    used = offset + HEADER_BYTES + length;
+    return address(pageCount - 1, offset);
+  }
+
+  private void addPage(int bytesNeeded) {
+    Invariant.check(pageCount < PAGES_MAX, "a full write buffer takes no more rows");
+    int size = Math.clamp(allocatedBytes / 4, PAGE_BYTES_MIN, PAGE_BYTES_MAX);
+    current = new byte[Math.max(size, bytesNeeded)];
+    byte[][] table = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount);
+    table[pageCount++] = current;
+    pages = table;
+    used = 0;
+    allocatedBytes += current.length + 24;
+  }
+
+  /** The address above all rows so far and at or below all later ones. */
+  int limit() {
+    return pageCount == 0 ? 0 : address(pageCount - 1, used);
+  }
+
+  long heapBytes() {
+    return allocatedBytes;
+  }
+
+  /** The pages of every row whose address the calling thread has seen. */
+  byte[][] pages() {
+    return pages;
+  }
+
+  static int address(int page, int offset) {
+    return page << OFFSET_BITS | offset;
+  }
+
+  static int page(int address) {
+    return address >>> OFFSET_BITS;
+  }
+
+  static int offset(int address) {
+    return address & ((1 << OFFSET_BITS) - 1);
+  }
+
+  static int previous(byte[] page, int offset) {
+    return Bytes.getInt(page, offset) & Integer.MAX_VALUE;
+  }
+
+  static boolean isPeak(byte[] page, int offset) {
+    return Bytes.getInt(page, offset) < 0;
+  }
+
+  /** The row's stream, or -1 if the page's rows end before this offset. */
+  static int stream(byte[] page, int offset) {
+    return offset > page.length - HEADER_BYTES
+        ? -1
+        : (Bytes.getInt(page, offset + Integer.BYTES) >>> LENGTH_BITS) - 1;
+  }
+
+  static int valuesLength(byte[] page, int offset) {
+    return Bytes.getInt(page, offset + Integer.BYTES) & LONG_VALUES;
+  }
+
+  static long timestamp(byte[] page, int offset) {
+    return Bytes.getLong(page, offset + Long.BYTES);
+  }
+}
