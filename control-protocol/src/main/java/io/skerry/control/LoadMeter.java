@@ -22,10 +22,10 @@ final class LoadMeter {
   }
 
   private Map<Integer, Rate> rates = new HashMap<>();
-  private NodeStatus.Storage total = new NodeStatus.Storage(0, 0, 0, 0);
+  private NodeStatus.Storage total = NodeStatus.Storage.NOTHING;
   private long sampledAtNanos;
 
-  void sample(Usage usage, long nowNanos) {
+  void sample(Usage usage, boolean logSilent, long nowNanos) {
     double elapsed = (nowNanos - sampledAtNanos) / 1e9;
     double kept = StrictMath.exp(-elapsed / MEMORY_SECONDS);
     sampledAtNanos = nowNanos;
@@ -47,7 +47,8 @@ final class LoadMeter {
       largest = Math.max(largest, region.bufferBytes());
     }
     rates = next;
-    total = new NodeStatus.Storage(sum, usage.bufferBytes(), usage.bufferLimit(), largest);
+    total =
+        new NodeStatus.Storage(sum, usage.bufferBytes(), usage.bufferLimit(), largest, logSilent);
   }
 
   NodeStatus.Storage total() {

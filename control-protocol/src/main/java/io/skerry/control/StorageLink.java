@@ -37,6 +37,11 @@ public final class StorageLink extends ControlLink {
 
     /** Asked once a second. */
     Usage usage();
+
+    /** Whether no log node answers this one, so that its regions would be better off elsewhere. */
+    default boolean logSilent() {
+      return false;
+    }
   }
 
   /**
@@ -132,7 +137,7 @@ public final class StorageLink extends ControlLink {
   @Override
   protected void beforeBeat(boolean withStatus) {
     if (withStatus) {
-      meter.sample(listener.usage(), context.loop().nowNanos());
+      meter.sample(listener.usage(), listener.logSilent(), context.loop().nowNanos());
     }
     cursor.beat();
     sendReports();

@@ -115,6 +115,7 @@ final class ActiveController implements ControllerNode.Duty {
       Topics topics = views.topics();
       views.publishMetrics(topics, true);
       topicKeeper.review(topics);
+      roster.reviewLogContact(topics.allLed());
     }
     act();
   }

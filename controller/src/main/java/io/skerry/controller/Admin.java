@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.stream.IntStream;
 
 /** Carries out operators' requests, each once however often the gateway repeats it. */
 final class Admin {
@@ -204,9 +203,7 @@ final class Admin {
   }
 
   private void checkDrain(long id, Member node, Topics topics) {
-    boolean known =
-        node.role() != Role.LOG
-            || IntStream.range(0, topics.count()).allMatch(topic -> topics.leader(topic) != null);
+    boolean known = node.role() != Role.LOG || topics.allLed();
     if (!node.record.drained()) {
       answer(id, conflict(node.id() + " was undrained before it was empty"));
     } else if (known && Views.empty(node, topics)) {

@@ -90,7 +90,10 @@ final class Member {
   /** As last reported, and then adjusted by each placement until the next report. */
   long bytesPerSecond;
 
-  NodeStatus.Storage storage = new NodeStatus.Storage(0, 0, 0, 0);
+  NodeStatus.Storage storage = NodeStatus.Storage.NOTHING;
+
+  /** For how many seconds it has said that the log is silent, while every topic had a leader. */
+  int secondsCutOff;
 
   Member(NodeRecord record, int topics) {
     this.record = record;

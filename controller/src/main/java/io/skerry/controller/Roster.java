@@ -29,6 +29,9 @@ final class Roster {
   /** A node that is heard, but takes in nothing for this long, counts as down. */
   private static final int DEAF_TICKS = 6 * Ticks.PER_SECOND;
 
+  /** Long enough for a node to have heard from a log that has only just come back. */
+  private static final int CUT_OFF_SECONDS = 3;
+
   private final Surroundings around;
   private final StateWriter writer;
   private final Feed routes;
@@ -134,12 +137,29 @@ final class Roster {
     members.values().forEach(this::review);
   }
 
+  /** Call once a second. A silent log counts against a storage node only while the log is well. */
+  void reviewLogContact(boolean logWell) {
+    for (Member node : withRole(Role.STORAGE)) {
+      if (!node.storage.logSilent()) {
+        node.secondsCutOff = 0;
+      } else if (!cutOff(node)) {
+        node.secondsCutOff = logWell ? node.secondsCutOff + 1 : 0;
+      }
+    }
+  }
+
+  private static boolean cutOff(Member member) {
+    return member.secondsCutOff >= CUT_OFF_SECONDS;
+  }
+
   void review(Member member) {
     if (!member.down() && !isSelf(member)) {
       if (!around.liveness().alive(member.id())) {
         markDown(member, "it is silent or refuses connections");
       } else if (deaf(member)) {
         markDown(member, "it does not hear the controller");
+      } else if (cutOff(member)) {
+        markDown(member, "it cannot reach the log");
       }
     }
   }
@@ -182,7 +202,7 @@ final class Roster {
       process.leaving = true;
       onChange.accept(member);
     }
-    if (!member.up() && !deaf(member)) {
+    if (!member.up() && !deaf(member) && !cutOff(member)) {
       LOG.info("{} node {} is up at {}", member.role().label(), member.id(), member.address());
       setPresence(member, Presence.UP);
     }

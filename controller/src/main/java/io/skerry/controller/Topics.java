@@ -5,9 +5,11 @@ import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply.TopicView;
 import io.skerry.control.wire.TopicStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,10 @@ final class Topics {
 
   @Nullable Member leader(int topic) {
     return leaders[topic];
+  }
+
+  boolean allLed() {
+    return Arrays.stream(leaders).allMatch(Objects::nonNull);
   }
 
   List<String> voters(int topic) {

@@ -112,7 +112,7 @@ final class Views {
 
   private NodeView view(Member node, Topics topics) {
     boolean log = node.role() == Role.LOG;
-    NodeStatus.Storage storage = node.up() ? node.storage : new NodeStatus.Storage(0, 0, 0, 0);
+    NodeStatus.Storage storage = node.up() ? node.storage : NodeStatus.Storage.NOTHING;
     return new NodeView(
         node.id(),
         node.role().label(),

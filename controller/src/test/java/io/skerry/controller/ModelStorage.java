@@ -78,6 +78,7 @@ final class ModelStorage implements StorageLink.Listener {
   final StorageLink link;
   final Map<Integer, RegionOrder> orders = new TreeMap<>();
   boolean declining;
+  boolean logSilent;
   private final ModelCluster cluster;
   private final NodeContext context;
   private final Log log;
@@ -148,6 +149,11 @@ final class ModelStorage implements StorageLink.Listener {
             region.publishing = false;
           });
     }
+  }
+
+  @Override
+  public boolean logSilent() {
+    return logSilent;
   }
 
   @Override

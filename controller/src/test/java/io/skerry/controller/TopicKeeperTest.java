@@ -103,6 +103,21 @@ class TopicKeeperTest {
     assertThat(held("a3")).isEqualTo(6);
   }
 
+  @Test
+  void aStorageNodeIsBlamedForASilentLogOnlyWhileTheTopicsHaveLeaders() {
+    cluster.addStorage(2);
+    cluster.awaitServed(5_000);
+    topics.getLast().leader = "";
+    cluster.storage.get("s1").logSilent = true;
+    cluster.run(20_000);
+    assertThat(cluster.counts()).containsExactly(3, 3);
+    topics.getLast().leader = "a1";
+    cluster.await("the failover", 10_000, () -> cluster.ledBy("s2").size() == 6);
+    cluster.storage.get("s1").logSilent = false;
+    cluster.run(3_000);
+    assertThat(cluster.stateOf("s1")).isEqualTo("up");
+  }
+
   private int held(String node) {
     return (int) topics.stream().filter(topic -> topic.voters.contains(node)).count();
   }

@@ -13,8 +13,15 @@ public sealed interface NodeStatus {
    * A storage node's totals, over the regions it leads for the rate and over all for the buffer.
    */
   @Tag(2)
-  record Storage(long bytesPerSecond, long bufferBytes, long bufferLimit, long largestRegionBytes)
-      implements NodeStatus {}
+  record Storage(
+      long bytesPerSecond,
+      long bufferBytes,
+      long bufferLimit,
+      long largestRegionBytes,
+      boolean logSilent)
+      implements NodeStatus {
+    public static final Storage NOTHING = new Storage(0, 0, 0, 0, false);
+  }
 
   /** Every replica on a log node. */
   @Tag(3)
