@@ -3,19 +3,18 @@ package io.skerry.api.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.promql.model.Numbers;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.Labels;
 import io.skerry.series.SeriesKey;
 import java.util.Collection;
-import java.util.stream.LongStream;
 
 /** Appends JSON to a byte buffer. Short decimals, the usual readings, allocate nothing. */
 class JsonWriter {
-  private static final int LONG_DIGITS_MAX = 20;
-  private static final int SHORT_DECIMAL_SCALE = 6;
-  private static final long[] POWERS_OF_TEN =
-      LongStream.iterate(1, power -> power * 10).limit(19).toArray();
+  private static final long MILLION = 1_000_000;
+  private static final long EIGHT_DIGITS = 100_000_000;
+  private static final long ASCII_ZEROS = 0x3030303030303030L;
 
   private final ByteWriter out = new ByteWriter();
 
@@ -104,41 +103,61 @@ class JsonWriter {
   }
 
   final JsonWriter integer(long value) {
-    return value == Long.MIN_VALUE ? raw(Long.toString(value)) : decimal(value, 0);
+    if (value == Long.MIN_VALUE) {
+      return raw(Long.toString(value));
+    }
+    return (value < 0 ? raw('-') : this).magnitude(Math.abs(value));
   }
 
   /** The shortest text that reads back as this value. NaN and infinities are not valid JSON. */
   final JsonWriter number(double value) {
-    double unit = (double) POWERS_OF_TEN[SHORT_DECIMAL_SCALE];
-    double scaled = Math.rint(value * unit);
-    if (Math.abs(scaled) < 1e15 && scaled / unit == value && value != 0) {
-      return decimal((long) scaled, SHORT_DECIMAL_SCALE);
+    double millionths = Math.rint(value * 1e6);
+    if (Math.abs(millionths) < 1e15 && millionths / 1e6 == value && value != 0) {
+      long exact = (long) Math.abs(millionths);
+      return decimal(value < 0, exact / MILLION, exact % MILLION * (EIGHT_DIGITS / MILLION));
     }
     return raw(Numbers.format(value));
   }
 
-  /** Writes {@code mantissa / 10^scale} with no trailing zeros after the point. */
-  final JsonWriter decimal(long mantissa, int scale) {
-    long rest = Math.abs(mantissa);
-    int decimals = scale;
-    for (; decimals > 0 && rest % 10 == 0; decimals--) {
-      rest /= 10;
+  final JsonWriter seconds(long millis) {
+    return decimal(
+        millis < 0, Math.abs(millis / 1000), Math.abs(millis % 1000) * (EIGHT_DIGITS / 1000));
+  }
+
+  /** The fraction has eight digits, of which trailing zeros are left out. */
+  private JsonWriter decimal(boolean negative, long whole, long fraction) {
+    (negative ? raw('-') : this).magnitude(whole);
+    if (fraction == 0) {
+      return this;
     }
-    int digits = decimals + 1;
-    while (digits < POWERS_OF_TEN.length && rest >= POWERS_OF_TEN[digits]) {
-      digits++;
+    long digits = eightDigits(fraction);
+    return raw('.').digits(digits, Long.BYTES - Long.numberOfLeadingZeros(digits) / Byte.SIZE);
+  }
+
+  private JsonWriter magnitude(long value) {
+    if (value >= EIGHT_DIGITS) {
+      return magnitude(value / EIGHT_DIGITS).digits(eightDigits(value % EIGHT_DIGITS), Long.BYTES);
     }
-    byte[] array = out.reserve(LONG_DIGITS_MAX + 2);
-    array[out.size()] = '-';
-    int position = out.size() + (mantissa < 0 ? 1 : 0) + digits + (decimals > 0 ? 1 : 0);
-    out.setSize(position);
-    for (int digit = 0; digit < digits; digit++) {
-      if (digit == decimals && decimals > 0) {
-        array[--position] = '.';
-      }
-      array[--position] = (byte) ('0' + rest % 10);
-      rest /= 10;
-    }
+    long digits = eightDigits(value);
+    int leadingZeros = Math.min(Long.BYTES - 1, Long.numberOfTrailingZeros(digits) / Byte.SIZE);
+    return digits(digits >>> (Byte.SIZE * leadingZeros), Long.BYTES - leadingZeros);
+  }
+
+  private JsonWriter digits(long digits, int count) {
+    Bytes.putLong(out.reserve(Long.BYTES), out.size(), digits | ASCII_ZEROS);
+    out.setSize(out.size() + count);
     return this;
+  }
+
+  /**
+   * A digit in each byte, the first in the lowest. It splits the number into fours, pairs and
+   * single digits, dividing all the parts at once by multiplying with reciprocals.
+   */
+  private static long eightDigits(long value) {
+    long fours = value / 10_000 | (value % 10_000) << 32;
+    long highPairs = ((fours * 10_486) >>> 20) & 0x0000007f0000007fL;
+    long pairs = highPairs | (fours - 100 * highPairs) << 16;
+    long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
+    return tens | (pairs - 10 * tens) << 8;
   }
 }

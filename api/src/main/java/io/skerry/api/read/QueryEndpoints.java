@@ -45,7 +45,7 @@ final class QueryEndpoints {
       case Result.Scalar(long millis, double value) ->
           writePoint(millis, value, out.raw("\"scalar\",\"result\":"));
       case Result.Text(long millis, String value) ->
-          out.raw("\"string\",\"result\":[").decimal(millis, 3).raw(',').string(value).raw(']');
+          out.raw("\"string\",\"result\":[").seconds(millis).raw(',').string(value).raw(']');
       case Result.Vector(List<Result.Series> series) ->
           truncated = writeSeries(series, false, limit, out);
       case Result.Matrix(List<Result.Series> series) ->
@@ -76,6 +76,6 @@ final class QueryEndpoints {
   }
 
   private static void writePoint(long millis, double value, JsonWriter out) {
-    out.raw('[').decimal(millis, 3).raw(",\"").number(value).raw("\"]");
+    out.raw('[').seconds(millis).raw(",\"").number(value).raw("\"]");
   }
 }

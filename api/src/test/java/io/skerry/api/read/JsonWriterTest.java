@@ -23,11 +23,17 @@ class JsonWriterTest {
       assertThat(Numbers.parse(text)).isEqualByComparingTo(value);
     }
     assertThat(text(new JsonWriter().number(-0.0))).isEqualTo("-0");
-    assertThat(text(new JsonWriter().decimal(-50, 3))).isEqualTo("-0.05");
+    assertThat(text(new JsonWriter().seconds(-50))).isEqualTo("-0.05");
   }
 
   @Test
   void integersKeepAllTheirBits() {
+    new Random(2)
+        .longs(100_000)
+        .map(bits -> bits >> (bits & 63))
+        .forEach(
+            value ->
+                assertThat(text(new JsonWriter().integer(value))).isEqualTo(Long.toString(value)));
     for (long value :
         new long[] {
           0, -1, 10, 999_999_999_999_999_999L, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE + 1

@@ -33,12 +33,13 @@ import tools.jackson.databind.json.JsonMapper;
     showDefaultValues = true)
 public final class QueryLatency implements Callable<Integer> {
   private static final int SAMPLES_MIN = 3;
+  private static final int WARM_UP_ROUNDS = 1000;
 
   @Option(names = "--devices", description = "Devices, each with ten series.")
   private int devices = 200_000;
 
   @Option(names = "--up", description = "Options of `skerry up`.")
-  private String upOptions = "--storage 3 --regions 48 --write-buffer 1536MiB";
+  private String upOptions = "--storage 3 --regions 48 --write-buffer 1536MiB --topic-budget 8GiB";
 
   @Option(names = "--seconds", description = "Time spent on each kind of query.")
   private double seconds = 2;
@@ -79,6 +80,7 @@ public final class QueryLatency implements Callable<Integer> {
           "Skerry at %s with %,d bytes in buffers; VictoriaMetrics at %s%n",
           cluster.url(), bufferedBytes(cluster), peer);
       awaitMerges(peer);
+      warmUp(day, cluster.url());
       compare("buffers", day, cluster.url(), peer);
       if (hold) {
         Thread.sleep(Duration.ofDays(1));
@@ -120,9 +122,23 @@ public final class QueryLatency implements Callable<Integer> {
         .sum();
   }
 
+  /**
+   * Java compiles hot code as it runs, and a server that answers all day has long since done so.
+   */
+  private void warmUp(GridDay day, URI skerry) throws IOException {
+    var random = new Random(seed);
+    for (int round = 0; round < WARM_UP_ROUNDS; round++) {
+      for (Question question : Question.about(day)) {
+        if (!question.name().startsWith("fleet")) {
+          get(skerry, question.path().apply(random));
+        }
+      }
+    }
+  }
+
   private void compare(String phase, GridDay day, URI skerry, URI peer) throws IOException {
     System.out.printf(
-        "%-8s%-23s%6s%18s%18s%7s%n",
+        "%-8s%-28s%6s%18s%18s%7s%n",
         phase, "ms", "asked", "Skerry p50/p90", "VictoriaMetrics", "ratio");
     var random = new Random(seed + phase.length());
     for (Question question : Question.about(day)) {
@@ -144,7 +160,7 @@ public final class QueryLatency implements Callable<Integer> {
         theirs.add(their.millis);
       }
       System.out.printf(
-          "%-8s%-23s%6d%9.2f%9.2f%9.2f%9.2f%7.2f%n",
+          "%-8s%-28s%6d%9.2f%9.2f%9.2f%9.2f%7.2f%n",
           phase,
           question.name(),
           ours.size(),

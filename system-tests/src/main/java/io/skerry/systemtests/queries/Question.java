@@ -12,12 +12,20 @@ record Question(String name, Function<Random, String> path) {
     int substations = day.devices() / GridDay.DEVICES_PER_SUBSTATION;
     return List.of(
         new Question(
-            "substation, day",
+            "substation, 1 field, day",
             random ->
                 range(
                     day,
                     60,
                     "avg_over_time(substation_voltage{device=\"d%d\"}[1m])",
+                    random.nextInt(substations) * GridDay.DEVICES_PER_SUBSTATION)),
+        new Question(
+            "substation, 10 fields, day",
+            random ->
+                range(
+                    day,
+                    60,
+                    "last_over_time({device=\"d%d\"}[1m])",
                     random.nextInt(substations) * GridDay.DEVICES_PER_SUBSTATION)),
         new Question(
             "meter, 10 fields, day",
@@ -49,6 +57,15 @@ record Question(String name, Function<Random, String> path) {
         new Question(
             "fleet sum, day",
             _ -> range(day, GridDay.METER_SECONDS, "sum(last_over_time(meter_power[%dm]))", 15)),
+        new Question(
+            "fleet sum of a product",
+            random ->
+                instant(
+                    day,
+                    random,
+                    "sum(last_over_time(meter_voltage[%1$dm]) *"
+                        + " last_over_time(meter_current[%1$dm]))",
+                    15)),
         new Question(
             "fleet sum, all series",
             random ->
