@@ -88,7 +88,7 @@ final class Adoption {
     log.accept(agreed.index(), pulled.entries());
     agreed = log.positionAt(agreed.index() + pulled.entries().size());
     log.commit(Math.min(pulled.committed(), agreed.index()), TopicLog.Listener.NONE);
-    log.forget(0, replica.host().settings().tailBytes());
+    log.forget(0, replica.host().store().tailShare());
     reachedEnd = agreed.index() >= Math.min(standing.last().index(), pulled.lastIndex());
     pull();
   }

@@ -120,7 +120,7 @@ final class Follower implements Phase {
     log.accept(previous.index(), entries);
     matched = Math.max(matched, previous.index() + entries.size());
     log.commit(Math.min(message.committed(), matched), TopicLog.Listener.NONE);
-    log.forget(message.settled(), replica.host().settings().tailBytes());
+    log.forget(message.settled(), replica.host().store().tailShare());
     caughtUp |= matched >= message.committed();
     if (entries.isEmpty() || durable() > acknowledged) {
       answer(from, session, true, matched);

@@ -227,7 +227,7 @@ final class Leader implements Phase {
       }
       requests.onCommitted();
     }
-    log.forget(settled(), replica.host().settings().tailBytes());
+    log.forget(settled(), replica.host().store().tailShare());
     requests.answerConfirms();
     inviteSuccessor();
   }

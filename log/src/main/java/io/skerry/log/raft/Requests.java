@@ -59,6 +59,7 @@ final class Requests implements TopicLog.Listener {
     switch (request) {
       case LogMessage.Append append -> {
         if (uncommitted() < host.settings().tailBytes()
+            && !host.store().overcommitted()
             && leader.quorumHas(Room.LOW)
             && wellFormed(client, append.records())) {
           propose(client, request, new Command.Records(append.records()));

@@ -21,6 +21,9 @@ public final class LogStore {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
   private static final int TICKS_PER_SPACE_CHECK = 5;
 
+  /** However many topics a node holds, they take no more memory than this many could. */
+  private static final int TAILS = 6;
+
   /** The store's owner. */
   public interface Listener {
     /** A group commit begins: the moment to send the same entries to other replicas. */
@@ -42,6 +45,7 @@ public final class LogStore {
   private final Trimmer trimmer;
   private final Pacer pacer;
   private long freeBytes = Long.MAX_VALUE;
+  private long uncommittedBytes;
   private boolean checkingSpace;
   private long ticks;
 
@@ -167,6 +171,17 @@ public final class LogStore {
     return journal.pendingBytes() > 2L * settings.tailBytes();
   }
 
+  /** The weight of applied entries that each topic may keep in memory for a lagging replica. */
+  public long tailShare() {
+    return Math.min(
+        settings.tailBytes(), (long) TAILS * settings.tailBytes() / Math.max(1, topics.size()));
+  }
+
+  /** Whether, as of the last batch, so much is uncommitted that no topic should take more. */
+  public boolean overcommitted() {
+    return uncommittedBytes > (long) TAILS * settings.tailBytes();
+  }
+
   public long retainedBytes(int topic) {
     return catalog.retainedBytes(topic);
   }
@@ -190,6 +205,14 @@ public final class LogStore {
       }
     }
     trimmer.tick();
+    countUncommitted();
+  }
+
+  private void countUncommitted() {
+    uncommittedBytes = 0;
+    for (TopicLog log : topics.values()) {
+      uncommittedBytes += log.weightBetween(log.committed(), log.lastIndex());
+    }
   }
 
   private void checkSpace() {
@@ -211,6 +234,7 @@ public final class LogStore {
 
   private void commitBatch() {
     listener.onBatch();
+    countUncommitted();
     if (journal.segment().size >= settings.segmentBytes()) {
       roll(false);
     }
