@@ -31,6 +31,8 @@ final class ActiveController implements ControllerNode.Duty {
   private final RegionKeeper regionKeeper;
   private final Drainer drainer;
   private final Surveys surveys;
+  private final MoveQueue moveQueue;
+  private final Founding founding;
   private final Balancer balancer;
   private final TopicKeeper topicKeeper;
   private final Identities identities;
@@ -55,7 +57,9 @@ final class ActiveController implements ControllerNode.Duty {
     regionKeeper = new RegionKeeper(around, roster, regions, moves);
     drainer = new Drainer(around.ticks(), roster, regions, moves);
     surveys = new Surveys(around, regions);
-    balancer = new Balancer(around, roster, regions, moves, surveys);
+    moveQueue = new MoveQueue(around.ticks(), moves);
+    founding = new Founding(around, roster, regions, moveQueue);
+    balancer = new Balancer(around, roster, regions, moveQueue, surveys);
     topicKeeper = new TopicKeeper(around, roster);
     identities = new Identities(around.context(), writer);
     views = new Views(around, roster, regions);
@@ -65,6 +69,7 @@ final class ActiveController implements ControllerNode.Duty {
     regionVisits =
         metrics.counter("skerry_controller_region_visits_total", "Times a region was looked at");
     lastCommitAt = around.ticks().now();
+    views.publishMetrics(views.topics(), false);
   }
 
   long epoch() {
@@ -99,19 +104,15 @@ final class ActiveController implements ControllerNode.Duty {
     }
     placer = null;
     roster.review();
-    if (regionKeeper.review()) {
-      balancer.onFirstPlacement();
-    }
+    regionKeeper.tick();
+    founding.tick();
     moves.tick();
     surveys.finishRounds();
     admin.tick();
-    if (regionKeeper.steady() && !drainer.working()) {
-      balancer.welcomeFounders(this::placer);
-      if (ticks.every(Ticks.PER_SECOND)) {
+    if (ticks.every(Ticks.PER_SECOND)) {
+      if (founding.placed() && !regionKeeper.gathering() && !drainer.working()) {
         balancer.everySecond(this::placer);
       }
-    }
-    if (ticks.every(Ticks.PER_SECOND)) {
       Topics topics = views.topics();
       views.publishMetrics(topics, true);
       topicKeeper.review(topics);
@@ -237,7 +238,7 @@ final class ActiveController implements ControllerNode.Duty {
       views.onChange(region);
     }
     drainer.pump(this::placer);
-    balancer.pump();
+    moveQueue.pump();
     dispatcher.flush();
   }
 

@@ -9,23 +9,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Sees that every region has a live leader and its followers: first placement and failover. */
+/** Sees that every region has a live leader and its followers. */
 final class RegionKeeper {
-  private static final Logger LOG = LoggerFactory.getLogger(RegionKeeper.class);
-
-  /** How long no storage node must have arrived before regions are first placed. */
-  private static final int FOUNDING_QUIET_TICKS = 5;
-
-  /** Likewise when there are so few nodes that more are probably still starting. */
-  private static final int CROWDED_QUIET_TICKS = 10 * Ticks.PER_SECOND;
-
-  private static final int CROWDED_REGIONS_PER_NODE = 1000;
-
-  /** Likewise before giving up on the missing nodes of a cluster that is starting again. */
-  private static final int GATHERING_QUIET_TICKS = 3 * Ticks.PER_SECOND;
+  /** The least lull before giving up on the missing nodes of a cluster that is starting again. */
+  private static final int GATHERING_LULL_TICKS = 3 * Ticks.PER_SECOND;
 
   private final Surroundings around;
   private final Roster roster;
@@ -34,8 +22,6 @@ final class RegionKeeper {
 
   /** Regions that lack a leader or follower for want of a node. */
   private final Set<Integer> wanting = new TreeSet<>();
-
-  private boolean placed;
 
   /**
    * Whether the storage nodes are coming back from all being down. Failover waits meanwhile, or the
@@ -48,32 +34,27 @@ final class RegionKeeper {
     this.roster = roster;
     this.regions = regions;
     this.moves = moves;
-    placed = regions.all().stream().noneMatch(region -> region.placement.leader().isEmpty());
   }
 
-  /** Whether every region has been placed and no storage node is still awaited. */
-  boolean steady() {
-    return placed && !gathering;
+  boolean gathering() {
+    return gathering;
   }
 
-  /**
-   * Looks at the storage nodes as a whole. Returns whether it has just made the first placement.
-   */
-  boolean review() {
+  /** Looks at the storage nodes as a whole. */
+  void tick() {
     boolean anyUp = false;
     boolean allUp = true;
     for (Member node : roster.withRole(Role.STORAGE)) {
       anyUp |= node.up();
       allUp &= node.up() || node.involved.isEmpty();
     }
-    long quiet = around.liveness().ticksSinceStorageArrived();
+    long lull = Math.max(GATHERING_LULL_TICKS, Founding.lullTicks(around.cluster()));
     if (!anyUp) {
       gathering = true;
-    } else if (gathering && (allUp || quiet > GATHERING_QUIET_TICKS)) {
+    } else if (gathering && (allUp || around.liveness().ticksSinceStorageArrived() > lull)) {
       gathering = false;
       retryWanting();
     }
-    return !placed && placeAll(quiet);
   }
 
   void retryWanting() {
@@ -145,26 +126,5 @@ final class RegionKeeper {
     if (!followers.equals(placement.followers())) {
       regions.place(region, placement.withFollowers(followers));
     }
-  }
-
-  /** Gives each node one run of consecutive regions, which lie in as few topics as can be. */
-  private boolean placeAll(long quietTicks) {
-    List<Member> nodes = new ArrayList<>(roster.usable(Role.STORAGE));
-    nodes.sort(
-        Comparator.<Member>comparingInt(node -> node.id().length()).thenComparing(Member::id));
-    int count = regions.all().size();
-    boolean crowded = count > CROWDED_REGIONS_PER_NODE * nodes.size();
-    if (nodes.isEmpty() || quietTicks < (crowded ? CROWDED_QUIET_TICKS : FOUNDING_QUIET_TICKS)) {
-      return false;
-    }
-    LOG.info("placing {} regions on {} storage nodes", count, nodes.size());
-    for (Region region : regions.all()) {
-      if (region.placement.leader().isEmpty()) {
-        Member node = nodes.get((int) ((long) region.id * nodes.size() / count));
-        regions.place(region, region.placement.ledBy(node.id()));
-      }
-    }
-    placed = true;
-    return true;
   }
 }

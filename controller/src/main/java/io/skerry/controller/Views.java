@@ -63,7 +63,7 @@ final class Views {
     return node.involved.isEmpty() && node.leads.isEmpty() && topics.replicasOn(node) == 0;
   }
 
-  /** Sets the cluster's gauges, or zeroes them on a controller that is no longer active. */
+  /** Sets the cluster's gauges, or zeroes them when this controller cannot speak for it. */
   void publishMetrics(Topics topics, boolean active) {
     int scale = active ? 1 : 0;
     Map<String, Integer> byState = new HashMap<>();

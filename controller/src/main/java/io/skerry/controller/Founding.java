@@ -1,0 +1,114 @@
+package io.skerry.controller;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.Role;
+import io.skerry.controller.BalancePlan.Step;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The first placement. Nobody says how many storage nodes a cluster will have, so it waits for a
+ * lull in their arrival, and for a while afterwards gives latecomers an even share.
+ */
+final class Founding {
+  private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
+  private static final int OPEN_TICKS = 120 * Ticks.PER_SECOND;
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final RegionMap regions;
+  private final MoveQueue queue;
+  private boolean placed;
+  private long openUntil;
+  private int founders;
+
+  Founding(Surroundings around, Roster roster, RegionMap regions, MoveQueue queue) {
+    this.around = around;
+    this.roster = roster;
+    this.regions = regions;
+    this.queue = queue;
+    placed = regions.all().stream().noneMatch(region -> region.placement.leader().isEmpty());
+  }
+
+  /** The lull that ends the arrival of storage nodes: 0.5 s, rising to 10 s for a large cluster. */
+  static long lullTicks(ClusterSpec cluster) {
+    return Math.min(5 + cluster.regions() / 200, 10 * Ticks.PER_SECOND);
+  }
+
+  boolean placed() {
+    return placed;
+  }
+
+  void tick() {
+    if (placed && around.ticks().now() >= openUntil) {
+      return;
+    }
+    List<Member> nodes = roster.usable(Role.STORAGE);
+    if (nodes.isEmpty()
+        || around.liveness().ticksSinceStorageArrived() < lullTicks(around.cluster())) {
+      return;
+    }
+    if (!placed) {
+      place(nodes);
+    } else if (roster.withRole(Role.STORAGE).size() > founders && queue.isEmpty()) {
+      welcome(nodes);
+    }
+  }
+
+  /** Gives each node one run of consecutive regions, which lie in as few topics as can be. */
+  private void place(List<Member> usable) {
+    List<Member> nodes = new ArrayList<>(usable);
+    nodes.sort(
+        Comparator.<Member>comparingInt(node -> node.id().length()).thenComparing(Member::id));
+    int count = regions.all().size();
+    LOG.info("placing {} regions on {} storage nodes", count, nodes.size());
+    for (Region region : regions.all()) {
+      if (region.placement.leader().isEmpty()) {
+        Member node = nodes.get((int) ((long) region.id * nodes.size() / count));
+        regions.place(region, region.placement.ledBy(node.id()));
+      }
+    }
+    placed = true;
+    founders = nodes.size();
+    openUntil = around.ticks().now() + OPEN_TICKS;
+  }
+
+  private void welcome(List<Member> nodes) {
+    if (around.settings().balance() && nodes.stream().anyMatch(node -> node.bytesPerSecond > 0)) {
+      // There is load to go by now, which is the balancer's business.
+      openUntil = 0;
+    } else if (nodes.stream().allMatch(this::allAtRest)) {
+      queue.addAll(evenCounts(nodes));
+      if (queue.isEmpty()) {
+        founders = roster.withRole(Role.STORAGE).size();
+      }
+    }
+  }
+
+  private boolean allAtRest(Member node) {
+    return node.leads.stream().allMatch(id -> regions.get(id).atRest());
+  }
+
+  private List<Step> evenCounts(List<Member> nodes) {
+    List<Member> fullestFirst = new ArrayList<>(nodes);
+    fullestFirst.sort(Comparator.comparingInt(node -> -node.leads.size()));
+    int total = nodes.stream().mapToInt(node -> node.leads.size()).sum();
+    Deque<Region> spare = new ArrayDeque<>();
+    List<Step> steps = new ArrayList<>();
+    for (int rank = 0; rank < nodes.size(); rank++) {
+      Member node = fullestFirst.get(rank);
+      int share = total / nodes.size() + (rank < total % nodes.size() ? 1 : 0);
+      node.leads.stream().skip(share).map(regions::get).forEach(spare::add);
+      for (int held = node.leads.size(); held < share && !spare.isEmpty(); held++) {
+        Region region = spare.remove();
+        steps.add(new Step(region, roster.get(region.placement.leader()), node));
+      }
+    }
+    return steps;
+  }
+}

@@ -1,0 +1,95 @@
+# Example alert rules for a Prometheus that scrapes every node's /metrics as the job "skerry".
+# docs/runbook.md says what to do about each.
+groups:
+  - name: skerry
+    rules:
+      - alert: SkerryProcessDown
+        expr: up{job="skerry"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: SkerryNoActiveController
+        expr: absent(skerry_controller_active == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller is active, so nothing fails over
+
+      - alert: SkerryRegionsWithoutLeader
+        expr: max(skerry_controller_regions_without_leader) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} regions take no writes"
+
+      - alert: SkerryTopicWithoutLeader
+        expr: max by (topic) (skerry_log_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Topic {{ $labels.topic }} has no leader"
+
+      - alert: SkerryTopicsUnderReplicated
+        expr: max(skerry_controller_topics_under_replicated) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} topics would stop if one more log node restarted"
+
+      - alert: SkerryLogDamaged
+        expr: increase(skerry_log_damaged_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged records on its disk"
+
+      # The threshold is twice the default --topic-budget.
+      - alert: SkerryTopicOverBudget
+        expr: max by (topic) (skerry_log_retained_bytes) > 2 * 2^30
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Topic {{ $labels.topic }} retains {{ $value | humanize1024 }}B"
+
+      - alert: SkerryWritesRefused
+        expr: >
+          sum(rate(skerry_gateway_writes_total{result="refused"}[5m]))
+          / sum(rate(skerry_gateway_writes_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of writes get 503"
+
+      - alert: SkerryWritesInDoubt
+        expr: sum(increase(skerry_gateway_writes_total{result="in_doubt"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Writes have ended with 504
+
+      - alert: SkerryWritesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(skerry_gateway_write_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 wait for an acknowledgement is {{ $value | humanizeDuration }}"
+
+      - alert: SkerryWriteBufferFull
+        expr: sum without (use) (skerry_storage_memory_bytes) / skerry_storage_memory_limit_bytes > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} flushes more slowly than it is written to"
+
+      - alert: SkerryObjectStoreFailing
+        expr: sum by (instance) (rate(skerry_store_failures_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Calls from {{ $labels.instance }} to the object store fail"
+
+      - alert: SkerryRepeatedFailovers
+        expr: sum(changes(skerry_controller_moves_total{reason="failover", outcome="done"}[30m])) > 4
+        labels: {severity: warning}
+        annotations:
+          summary: Storage nodes keep being given up for dead
