@@ -20,10 +20,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The main job: ingest while regions move and nodes die, and then while everything dies. */
 class DurableIngestTest {
+  /** The balancer is off so that every move is the test's own, and none has a reason to fail. */
   private static final String CLUSTER =
       Scale.pick(
-          "--log 3 --storage 3 --regions 12 --topics 3 --write-buffer 16MiB",
-          "--log 3 --storage 6 --regions 600 --topics 3 --write-buffer 64MiB");
+              "--log 3 --storage 3 --regions 12 --topics 3 --write-buffer 16MiB --topic-budget"
+                  + " 256KiB",
+              "--log 3 --storage 6 --regions 600 --topics 3 --write-buffer 64MiB --topic-budget"
+                  + " 256MiB")
+          + " --balance off";
+
   private static final String LOAD =
       Scale.pick("--series 20k --rate 30k --batch 200", "--series 1M --rate 500k")
           + " --shuffled --moves-per-second 2";
@@ -53,7 +58,7 @@ class DurableIngestTest {
       Report faulty = print("with " + storage + " and " + log + " killed", writing.get());
       assertThat(calm.moves().completed() + faulty.moves().completed())
           .isGreaterThanOrEqualTo(LEAST_MOVES);
-      System.out.printf("the log retains %,d bytes%n", retainedBytes(cluster));
+      assertFlushedAndTrimmed(cluster);
       assertIntact(bench);
 
       killEverythingMidWrite(cluster, bench);
@@ -71,9 +76,18 @@ class DurableIngestTest {
     print("with every process killed", writing.get());
   }
 
-  private static long retainedBytes(LocalCluster cluster) throws IOException {
-    var topics = cluster.client().get("/admin/topics");
-    return topics.valueStream().mapToLong(topic -> topic.path("retained_bytes").asLong()).sum();
+  private static void assertFlushedAndTrimmed(LocalCluster cluster) throws IOException {
+    NodeProcess log =
+        cluster.nodes("log").stream().filter(NodeProcess::isAlive).findAny().orElseThrow();
+    double written = log.metric("skerry_log_written_bytes_total");
+    double retained = log.metric("skerry_log_retained_bytes");
+    double flushes =
+        cluster.nodes("storage").getLast().metric("skerry_storage_flush_seconds_count");
+    System.out.printf(
+        "a log node retains %,.0f of %,.0f bytes; a storage node flushed %,.0f times%n",
+        retained, written, flushes);
+    assertThat(retained).isLessThan(written / 2);
+    assertThat(flushes).isPositive();
   }
 
   private static void assertIntact(Bench bench) throws Exception {

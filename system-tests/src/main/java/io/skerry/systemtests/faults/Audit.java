@@ -5,6 +5,7 @@ import io.skerry.bench.Report;
 import io.skerry.bench.check.Verdict;
 import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.history.Event;
+import io.skerry.systemtests.history.Expectation;
 import io.skerry.systemtests.history.Findings;
 import io.skerry.systemtests.history.History;
 import io.skerry.systemtests.history.HistoryChecker;
@@ -56,7 +57,7 @@ final class Audit {
     System.out.println(verdict.text());
     HistoryChecker checker = new HistoryChecker(history);
     System.out.println(
-        checker.describe(new Event.Fault("whole run", 0, history.now(), 0, true, true)));
+        checker.describe(new Event.Fault("whole run", 0, history.now(), Expectation.OUTAGE)));
     Findings findings = checker.check();
     System.out.println(findings.text());
     return verdict.passed() && verdict.points() > 0 && findings.broken().isEmpty();

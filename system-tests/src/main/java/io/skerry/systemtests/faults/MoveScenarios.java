@@ -1,13 +1,14 @@
 package io.skerry.systemtests.faults;
 
-import static io.skerry.systemtests.faults.Scenario.Expectation.INVISIBLE;
-import static io.skerry.systemtests.faults.Scenario.Expectation.RESUMES_IN_10_S;
-import static io.skerry.systemtests.faults.Scenario.Expectation.RESUMES_IN_2_S;
+import static io.skerry.systemtests.history.Expectation.INVISIBLE;
+import static io.skerry.systemtests.history.Expectation.RESUMES_IN_10_S;
+import static io.skerry.systemtests.history.Expectation.RESUMES_IN_2_S;
 
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
+import io.skerry.systemtests.history.Recorder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class MoveScenarios {
   private static final String FENCE_COUNTER = "skerry_log_fenced_total";
 
   private final LocalCluster cluster;
+  private final Recorder recorder;
   private final Random random;
 
   private record Route(NodeProcess source, NodeProcess target, List<Integer> regions) {
@@ -42,7 +44,8 @@ final class MoveScenarios {
     NodeProcess on(Route route) throws IOException;
   }
 
-  MoveScenarios(LocalCluster cluster, Random random) {
+  MoveScenarios(LocalCluster cluster, Recorder recorder, Random random) {
+    this.recorder = recorder;
     this.cluster = cluster;
     this.random = random;
   }
@@ -88,7 +91,7 @@ final class MoveScenarios {
     List<Future<Double>> moves = startMoves(route);
     victim.freeze();
     reportProgress(moves);
-    Thread.sleep(time);
+    recorder.endure(time);
     victim.thaw();
     awaitEnd(moves);
   }
@@ -103,7 +106,7 @@ final class MoveScenarios {
           List<Future<Double>> moves = startMoves(route);
           reportProgress(moves);
           victim.kill();
-          Thread.sleep(DOWNTIME);
+          recorder.endure(DOWNTIME);
           victim.start();
           awaitEnd(moves);
         });

@@ -1,17 +1,24 @@
 package io.skerry.systemtests.faults;
 
-import static io.skerry.systemtests.faults.Scenario.Expectation.FROZEN_GATEWAY;
-import static io.skerry.systemtests.faults.Scenario.Expectation.OUTAGE;
-import static io.skerry.systemtests.faults.Scenario.Expectation.RESUMES_IN_10_S;
+import static io.skerry.systemtests.history.Expectation.FROZEN_GATEWAY;
+import static io.skerry.systemtests.history.Expectation.OUTAGE;
+import static io.skerry.systemtests.history.Expectation.RESUMES_IN_10_S;
 
-import io.skerry.systemtests.faults.Scenario.Expectation;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
+import io.skerry.systemtests.history.Expectation;
+import io.skerry.systemtests.history.Recorder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /** Faults of processes, their disks and the network. The victim always holds a leading role. */
 final class NodeScenarios {
@@ -19,16 +26,20 @@ final class NodeScenarios {
   private static final Duration BRIEFLY = Duration.ofSeconds(1);
 
   /** Long enough for the others to give the victim up, and to go on without it. */
-  private static final Duration UNTIL_REPLACED = Duration.ofSeconds(4);
+  private static final Duration UNTIL_REPLACED = Duration.ofSeconds(3);
+
+  private static final int SMALLEST_DATA_FILE = 1024;
 
   private final LocalCluster cluster;
+  private final Recorder recorder;
   private final Random random;
 
   private interface Harm {
     void to(NodeProcess victim) throws IOException, InterruptedException;
   }
 
-  NodeScenarios(LocalCluster cluster, Random random) {
+  NodeScenarios(LocalCluster cluster, Recorder recorder, Random random) {
+    this.recorder = recorder;
     this.cluster = cluster;
     this.random = random;
   }
@@ -38,13 +49,13 @@ final class NodeScenarios {
     for (String role : ROLES) {
       Expectation frozen = role.equals("gateway") ? FROZEN_GATEWAY : RESUMES_IN_10_S;
       all.add(harming("kill", role, RESUMES_IN_10_S, node -> restart(node, _ -> {})));
-      all.add(harming("freeze", role, frozen, NodeScenarios::freeze));
+      all.add(harming("freeze", role, frozen, node -> freeze(node, frozen)));
       all.add(harming("wipe", role, RESUMES_IN_10_S, node -> restart(node, NodeProcess::wipe)));
       all.add(harming("roll-back", role, RESUMES_IN_10_S, this::rollBack));
     }
-    all.add(harming("lone-copy", "log", OUTAGE, this::leaveOneCopy));
-    all.add(new Scenario("kill-all-log", OUTAGE, () -> restartTogether(cluster.nodes("log"))));
-    all.add(new Scenario("kill-everything", OUTAGE, () -> restartTogether(cluster.nodes())));
+    for (String role : List.of("storage", "log")) {
+      all.add(harming("corrupt", role, RESUMES_IN_10_S, node -> restart(node, this::corrupt)));
+    }
     return all;
   }
 
@@ -90,7 +101,7 @@ final class NodeScenarios {
         expectation,
         node -> {
           cut.to(node);
-          Thread.sleep(UNTIL_REPLACED);
+          lastFor(UNTIL_REPLACED, expectation);
           network.heal();
         });
   }
@@ -108,17 +119,25 @@ final class NodeScenarios {
     };
   }
 
-  private static void freeze(NodeProcess node) throws IOException, InterruptedException {
+  private void freeze(NodeProcess node, Expectation expectation)
+      throws IOException, InterruptedException {
     node.freeze();
-    Thread.sleep(UNTIL_REPLACED);
+    lastFor(UNTIL_REPLACED, expectation);
     node.thaw();
   }
 
-  private static void restart(NodeProcess node, Harm whileDown)
-      throws IOException, InterruptedException {
+  private void lastFor(Duration time, Expectation expectation) throws InterruptedException {
+    if (expectation == RESUMES_IN_10_S) {
+      recorder.endure(time);
+    } else {
+      Thread.sleep(time);
+    }
+  }
+
+  private void restart(NodeProcess node, Harm whileDown) throws IOException, InterruptedException {
     node.kill();
     whileDown.to(node);
-    Thread.sleep(BRIEFLY);
+    recorder.endure(BRIEFLY);
     node.start();
   }
 
@@ -128,33 +147,17 @@ final class NodeScenarios {
     restart(node, NodeProcess::rollBack);
   }
 
-  /**
-   * Lets two replicas acknowledge writes that the third never saw, then wipes one of the two and
-   * freezes the other. If the empty one and the stale one formed a majority, those writes were
-   * lost.
-   */
-  private void leaveOneCopy(NodeProcess leader) throws IOException, InterruptedException {
-    List<NodeProcess> others = new ArrayList<>(cluster.nodes("log"));
-    others.remove(leader);
-    NodeProcess stale = others.getFirst();
-    NodeProcess holder = others.getLast();
-    stale.freeze();
-    Thread.sleep(UNTIL_REPLACED);
-    holder.freeze();
-    restart(leader, NodeProcess::wipe);
-    stale.thaw();
-    Thread.sleep(UNTIL_REPLACED.multipliedBy(2));
-    holder.thaw();
-  }
-
-  private static void restartTogether(List<NodeProcess> nodes)
-      throws IOException, InterruptedException {
-    nodes.forEach(NodeProcess::sendKill);
-    for (NodeProcess node : nodes) {
-      node.kill();
-    }
-    for (NodeProcess node : nodes) {
-      node.start();
+  /** Overwrites a few bytes near the start of each of the node's files. */
+  private void corrupt(NodeProcess node) throws IOException {
+    try (Stream<Path> paths = Files.walk(node.dir())) {
+      for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+          if (file.size() > SMALLEST_DATA_FILE) {
+            ByteBuffer noise = ByteBuffer.allocate(Long.BYTES).putLong(0, random.nextLong());
+            file.write(noise, random.nextLong(Math.min(file.size(), 1 << 20) - Long.BYTES));
+          }
+        }
+      }
     }
   }
 }

@@ -4,6 +4,7 @@ import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
 import io.skerry.systemtests.history.Event;
+import io.skerry.systemtests.history.Expectation;
 import io.skerry.systemtests.history.History;
 import io.skerry.systemtests.history.HistoryChecker;
 import io.skerry.systemtests.history.Recorder;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,7 +48,7 @@ public final class PromiseCheck implements Callable<Integer> {
   @Option(names = "--up", description = "Options of `skerry up`.")
   private String up =
       "--log 3 --storage 4 --gateways 2 --controllers 2 --regions 32 --topics 2 --followers 1"
-          + " --write-buffer 32MiB";
+          + " --write-buffer 32MiB --topic-budget 32MiB";
 
   @Option(
       names = "--load",
@@ -89,20 +91,21 @@ public final class PromiseCheck implements Callable<Integer> {
     audit
         .recorder()
         .history()
-        .add(new Event.Fault("outside faults", 0, Long.MAX_VALUE, 0, true, false));
+        .add(new Event.Fault("outside faults", 0, Long.MAX_VALUE, Expectation.OUTAGE));
     audit.recorder().awaitWrites();
     return audit.finish(dir.resolve("history.jsonl"));
   }
 
   private boolean breakOwnCluster(Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, up)) {
-      List<Scenario> scenarios = scenarios(cluster);
+      Partitions network = partitions ? new Partitions(cluster) : null;
       cluster.awaitHealthy();
       Await.until("writes are taken", () -> cluster.write("started n=1").statusCode() == 204);
       Audit audit = new Audit(cluster.client().urls(), load, seed);
       // A limit on pauses is for a running cluster, not for JVMs that are still loading classes.
       Thread.sleep(Duration.ofSeconds(3));
       audit.recorder().awaitWrites();
+      List<Scenario> scenarios = scenarios(cluster, network, audit.recorder());
       boolean completed = true;
       try {
         for (int round = 0; round < rounds; round++) {
@@ -118,13 +121,17 @@ public final class PromiseCheck implements Callable<Integer> {
     }
   }
 
-  private List<Scenario> scenarios(LocalCluster cluster) throws IOException, InterruptedException {
+  private List<Scenario> scenarios(
+      LocalCluster cluster, @Nullable Partitions network, Recorder recorder) {
     Random random = new Random(seed);
-    NodeScenarios nodes = new NodeScenarios(cluster, random);
-    List<Scenario> all = new ArrayList<>(new MoveScenarios(cluster, random).all());
+    NodeScenarios nodes = new NodeScenarios(cluster, recorder, random);
+    List<Scenario> all = new ArrayList<>(new MoveScenarios(cluster, recorder, random).all());
     all.addAll(nodes.ofProcesses());
-    if (partitions) {
-      all.addAll(nodes.ofNetwork(new Partitions(cluster)));
+    all.addAll(new OutageScenarios(cluster).all());
+    if (network != null) {
+      all.addAll(nodes.ofNetwork(network));
+      all.add(
+          new Scenario("storm", Expectation.FROZEN_GATEWAY, new Storm(cluster, network, random)));
     } else {
       System.out.println("partitions are left out");
     }
@@ -139,7 +146,6 @@ public final class PromiseCheck implements Callable<Integer> {
   private static boolean run(Scenario scenario, LocalCluster cluster, Recorder recorder)
       throws Exception {
     History history = recorder.history();
-    Scenario.Expectation expected = scenario.expectation();
     long start = history.now();
     boolean completed = true;
     try {
@@ -153,13 +159,7 @@ public final class PromiseCheck implements Callable<Integer> {
       recorder.awaitWrites();
     } finally {
       Event.Fault fault =
-          new Event.Fault(
-              scenario.name(),
-              start,
-              history.now(),
-              expected.pauseLimitMillis,
-              expected.errorsAllowed,
-              expected == Scenario.Expectation.FROZEN_GATEWAY);
+          new Event.Fault(scenario.name(), start, history.now(), scenario.expectation());
       history.add(fault);
       System.out.printf(
           "%tT %s%n", System.currentTimeMillis(), new HistoryChecker(history).describe(fault));

@@ -17,10 +17,13 @@ import java.util.List;
 public sealed interface Event {
   long start();
 
-  /** A request. The status is HTTP's, or one of the two constants. */
+  /** A request. The status is HTTP's, or one of the constants. */
   record Write(int writer, int number, long start, long end, int status) implements Event {
     static final int UNREACHABLE = -1;
     static final int NO_ANSWER = -2;
+
+    /** An impatient writer hung up, and went on to its next request. */
+    static final int GAVE_UP = -3;
 
     boolean acknowledged() {
       return status == 204;
@@ -53,22 +56,8 @@ public sealed interface Event {
   /** An answer that is wrong whatever else happened. */
   record Oddity(long start, Promise promise, String what) implements Event {}
 
-  /**
-   * A span in which the cluster was disturbed.
-   *
-   * @param pauseLimitMillis how long any writer may go without an acknowledgement, or 0 for any
-   *     time
-   * @param errorsAllowed whether a write may get anything but 204
-   * @param gatewayFrozen whether a gateway could not answer, so that its 30 s do not apply
-   */
-  record Fault(
-      String name,
-      long start,
-      long end,
-      long pauseLimitMillis,
-      boolean errorsAllowed,
-      boolean gatewayFrozen)
-      implements Event {
+  /** A span in which the cluster was disturbed. */
+  record Fault(String name, long start, long end, Expectation expectation) implements Event {
 
     boolean overlaps(long from, long to) {
       return from <= end && to >= start;

@@ -47,27 +47,32 @@ public final class HistoryChecker {
     writes.forEach(write -> checkAnswer(write, findings));
     for (Fault fault : faults) {
       long pause = longestPauseMillis(fault);
-      if (fault.pauseLimitMillis() > 0) {
+      long limit = fault.expectation().pauseLimitMillis();
+      if (limit < Long.MAX_VALUE) {
         findings.test(
             Promise.SHORT_PAUSE,
-            pause <= fault.pauseLimitMillis(),
+            pause <= limit,
             fault.start(),
-            () -> "writes paused for %d ms, over %d".formatted(pause, fault.pauseLimitMillis()));
+            () -> "writes paused for %d ms, over %d".formatted(pause, limit));
       }
     }
     return findings;
   }
 
   private void checkAnswer(Write write, Findings findings) {
+    if (write.status() == Write.GAVE_UP) {
+      return;
+    }
     List<Fault> during =
         faults.stream().filter(f -> f.overlaps(write.start(), write.end())).toList();
-    if (during.stream().noneMatch(Fault::gatewayFrozen)) {
+    if (during.stream().noneMatch(fault -> fault.expectation() == Expectation.FROZEN_GATEWAY)) {
       boolean inTime = write.end() - write.start() <= ANSWER_LIMIT_MICROS;
       findings.test(Promise.ANSWERED_IN_TIME, inTime, write.start(), write::toString);
     }
-    if (during.stream().noneMatch(Fault::errorsAllowed)) {
-      findings.test(Promise.RIGHT_STATUS, write.acknowledged(), write.start(), write::toString);
-    }
+    boolean allowed =
+        write.acknowledged()
+            || during.stream().anyMatch(fault -> fault.expectation().allows(write));
+    findings.test(Promise.RIGHT_STATUS, allowed, write.start(), write::toString);
   }
 
   /** Returns the longest that a writer tried without an acknowledgement, during a fault. */

@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,7 +21,10 @@ import tools.jackson.databind.JsonNode;
 final class Probe {
   static final int DEVICES = 16;
 
-  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(35);
+  private static final Duration PATIENT = Duration.ofSeconds(35);
+
+  /** Every other writer hangs up early, which leaves requests in doubt to race with later ones. */
+  private static final Duration IMPATIENT = Duration.ofMillis(600);
 
   /** Entries are a millisecond apart, from this long ago. The register lies after them all. */
   private static final Duration AGE = Duration.ofHours(2);
@@ -35,10 +38,7 @@ final class Probe {
   private final String run;
   private final long originMillis = System.currentTimeMillis() - AGE.toMillis();
   private final HttpClient http =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(2))
-          .build();
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private volatile int sent;
 
   Probe(List<URI> urls, @Nullable String token, History history, String run, int writer) {
@@ -57,9 +57,10 @@ final class Probe {
   Event.Write write(URI gateway) throws InterruptedException {
     int number = sent + 1;
     sent = number;
+    boolean patient = writer % 2 == 0;
     HttpRequest.Builder request =
         HttpRequest.newBuilder(gateway.resolve("/write?precision=ms"))
-            .timeout(WRITE_TIMEOUT)
+            .timeout(patient ? PATIENT : IMPATIENT)
             .POST(HttpRequest.BodyPublishers.ofString(body(number)));
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
@@ -73,8 +74,10 @@ final class Probe {
       if (status != 204 && status != 504 && !(status == 503 && retryAfter)) {
         odd(Promise.RIGHT_STATUS, "got " + status + " " + response.body());
       }
-    } catch (ConnectException | HttpConnectTimeoutException e) {
+    } catch (ConnectException e) {
       status = Event.Write.UNREACHABLE;
+    } catch (HttpTimeoutException e) {
+      status = patient ? Event.Write.NO_ANSWER : Event.Write.GAVE_UP;
     } catch (IOException e) {
       status = Event.Write.NO_ANSWER;
     }

@@ -22,6 +22,7 @@ public final class Recorder {
   private static final int WRITERS = 8;
   private static final Duration WRITE_GAP = Duration.ofMillis(15);
   private static final Duration READ_GAP = Duration.ofMillis(120);
+  private static final long PAST_EVERY_LIMIT_MICROS = 11_000_000;
   private static final int RECENT_REQUESTS = 200;
   private static final int ONE_FULL_READ_IN = 40;
   private static final int ONE_COUNT_IN = 8;
@@ -101,9 +102,23 @@ public final class Recorder {
   /** Waits until every writer has had a request acknowledged that began after this call. */
   public void awaitWrites() throws InterruptedException {
     long since = history.now();
-    Await.until(
-        "every writer is acknowledged again",
-        () -> IntStream.range(0, WRITERS).allMatch(w -> lastAcknowledgedStart.get(w) > since));
+    Await.until("every writer is acknowledged again", () -> allAcknowledgedSince(since));
+  }
+
+  /**
+   * Lets a fault last for at least the given time, and then until writes resume in spite of it or
+   * every limit on pauses has passed. A fault that ended sooner could hide a missing failover.
+   */
+  public void endure(Duration atLeast) throws InterruptedException {
+    long since = history.now();
+    Thread.sleep(atLeast);
+    while (!allAcknowledgedSince(since) && history.now() - since < PAST_EVERY_LIMIT_MICROS) {
+      Thread.sleep(READ_GAP);
+    }
+  }
+
+  private boolean allAcknowledgedSince(long time) {
+    return IntStream.range(0, WRITERS).allMatch(writer -> lastAcknowledgedStart.get(writer) > time);
   }
 
   /** Stops the clients and reads everything once more, which must in the end succeed. */

@@ -104,15 +104,15 @@ class HistoryCheckerTest {
 
   @Test
   void addsRefusalsUpToOnePauseAndAllowsNoneDuringMoves() {
-    write(503, 503, 204);
-    leader(3, 3);
-    history.add(new Event.Fault("moves", 0, clock, 2000, false, false));
+    write(503, 503, 503, 503, 503, 204);
+    leader(6, 6);
+    history.add(new Event.Fault("moves", 0, clock, Expectation.INVISIBLE));
     assertThat(new HistoryChecker(history).check().broken())
         .containsExactly(Promise.SHORT_PAUSE, Promise.RIGHT_STATUS);
   }
 
   private Set<Promise> broken() {
-    history.add(new Event.Fault("anything", 0, clock, 0, true, false));
+    history.add(new Event.Fault("anything", 0, clock, Expectation.OUTAGE));
     return new HistoryChecker(history).check().broken();
   }
 

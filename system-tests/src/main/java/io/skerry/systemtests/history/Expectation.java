@@ -1,0 +1,34 @@
+package io.skerry.systemtests.history;
+
+/** What a fault may cost writers. None excuses a wrong answer. */
+public enum Expectation {
+  /** Every write is acknowledged, within 10 s. */
+  INVISIBLE(10_000),
+  RESUMES_IN_2_S(2_000),
+  RESUMES_IN_10_S(10_000),
+  /** Writes may be refused for as long as it lasts, but none is left in doubt. */
+  MEMORY_PRESSURE(Long.MAX_VALUE),
+  /** A majority is gone, or the client's own gateway is cut off. */
+  OUTAGE(Long.MAX_VALUE),
+  /** As an outage, and a gateway that does not run cannot answer within its 30 s. */
+  FROZEN_GATEWAY(Long.MAX_VALUE);
+
+  private final long pauseLimitMillis;
+
+  Expectation(long pauseLimitMillis) {
+    this.pauseLimitMillis = pauseLimitMillis;
+  }
+
+  /** Returns how long any writer may go without an acknowledgement. */
+  long pauseLimitMillis() {
+    return pauseLimitMillis;
+  }
+
+  boolean allows(Event.Write write) {
+    return switch (this) {
+      case INVISIBLE -> write.acknowledged();
+      case MEMORY_PRESSURE -> write.acknowledged() || write.status() == 503;
+      default -> true;
+    };
+  }
+}
