@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
   private static final int SLOTS = 2;
+  private static final int MERGES_PUT_OFF = 4;
   private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
 
   private final Services services;
@@ -34,10 +35,18 @@ final class Compactor {
     }
   }
 
-  private void fillSlots() {
-    while (running < SLOTS && !queue.isEmpty()) {
+  /**
+   * Starts what it can. While flushes lag, the store's bandwidth is left to them, unless a region
+   * has so many files that its reads suffer.
+   */
+  void fillSlots() {
+    boolean flushesLag = services.memory().used() > services.memory().slowLevel();
+    int manyFiles = MERGES_PUT_OFF * services.settings().lsm().mergeFiles();
+    for (int left = queue.size(); left > 0 && running < SLOTS && !queue.isEmpty(); left--) {
       Checkpointer region = queue.pollFirstEntry().getValue();
-      if (region.beginRewrite()) {
+      if (flushesLag && !region.closed() && region.data().manifest().files().size() < manyFiles) {
+        queue.put(region.region(), region);
+      } else if (region.beginRewrite()) {
         rewrite(region);
       }
     }

@@ -3,7 +3,9 @@ package io.skerry.storage;
 import io.skerry.write.Room;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Decides, from one look at all regions, which are flushed, which may replay, and which are slowed
@@ -12,6 +14,11 @@ import java.util.List;
 final class Governor {
   /** What a slowed region takes from one request: some rows of a shuffled one, no grouped one. */
   private static final int SLOWED_BATCH_BYTES = 8 << 10;
+
+  /** A region that opens again is paced, or all that waited for it would hold up its neighbours. */
+  private static final int PACED_CREDIT_BYTES = 512 << 10;
+
+  private static final long PACED_NANOS = 5_000_000_000L;
 
   /** Flushing the largest first keeps the largest at twice the mean, which is not yet hot. */
   private static final int HOT_TIMES_MEAN = 4;
@@ -24,6 +31,7 @@ final class Governor {
   private final MemoryBudget memory;
   private final List<Region> led = new ArrayList<>();
   private final List<Region> followed = new ArrayList<>();
+  private final Map<Integer, Long> pacedUntilNanos = new HashMap<>();
   private long liveBytes;
   private long followerBytes;
   private long askedNanos;
@@ -109,12 +117,9 @@ final class Governor {
     }
     askedNanos = now;
     for (Region region : largestFirst(followed)) {
-      if (excess > 0 && region.role() instanceof Role.Following && region.known().epoch() > 0) {
+      if (excess > 0 && region.role() instanceof Role.Following) {
         excess -= region.data().bytes();
-        // Any flush frees all that a follower holds, so it asks for as little as it can.
-        long sequence = region.data().checkpoint().sequence() + 1;
-        var please = new PeerMessage.PleaseFlush(region.id(), sequence);
-        workers.peers().send(region.known().owner().address(), please);
+        region.askLeaderToFlush();
       }
     }
   }
@@ -143,14 +148,20 @@ final class Governor {
       closeAbove = Math.max(typical, FairShares.level(sizes, memory.closeLevel() - held));
     }
     List<Room.Limit> limits = new ArrayList<>();
+    long now = services.loop().nowNanos();
+    pacedUntilNanos.values().removeIf(until -> until - now < 0);
     for (Region region : led) {
       long bytes = region.data().bytes();
       if (bytes > closeAbove
           || ((Leader) region.role()).intake().deferredBytes() > memory.limit() / 2
           || services.log().congested(services.context().cluster().topicOf(region.id()))) {
         limits.add(new Room.Limit(region.id(), 0));
+        pacedUntilNanos.put(region.id(), now + PACED_NANOS);
       } else if (bytes > slowAbove) {
         limits.add(new Room.Limit(region.id(), SLOWED_BATCH_BYTES));
+        pacedUntilNanos.put(region.id(), now + PACED_NANOS);
+      } else if (!pacedUntilNanos.isEmpty() && pacedUntilNanos.containsKey(region.id())) {
+        limits.add(new Room.Limit(region.id(), SLOWED_BATCH_BYTES, PACED_CREDIT_BYTES));
       }
     }
     return limits;
@@ -182,15 +193,17 @@ final class Governor {
       replaying += region.data().applied() < region.wantedSequence() ? 1 : 0;
     }
     int closed = 0;
+    int slowed = 0;
     for (Room.Limit limit : limits) {
       closed += limit.maxBatchBytes() == 0 ? 1 : 0;
+      slowed += limit.maxBatchBytes() > 0 && limit.creditBytes() == 0 ? 1 : 0;
     }
     StorageMetrics metrics = services.metrics();
     metrics.leading.set(led.size());
     metrics.following.set(followed.size());
     metrics.replaying.set(replaying);
     metrics.closed.set(closed);
-    metrics.slowed.set(limits.size() - closed);
+    metrics.slowed.set(slowed);
     metrics.limitBytes.set((double) memory.limit());
     metrics.liveBytes.set((double) live);
     metrics.frozenBytes.set((double) (memory.bufferBytes() - live - followerBytes));

@@ -29,7 +29,7 @@ final class Peers {
       case PeerMessage.Taking taking -> region.onTaking(from, taking.epoch());
       case PeerMessage.Took took -> region.onTook(took.state());
       case PeerMessage.StillThere _ -> {
-        if (region.role() instanceof Leader leader) {
+        if (region.role() instanceof Leader leader && leader.open()) {
           send(from, new PeerMessage.Took(region.id(), leader.claimed()));
         }
       }

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 final class Region {
   private static final Logger LOG = LoggerFactory.getLogger(Region.class);
 
-  /** A target that is still not level claims anyway: only reads wait for the rest. */
-  private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(5);
+  /** A target that is still not level then claims anyway, if it can go on with its replay. */
+  private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(6);
 
   private final int id;
   private final Services services;
@@ -221,7 +221,7 @@ final class Region {
   }
 
   void onReplayed() {
-    boolean level = described && data.applied() >= wantedSequence();
+    boolean level = loaded() && data.applied() >= wantedSequence();
     if (role instanceof Leader leader) {
       openIfLoaded(leader);
       leader.afterReplay();
@@ -236,13 +236,40 @@ final class Region {
     wakeReads();
   }
 
-  /** Replay waits for memory, which a follower can free only by becoming the leader. */
+  /** Replay waits for memory. A flush by the leader frees some, and shortens what is to replay. */
   void onOutOfRoom() {
-    if (role instanceof Role.CatchingUp catchingUp) {
-      claim(catchingUp.epoch(), Optional.of(catchingUp.from()));
+    if (role instanceof Role.CatchingUp) {
+      askLeaderToFlush();
     } else if (role instanceof Leader leader && data.frozen().isEmpty()) {
       leader.flush();
     }
+  }
+
+  /** Any flush frees all that a follower holds, so it asks for as little as it can. */
+  void askLeaderToFlush() {
+    if (known.epoch() > 0) {
+      var please = new PeerMessage.PleaseFlush(id, data.checkpoint().sequence() + 1);
+      workers.peers().send(known.owner().address(), please);
+    }
+  }
+
+  private boolean loaded() {
+    return described && data.checkpoint().version() >= wantedCheckpoint().version();
+  }
+
+  /** A move must not turn a region that works into one that cannot be written or read. */
+  private void endCatchUp(long epoch, Optional<Address> from) {
+    if (loaded() && mayReplay()) {
+      claim(epoch, from);
+      return;
+    }
+    String cause =
+        !described
+            ? "the log does not answer"
+            : loaded() ? "its write buffer has no room" : "it cannot load the region's manifest";
+    LOG.warn("region {}: declining epoch {}: {}", id, epoch, cause);
+    become(new Role.Following(false));
+    workers.controller().accept(RegionReport.declined(id, epoch, cause));
   }
 
   private void lead(long epoch, Optional<Address> from) {
@@ -255,7 +282,7 @@ final class Region {
       claim(epoch, from);
     } else {
       report(Phase.CATCHING_UP, 0);
-      var patience = services.loop().after(CATCH_UP_PATIENCE, () -> claim(epoch, from));
+      var patience = services.loop().after(CATCH_UP_PATIENCE, () -> endCatchUp(epoch, from));
       become(new Role.CatchingUp(epoch, from.get(), patience));
       onReplayed();
     }
@@ -289,7 +316,7 @@ final class Region {
   }
 
   private void openIfLoaded(Leader leader) {
-    if (leader.open() || data.checkpoint().version() < leader.claimed().checkpoint().version()) {
+    if (leader.open() || !loaded()) {
       return;
     }
     leader.open(services.loop().nowNanos());

@@ -114,6 +114,7 @@ public final class StorageNode implements Node {
 
   private void tick() {
     review();
+    workers.compactor().fillSlots();
     workers.janitor().work();
     long roundPeriod = services.settings().deletionDelay().toNanos() * DELAYS_PER_ROUND;
     if (loop.nowNanos() - roundNanos > roundPeriod) {

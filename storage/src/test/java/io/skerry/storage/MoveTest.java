@@ -135,6 +135,33 @@ class MoveTest {
   }
 
   @Test
+  void aTargetThatCannotLoadTheManifestDoesNotClaim() {
+    Rig rig = new Rig(8, 1);
+    rig.write(0, 5, 0);
+    rig.flush(0);
+    rig.world.store().setErrorChance(1);
+    rig.keepWriting(100, () -> rig.sender.write(0));
+    rig.order("s2", rig.takeOver(0));
+    rig.runMillis(15_000);
+    rig.stopWriting();
+    assertThat(rig.log.state(0).epoch()).isEqualTo(1);
+    assertThat(rig.sender.longestWait(0)).isLessThan(Duration.ofMillis(20));
+  }
+
+  @Test
+  void aTargetWithNoRoomDoesNotClaim() {
+    Rig rig = new Rig(9, 2);
+    rig.move(1, "s2");
+    rig.world.store().failPuts(_ -> true);
+    rig.write(0, 10, 10_000);
+    rig.write(1, 20, 10_000);
+    rig.order("s2", rig.takeOver(0));
+    rig.runMillis(15_000);
+    assertThat(rig.log.state(0).epoch()).isEqualTo(1);
+    rig.assertWhole(0);
+  }
+
+  @Test
   void aLateOrderDeposesNobody() {
     Rig rig = new Rig(7, 1);
     rig.lead("s2", 0);

@@ -82,7 +82,8 @@ final class Sender {
             .sum();
     boolean limited =
         room.limits().stream()
-            .anyMatch(limit -> limit.region() == region && limit.maxBatchBytes() <= padding);
+            .filter(limit -> limit.region() == region && limit.creditBytes() <= held)
+            .anyMatch(limit -> limit.maxBatchBytes() <= padding);
     if (limited || held >= room.creditBytes()) {
       channel.send(leader, new WriteMessage.Parts(0, generation, Slice.EMPTY));
       return false;

@@ -26,8 +26,14 @@ public record Room(long incarnation, long version, long creditBytes, List<Limit>
    * first and requests that merely touch it do not.
    *
    * @param maxBatchBytes the most that one request may have for the region; 0 closes it
+   * @param creditBytes a larger batch is admitted all the same while the gateway holds less than
+   *     this for the region, so that stalled requests come in a few at a time when it opens again
    */
-  public record Limit(int region, int maxBatchBytes) {}
+  public record Limit(int region, int maxBatchBytes, int creditBytes) {
+    public Limit(int region, int maxBatchBytes) {
+      this(region, maxBatchBytes, 0);
+    }
+  }
 
   /** Whether this should take the place of the room last heard from the same address. */
   public boolean replaces(Room known) {

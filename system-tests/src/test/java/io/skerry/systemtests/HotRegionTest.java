@@ -1,0 +1,163 @@
+package io.skerry.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.bench.Bench;
+import io.skerry.bench.Report;
+import io.skerry.bench.check.Verdict;
+import io.skerry.bench.store.StoreClient;
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.Background;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.NodeProcess;
+import io.skerry.systemtests.harness.Scale;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * One region fills the write buffer faster than a throttled store drains it. Three senders share
+ * the node: one writes to the hot region alone, one to the others alone, and one to both in each
+ * request. None retries, so the check also shows that a refused request left no trace.
+ */
+class HotRegionTest {
+  private static final int BUFFER_MIB = Integer.getInteger("skerry.buffer", 2048);
+  private static final String CLUSTER =
+      "--storage 1 --controllers 1 --partition-by grid,zone --topic-budget 3GiB "
+          + Scale.pick(
+              "--regions 16 --write-buffer 24MiB --store-upload-limit 96KiB",
+              "--regions 80 --write-buffer " + BUFFER_MIB + "MiB --store-upload-limit 2MiB");
+  private static final int SERIES_PER_ZONE = 20_000;
+  private static final int COLD_ZONES = Scale.pick(2, 60);
+  private static final int MIXED_ZONES = Scale.pick(2, 10);
+  private static final String COLD_LOAD =
+      Scale.pick("--rate 10k --batch 20 --connections 4", "--rate 3M --connections 64");
+  private static final String MIXED_LOAD =
+      Scale.pick("--rate 2k --batch 20 --connections 4", "--rate 50k --batch 100 --connections 16")
+          + " --shuffled";
+  private static final String HOT_LOAD =
+      Scale.pick("--rate 600k --connections 300", "--rate 1300k --connections 5000")
+          + " --batch 100";
+  private static final Duration CALM = Duration.ofSeconds(Scale.pick(3, 90));
+  private static final Duration HOT = Duration.ofSeconds(Scale.pick(6, 90));
+
+  @Test
+  void theHotRegionSuffersAlone(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
+      NodeProcess storage = cluster.nodes("storage").getFirst();
+      int hotRegion = regionOf(cluster, "hot", 0);
+      Bench hot = sender(cluster, "hot", 1, HOT_LOAD);
+      Bench cold = sender(cluster, name(cluster, COLD_ZONES, hotRegion, 0), COLD_ZONES, COLD_LOAD);
+      Bench mixed =
+          sender(cluster, name(cluster, MIXED_ZONES, hotRegion, 1), MIXED_ZONES, MIXED_LOAD);
+
+      Phase calm = new Phase(cold, mixed);
+      Thread.sleep(CALM);
+      calm.end("calm");
+
+      Future<Report> heat = Background.call(hot::write);
+      Phase filling = new Phase(cold, mixed);
+      do {
+        Thread.sleep(500);
+      } while (!heat.isDone() && limitedRegions(storage) == 0);
+      assertThat(filling.end("filling").clientErrors()).isZero();
+
+      Phase full = new Phase(cold, mixed);
+      double mostWaiting = 0;
+      double mostBuffered = 0;
+      for (long tenths = HOT.toMillis() / 100; tenths > 0; tenths--) {
+        Thread.sleep(100);
+        NodeProcess gateway = cluster.nodes("gateway").getFirst();
+        mostWaiting = Math.max(mostWaiting, gateway.metric("skerry_gateway_waiting_writes"));
+        mostBuffered = Math.max(mostBuffered, storage.metric("skerry_storage_memory_bytes"));
+      }
+      Report others = full.end("full");
+      hot.stop();
+      Report stalled = print("hot", heat.get());
+      System.out.printf(
+          "at most %,.0f requests stalled, %,.0f bytes buffered%n", mostWaiting, mostBuffered);
+
+      assertThat(others.clientErrors()).as("refusals for other regions").isZero();
+      assertThat(stalled.statuses().keySet()).containsExactlyInAnyOrder("204", "503");
+      assertThat(mostBuffered).isLessThan(storage.metric("skerry_storage_memory_limit_bytes"));
+      Await.until("the hot region opens again", () -> limitedRegions(storage) == 0);
+      for (Bench bench : new Bench[] {hot, cold, mixed}) {
+        Verdict verdict = bench.check();
+        System.out.println(verdict.text());
+        assertThat(verdict.passed()).as(verdict.text()).isTrue();
+      }
+    }
+  }
+
+  /** A stretch in which the cold and the mixed sender write. */
+  private static final class Phase {
+    private final Bench cold;
+    private final Bench mixed;
+    private final Future<Report> coldReport;
+    private final Future<Report> mixedReport;
+
+    Phase(Bench cold, Bench mixed) {
+      this.cold = cold;
+      this.mixed = mixed;
+      coldReport = Background.call(cold::write);
+      mixedReport = Background.call(mixed::write);
+    }
+
+    /** Returns the cold sender's figures. */
+    Report end(String name) throws Exception {
+      cold.stop();
+      mixed.stop();
+      Report ofMixed = print(name + ", mixed", mixedReport.get());
+      assertThat(ofMixed.statuses().keySet()).as("none in doubt").isSubsetOf("204", "503");
+      return print(name + ", cold", coldReport.get());
+    }
+  }
+
+  private static Bench sender(LocalCluster cluster, String name, int zones, String load)
+      throws IOException {
+    return cluster.bench(
+        "--name %s --series %d %s --no-retry --no-flush --duration 30m"
+            .formatted(name, zones * SERIES_PER_ZONE, load));
+  }
+
+  /** A name for a grid of which just so many zones fall in the hot region. */
+  private static String name(LocalCluster cluster, int zones, int hotRegion, int hotZones)
+      throws IOException {
+    for (int attempt = 0; ; attempt++) {
+      String name = "grid" + hotZones + "x" + attempt;
+      int found = 0;
+      for (int zone = 0; zone < zones; zone++) {
+        found += regionOf(cluster, name, zone) == hotRegion ? 1 : 0;
+      }
+      if (found == hotZones) {
+        return name;
+      }
+    }
+  }
+
+  private static int regionOf(LocalCluster cluster, String grid, int zone) throws IOException {
+    String series = "any{grid=\"%s\",zone=\"z%d\"}".formatted(grid, zone);
+    return cluster
+        .client()
+        .get("/admin/locate?series=" + StoreClient.escape(series))
+        .path("region")
+        .asInt();
+  }
+
+  private static double limitedRegions(NodeProcess storage) throws IOException {
+    return storage.metric("skerry_storage_regions{state=\"slowed\"")
+        + storage.metric("skerry_storage_regions{state=\"closed\"");
+  }
+
+  private static Report print(String what, Report report) {
+    System.out.printf(
+        "%-15s %,.0f points/s for %.0f s, %s, %s%n",
+        what, report.pointsPerSecond(), report.seconds(), report.statuses(), report.waits().text());
+    return report;
+  }
+}

@@ -1,0 +1,92 @@
+package io.skerry.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.bench.Bench;
+import io.skerry.bench.Report;
+import io.skerry.bench.check.Verdict;
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.Background;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.NodeProcess;
+import io.skerry.systemtests.harness.Scale;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A storage node stays within the resident size that docs/storage.md gives, and recovers. */
+class MemoryBoundTest {
+  private static final long MIB = 1 << 20;
+  private static final long BUFFER_MIB = Scale.pick(16, 2048);
+  private static final long HEAP_MIB = 2 * BUFFER_MIB + Scale.pick(192, 1024);
+  private static final long OUTSIDE_HEAP_MIB = 768;
+  private static final String CLUSTER =
+      Scale.pick("--small --regions 8", "--regions 80")
+          + " --storage 1 --controllers 1 --topic-budget 3GiB --write-buffer "
+          + BUFFER_MIB
+          + "MiB";
+  private static final Duration OUTAGE = Duration.ofSeconds(Scale.pick(6, 600));
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path dir;
+
+  @Test
+  void withTheStoreDown() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
+      NodeProcess storage = cluster.nodes("storage").getFirst();
+      Bench bench =
+          cluster.bench(
+              Scale.pick("--series 50k --rate 800k", "--series 5M --rate 2M")
+                  + " --shuffled --no-retry --no-flush --duration 1h");
+      Path store = cluster.dataDir().resolve("store");
+      Path away = Files.move(store, dir.resolve("away"));
+      Future<Report> writing = Background.call(bench::write);
+      Thread.sleep(OUTAGE);
+      Await.until("a write is refused", () -> bench.tally().statuses().containsKey("503"));
+      double used = storage.metric("skerry_storage_memory_bytes");
+      assertThat(used).isBetween(0.6 * BUFFER_MIB * MIB, 1.0 * BUFFER_MIB * MIB);
+
+      long pointsAtEnd = bench.tally().points();
+      long backNanos = System.nanoTime();
+      Files.move(away, store);
+      Await.until("writes are taken again", () -> bench.tally().points() > pointsAtEnd);
+      System.out.printf(
+          "store down: %,.0f bytes buffered; writes resumed %.1f s after it was back%n",
+          used, (System.nanoTime() - backNanos) / 1e9);
+      Thread.sleep(OUTAGE.dividedBy(20));
+      bench.stop();
+      assertBoundedAndIntact("store down", bench, writing.get());
+    }
+  }
+
+  @Test
+  void withAFloodOfNewSeries() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
+      NodeProcess storage = cluster.nodes("storage").getFirst();
+      String series = Scale.pick("600k", "100M");
+      Bench bench =
+          cluster.bench(
+              "--series %s --points %s --fields 1 --even --shuffled --no-retry --duration 1h"
+                  .formatted(series, series));
+      Report report = bench.write();
+      assertThat(storage.metric("skerry_storage_flushes_total"))
+          .isGreaterThan(storage.metric("skerry_storage_regions{state=\"leading\""));
+      assertBoundedAndIntact("new series", bench, report);
+    }
+  }
+
+  private static void assertBoundedAndIntact(String what, Bench bench, Report report)
+      throws Exception {
+    System.out.println(what + ":\n" + report.text());
+    assertThat(report.statuses().keySet()).as("none in doubt").isSubsetOf("204", "503");
+    assertThat(report.peakResidentBytes().get("storage"))
+        .isLessThan((HEAP_MIB + OUTSIDE_HEAP_MIB) * MIB);
+    Verdict verdict = bench.check();
+    System.out.println(verdict.text());
+    assertThat(verdict.passed()).as(verdict.text()).isTrue();
+  }
+}
