@@ -12,6 +12,11 @@
   <artifactId>skerry-lsm</artifactId>
   <description>Write buffer, columnar files, compaction and scans</description>
 
+  <properties>
+    <!-- The collector that nodes use, since a test compares counted memory with the heap. -->
+    <test.jvm.options>-Xmx2g -XX:+UseSerialGC</test.jvm.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.skerry</groupId>
@@ -24,6 +29,11 @@
     <dependency>
       <groupId>io.skerry</groupId>
       <artifactId>skerry-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -8,13 +8,10 @@ import io.skerry.lsm.cache.MemoryCache.Slot;
 import io.skerry.lsm.file.FileIndex;
 import io.skerry.lsm.file.FileMerge;
 import io.skerry.lsm.scan.Source;
-import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.ScanGuard;
-import io.skerry.series.Selection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
@@ -34,7 +31,7 @@ final class OpenFiles {
     Slot<OpenFile> slot = open.get(file.name());
     OpenFile cached = slot == null ? null : slot.get();
     if (cached != null) {
-      return cached;
+      return cached.source(guard);
     }
     guard.check();
     int offset = (int) file.bytes() - file.indexBytes();
@@ -48,7 +45,7 @@ final class OpenFiles {
       memory.release(replaced);
     }
     dropEntry.run();
-    return loaded;
+    return loaded.source(guard);
   }
 
   /** Reads a whole file for one use, without a place in either cache. */
@@ -81,7 +78,7 @@ final class OpenFiles {
   }
 
   private static FileIndex index(FileInfo file, Slice bytes) {
-    return FileIndex.decode(bytes, file.indexChecksum());
+    return FileIndex.decode(bytes, file.indexChecksum(), (int) file.bytes() - file.indexBytes());
   }
 
   private <T> T read(
@@ -95,7 +92,7 @@ final class OpenFiles {
     }
   }
 
-  private final class OpenFile implements Source {
+  private final class OpenFile {
     private final FileInfo info;
     private final FileIndex index;
     private final AtomicReferenceArray<Slot<Slice>> pages;
@@ -106,9 +103,8 @@ final class OpenFiles {
       pages = new AtomicReferenceArray<>(index.pageCount());
     }
 
-    @Override
-    public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
-      return index.scan(number -> page(number, guard), selection, guard);
+    Source source(ScanGuard guard) {
+      return index.source(number -> page(number, guard));
     }
 
     private Slice page(int number, ScanGuard guard) {

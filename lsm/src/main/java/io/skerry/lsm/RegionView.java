@@ -2,12 +2,15 @@ package io.skerry.lsm;
 
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.lsm.scan.Source;
+import io.skerry.series.Labels;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A region's files and buffers, each oldest first, read as one. */
 record RegionView(
@@ -24,18 +27,58 @@ record RegionView(
         asked.minNanos() >= retainFromNanos
             ? asked
             : new Selection(asked.matchers(), retainFromNanos, asked.maxNanos(), asked.need());
+    return MergingCursor.open(sources(selection, guard), selection, guard);
+  }
+
+  /** With no matchers, names come from the indexes, and time is judged a file at a time. */
+  @Override
+  public void labelNames(Selection selection, ScanGuard guard, Consumer<String> names) {
+    if (!selection.matchers().isEmpty()) {
+      SeriesSnapshot.super.labelNames(selection, guard, names);
+      return;
+    }
+    for (Source source : sources(selection, guard)) {
+      guard.check();
+      names.accept(Labels.METRIC_NAME);
+      source.labelNames(names);
+    }
+  }
+
+  @Override
+  public void labelValues(
+      String name, Selection selection, ScanGuard guard, Consumer<String> values) {
+    if (!selection.matchers().isEmpty()) {
+      SeriesSnapshot.super.labelValues(name, selection, guard, values);
+      return;
+    }
+    for (Source source : sources(selection, guard)) {
+      guard.check();
+      if (name.equals(Labels.METRIC_NAME)) {
+        source.metrics(values);
+      } else {
+        source.labelValues(name.getBytes(StandardCharsets.UTF_8), values);
+      }
+    }
+  }
+
+  /** Those that may have a retained point in the selection's time range, oldest first. */
+  private List<Source> sources(Selection selection, ScanGuard guard) {
+    long from = Math.max(selection.minNanos(), retainFromNanos);
+    long to = selection.maxNanos();
     List<Source> sources = new ArrayList<>();
-    if (selection.minNanos() <= selection.maxNanos()) {
+    if (from <= to) {
       for (FileInfo file : files) {
-        if (file.overlaps(selection.minNanos(), selection.maxNanos())) {
+        if (file.overlaps(from, to)) {
           sources.add(opener.source(file, guard));
         }
       }
       for (BufferSnapshot buffer : buffers) {
-        sources.add(buffer.contents());
+        if (buffer.contents().overlaps(from, to)) {
+          sources.add(buffer.contents());
+        }
       }
     }
-    return MergingCursor.open(sources, selection, guard);
+    return sources;
   }
 
   @Override

@@ -12,7 +12,9 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** What a region must hold, kept the plainest way: a map in which the last put wins. */
 final class Model {
@@ -60,6 +62,28 @@ final class Model {
     var named = read(snapshot, selection.withNeed(Selection.Need.LABELS)).keySet();
     assertThat(named.containsAll(expected.keySet())).as("%s", selection).isTrue();
     assertThat(named).allMatch(labels -> series.containsKey(labels) && matches(selection, labels));
+  }
+
+  /** Checks that the names and values are those of the series, with none from nowhere. */
+  void checkLabels(SeriesSnapshot snapshot, boolean exactly) {
+    Set<String> found = new TreeSet<>();
+    snapshot.labelNames(
+        Selection.of(),
+        ScanGuard.NONE,
+        name ->
+            snapshot.labelValues(
+                name, Selection.of(), ScanGuard.NONE, value -> found.add(name + "=" + value)));
+    Set<String> expected = new TreeSet<>();
+    series.forEach(
+        (labels, points) -> {
+          if (!points.isEmpty()) {
+            labels.forEach((name, value) -> expected.add(name + "=" + value));
+          }
+        });
+    if (!exactly) {
+      found.retainAll(expected);
+    }
+    assertThat(found).isEqualTo(expected);
   }
 
   private static boolean matches(Selection selection, Labels labels) {

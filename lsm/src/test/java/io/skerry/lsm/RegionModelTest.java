@@ -63,10 +63,12 @@ final class RegionModelTest {
     earlyModel.check(early, Selection.of());
     earlyModel.check(early, writes.selection());
     model.check(view(), Selection.of());
+    model.checkLabels(view(), retainFromNanos == Long.MIN_VALUE);
     freeze();
     flush();
     compact(new Compaction(files, retainFromNanos));
     model.check(view(), Selection.of());
+    model.checkLabels(view(), true);
     for (int query = 0; query < 5; query++) {
       model.check(view(), writes.selection());
     }

@@ -4,9 +4,13 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
+import io.skerry.series.ByteKeyTable;
+import io.skerry.series.LabelKeys;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A {@link RowTable} at one moment. The arrays are shared with the writer, and the counts and the
@@ -62,11 +66,48 @@ public final class BufferContents implements Source {
     this.maxNanos = maxNanos;
   }
 
+  /** Whether some row may be in an inclusive range. */
+  public boolean overlaps(long fromNanos, long toNanos) {
+    return rowCount > 0 && maxNanos >= fromNanos && minNanos <= toNanos;
+  }
+
   @Override
   public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
-    return rowCount == 0 || maxNanos < selection.minNanos() || minNanos > selection.maxNanos()
-        ? Optional.empty()
-        : BufferScan.open(this, selection, guard);
+    return BufferScan.open(this, selection, guard);
+  }
+
+  @Override
+  public void metrics(Consumer<String> names) {
+    Arrays.stream(metricsOfSchema, 0, schemaCount).flatMap(Arrays::stream).forEach(names);
+  }
+
+  @Override
+  public void labelNames(Consumer<String> names) {
+    ByteKeyTable seen = new ByteKeyTable();
+    for (int key = 0; key < keyCount; key++) {
+      int end = keyStart(key) + keyLength(key);
+      for (int label = keyStart(key); label < end; label = LabelKeys.labelEnd(keyBytes, label)) {
+        reportIfNew(LabelKeys.spanAt(keyBytes, label), seen, names);
+      }
+    }
+  }
+
+  @Override
+  public void labelValues(byte[] name, Consumer<String> values) {
+    ByteKeyTable seen = new ByteKeyTable();
+    for (int key = 0; key < keyCount; key++) {
+      long value = LabelKeys.find(keyBytes, keyStart(key), keyLength(key), name);
+      if (value != LabelKeys.ABSENT) {
+        reportIfNew(value, seen, values);
+      }
+    }
+  }
+
+  private void reportIfNew(long span, ByteKeyTable seen, Consumer<String> to) {
+    int known = seen.size();
+    if (seen.intern(keyBytes, LabelKeys.start(span), LabelKeys.end(span)) == known) {
+      to.accept(LabelKeys.text(keyBytes, span));
+    }
   }
 
   /** Sorts and codes the rows. */

@@ -157,10 +157,8 @@ final class BufferFlush {
 
   /** Reads the value at an address into the column, and returns the address of the next. */
   private int readValue(int address, int index) {
-    byte[] page = pages[RowLog.page(address)];
-    values.reset(page, RowLog.offset(address));
-    column.setValue(index, values, page);
-    return RowLog.address(RowLog.page(address), values.position());
+    int offset = RowLog.offset(address);
+    return address - offset + column.setValue(index, pages[RowLog.page(address)], offset, 0);
   }
 
   /**

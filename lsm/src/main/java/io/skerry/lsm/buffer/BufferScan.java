@@ -3,8 +3,6 @@ package io.skerry.lsm.buffer;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.scan.SourceScan;
-import io.skerry.rows.ValueReader;
-import io.skerry.rows.Values;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -26,17 +24,22 @@ final class BufferScan implements SourceScan {
   /** A member is a key number, a stream, a field, and the series' next member. */
   private static final int MEMBER_STRIDE = 4;
 
+  private static final int STREAM = 1;
+  private static final int FIELD = 2;
+  private static final int NEXT = 3;
+
   /** A metric's field in one schema, and that schema's selected (key number, stream) pairs. */
   private record Field(int index, IntList streams) {}
 
   private final BufferContents contents;
   private final long minNanos;
   private final long maxNanos;
+  private final boolean labelsOnly;
   private final IntList keys;
   private final Map<String, List<Field>> fieldsOfMetric = new HashMap<>();
   private final IntList members = new IntList();
   private final int[] firstMemberOfKey;
-  private final ValueReader values = new ValueReader();
+  private final int[] heads = new int[Streams.CHAINS];
 
   /** The rows to read: an address in the high half and a field in the low. */
   private long[] found = new long[8];
@@ -57,6 +60,7 @@ final class BufferScan implements SourceScan {
     this.minNanos = selection.minNanos();
     this.maxNanos = selection.maxNanos();
     this.keys = keys;
+    labelsOnly = selection.need() == Selection.Need.LABELS;
     firstMemberOfKey = new int[keys.size()];
     Arrays.fill(firstMemberOfKey, NO_MEMBER);
     IntList unselected = new IntList();
@@ -69,14 +73,25 @@ final class BufferScan implements SourceScan {
           IntList streams = new IntList();
           streamsOfSchema[schema] = selectFields(schema, selection, streams) ? streams : unselected;
         }
-        if (streamsOfSchema[schema] != unselected
-            && Streams.maxNanos(contents.records, stream) >= minNanos
-            && Streams.minNanos(contents.records, stream) <= maxNanos) {
+        if (streamsOfSchema[schema] != unselected && mayOverlap(stream)) {
           streamsOfSchema[schema].add(number);
           streamsOfSchema[schema].add(stream);
         }
       }
     }
+  }
+
+  /**
+   * A scan for labels reads no points, so it must look now at a stream that runs past the range.
+   */
+  private boolean mayOverlap(int stream) {
+    long latest = Streams.maxNanos(contents.records, stream);
+    if (labelsOnly && latest > maxNanos) {
+      foundCount = 0;
+      walk(stream, 0, true);
+      return foundCount > 0;
+    }
+    return latest >= minNanos;
   }
 
   private boolean selectFields(int schema, Selection selection, IntList streams) {
@@ -127,8 +142,8 @@ final class BufferScan implements SourceScan {
       int number = members.get(member);
       if (firstMemberOfKey[number] == member) {
         firstMemberOfKey[number] = NO_MEMBER;
-        boolean alone = members.get(member + 3) == NO_MEMBER;
-        long latest = Streams.maxNanos(contents.records, members.get(member + 1));
+        boolean alone = members.get(member + NEXT) == NO_MEMBER;
+        long latest = Streams.maxNanos(contents.records, members.get(member + STREAM));
         sink.accept(number, member, alone ? latest : Long.MAX_VALUE);
       }
     }
@@ -141,9 +156,9 @@ final class BufferScan implements SourceScan {
 
   private void read(int firstMember, boolean latestOnly, Column into) {
     foundCount = 0;
-    boolean alone = members.get(firstMember + 3) == NO_MEMBER;
-    for (int member = firstMember; member != NO_MEMBER; member = members.get(member + 3)) {
-      walk(members.get(member + 1), members.get(member + 2), latestOnly && alone);
+    boolean alone = members.get(firstMember + NEXT) == NO_MEMBER;
+    for (int member = firstMember; member != NO_MEMBER; member = members.get(member + NEXT)) {
+      walk(members.get(member + STREAM), members.get(member + FIELD), latestOnly && alone);
     }
     if (!alone) {
       Arrays.sort(found, 0, foundCount);
@@ -155,8 +170,7 @@ final class BufferScan implements SourceScan {
       int address = (int) (row >>> Integer.SIZE);
       byte[] page = pages[RowLog.page(address)];
       into.times()[first + index] = RowLog.timestamp(page, RowLog.offset(address));
-      seekField(page, RowLog.offset(address), (int) row);
-      into.setValue(first + index, values, page);
+      into.setValue(first + index, page, RowLog.offset(address) + RowLog.HEADER_BYTES, (int) row);
     }
   }
 
@@ -167,36 +181,39 @@ final class BufferScan implements SourceScan {
 
   /** Notes a stream's rows in the time range, newest write first. */
   private void walk(int stream, int field, boolean latestOnly) {
-    int address = Streams.head(contents.records, stream);
+    findHeads(stream);
     byte[][] pages = contents.rows.pages();
-    while (address != RowLog.NO_ROW) {
+    for (int step = 0; heads[step % Streams.CHAINS] != RowLog.NO_ROW; step++) {
+      int address = heads[step % Streams.CHAINS];
       byte[] page = pages[RowLog.page(address)];
       int offset = RowLog.offset(address);
+      heads[step % Streams.CHAINS] = RowLog.previous(page, offset);
       long nanos = RowLog.timestamp(page, offset);
-      if (nanos < minNanos) {
-        if (RowLog.isPeak(page, offset)) {
-          return;
-        }
-      } else if (nanos <= maxNanos && address < contents.rowLimit) {
+      if (nanos >= minNanos && nanos <= maxNanos) {
         if (foundCount == found.length) {
           found = Arrays.copyOf(found, 2 * foundCount);
         }
         found[foundCount++] = (long) address << Integer.SIZE | field;
-        if (latestOnly && RowLog.isPeak(page, offset)) {
-          seekField(page, offset, field);
-          if (values.next() != Values.STRING) {
-            return;
-          }
-        }
       }
-      address = RowLog.previous(page, offset);
+      if ((nanos < minNanos || (latestOnly && nanos <= maxNanos)) && RowLog.isPeak(page, offset)) {
+        return;
+      }
     }
   }
 
-  private void seekField(byte[] page, int offset, int field) {
-    values.reset(page, offset + RowLog.HEADER_BYTES);
-    for (int skipped = 0; skipped < field; skipped++) {
-      values.next();
+  /** Finds each chain's newest row in the snapshot, and sorts them newest first. */
+  private void findHeads(int stream) {
+    for (int chain = 0; chain < Streams.CHAINS; chain++) {
+      int address = Streams.head(contents.records, stream, chain);
+      while (address >= contents.rowLimit) {
+        byte[] page = contents.rows.pages()[RowLog.page(address)];
+        address = RowLog.previous(page, RowLog.offset(address));
+      }
+      int place = chain;
+      for (; place > 0 && heads[place - 1] < address; place--) {
+        heads[place] = heads[place - 1];
+      }
+      heads[place] = address;
     }
   }
 }

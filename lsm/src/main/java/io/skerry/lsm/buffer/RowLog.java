@@ -12,13 +12,13 @@ import java.util.Arrays;
  * row = link:u32 (stream + 1):u23 valuesLength:u9 timestamp:i64 values
  * </pre>
  *
- * <p>The link is the address of the stream's previous row. Its top bit marks a <em>peak</em>: a row
- * that is no older than any before it in its stream, so a walk back in search of later rows can
- * stop there.
+ * <p>The link is the address of the previous row in its {@link Streams chain}. Its top bit marks a
+ * <em>peak</em>: a row that is no older than any before it in its stream, so a walk back in search
+ * of later rows can stop there.
  */
 final class RowLog {
-  /** The link of a stream's first row. Above every address. */
-  static final int NO_ROW = Integer.MAX_VALUE;
+  /** Ends a chain. Below every address, since pages are numbered from 1. */
+  static final int NO_ROW = 0;
 
   static final int HEADER_BYTES = 16;
 
@@ -37,13 +37,14 @@ final class RowLog {
 
   private volatile byte[][] pages = new byte[4][];
   private byte[] current = new byte[0];
-  private int pageCount;
+  private int pageCount = 1;
   private int used;
   private long allocatedBytes;
 
   /** Appends a row and returns its address. */
   int append(
       int stream, int previous, boolean peak, long nanos, byte[] source, int values, int length) {
+    // The slack lets any value be read with one 8-byte load.
     if (current.length - used < HEADER_BYTES + length + Long.BYTES) {
       addPage(HEADER_BYTES + length + Long.BYTES);
     }
@@ -70,7 +71,7 @@ final class RowLog {
 
   /** The address above all rows so far and at or below all later ones. */
   int limit() {
-    return pageCount == 0 ? 0 : address(pageCount - 1, used);
+    return address(pageCount - 1, used);
   }
 
   long heapBytes() {

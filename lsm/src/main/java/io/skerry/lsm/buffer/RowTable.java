@@ -22,6 +22,7 @@ final class RowTable {
 
   private static final int STRING_OVERHEAD_BYTES = 48;
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int STREAM_MASK = RowLog.STREAMS_MAX;
 
   private final RowLog rows = new RowLog();
   private final ByteKeyTable keys = new ByteKeyTable();
@@ -33,8 +34,8 @@ final class RowTable {
   private String[][] metricsOfSchema = new String[2][];
   private long metricBytes;
 
-  /** Open addressing: a hash in the high half, the stream plus one in the low, zero when free. */
-  private long[] slots = new long[8];
+  /** Open addressing: the top bits of a hash above the stream plus one, or zero when free. */
+  private int[] slots = new int[8];
 
   private long[] records = new long[2 * Streams.STRIDE];
   private int streamCount;
@@ -52,7 +53,8 @@ final class RowTable {
         + lastStreamOfKey.heapBytes()
         + nextStreamOfKey.heapBytes()
         + labels.heapBytes()
-        + (long) Long.BYTES * (slots.length + records.length);
+        + (long) Integer.BYTES * slots.length
+        + (long) Long.BYTES * records.length;
   }
 
   /** What the table holds now, for any thread to read while rows keep coming. */
@@ -99,29 +101,35 @@ final class RowTable {
    */
   int warm(int[] hashes, int count, int[] scratch) {
     int mask = slots.length - 1;
-    for (int row = 0; row < count; row++) {
-      scratch[row] = (int) slots[hashes[row] & mask];
-    }
-    for (int row = 0; row < count; row++) {
-      int index = hashes[row] & mask;
-      while (slots[index] != 0 && (int) (slots[index] >>> Integer.SIZE) != hashes[row]) {
-        index = (index + 1) & mask;
-      }
-      scratch[row] = (int) slots[index];
-    }
     int sum = 0;
     for (int row = 0; row < count; row++) {
-      int stream = Math.max(0, scratch[row] - 1);
-      scratch[row] = stream;
-      sum += Streams.schema(records, stream) + (int) Streams.maxNanos(records, stream);
+      sum += slots[hashes[row] & mask];
+    }
+    for (int row = 0; row < count; row++) {
+      scratch[row] = Math.max(0, (slots[probe(hashes[row], hashes[row])] & STREAM_MASK) - 1);
+    }
+    for (int row = 0; row < count; row++) {
+      sum += Streams.touch(records, scratch[row]);
     }
     byte[] arena = keys.arena();
+
     for (int row = 0; row < count; row++) {
       int start = Streams.keyStart(records, scratch[row]);
       int end = start + Streams.keyLength(records, scratch[row]);
+
       sum += arena[Math.min(start, arena.length - 1)] + arena[Math.max(0, end - 1)];
     }
     return sum;
+  }
+
+  /** The first slot from {@code start} on that is free or has the top bits of this hash. */
+  private int probe(int hash, int start) {
+    int mask = slots.length - 1;
+    int index = start & mask;
+    while (slots[index] != 0 && ((slots[index] ^ hash) & ~STREAM_MASK) != 0) {
+      index = (index + 1) & mask;
+    }
+    return index;
   }
 
   /**
@@ -131,15 +139,15 @@ final class RowTable {
   int warmIndex(int loadBytes) {
     int keyBytes = keys.start(keys.size());
     int recordLongs = streamCount * Streams.STRIDE;
-    if (keyBytes + (long) Long.BYTES * (slots.length + recordLongs) > 8L * loadBytes) {
+    if (keyBytes + 4L * slots.length + 8L * recordLongs > 8L * loadBytes) {
       return 0;
     }
     int sum = 0;
     for (int index = 0; index < recordLongs; index += CACHE_LINE_BYTES / Long.BYTES) {
       sum += (int) records[index];
     }
-    for (int index = 0; index < slots.length; index += CACHE_LINE_BYTES / Long.BYTES) {
-      sum += (int) slots[index];
+    for (int index = 0; index < slots.length; index += CACHE_LINE_BYTES / Integer.BYTES) {
+      sum += slots[index];
     }
     byte[] arena = keys.arena();
     for (int index = 0; index < keyBytes; index += CACHE_LINE_BYTES) {
@@ -154,7 +162,7 @@ final class RowTable {
     int address =
         rows.append(
             stream,
-            Streams.head(records, stream),
+            Streams.head(records, stream, Streams.turn(records, stream)),
             nanos >= Streams.maxNanos(records, stream),
             nanos,
             source,
@@ -167,35 +175,32 @@ final class RowTable {
   }
 
   private int stream(byte[] source, int key, int keyLength, int schema, int hash) {
-    int mask = slots.length - 1;
-    int index = hash & mask;
-    for (long slot = slots[index]; slot != 0; slot = slots[index]) {
-      int stream = (int) slot - 1;
-      if ((int) (slot >>> Integer.SIZE) == hash && Streams.schema(records, stream) == schema) {
-        int start = Streams.keyStart(records, stream);
-        int end = start + Streams.keyLength(records, stream);
-        if (Arrays.equals(keys.arena(), start, end, source, key, key + keyLength)) {
-          return stream;
-        }
+    int index = probe(hash, hash);
+    for (; slots[index] != 0; index = probe(hash, index + 1)) {
+      int stream = (slots[index] & STREAM_MASK) - 1;
+      int start = Streams.keyStart(records, stream);
+      int end = start + Streams.keyLength(records, stream);
+      if (Streams.schema(records, stream) == schema
+          && Arrays.equals(keys.arena(), start, end, source, key, key + keyLength)) {
+        return stream;
       }
-      index = (index + 1) & mask;
     }
-    int stream = addStream(source, key, keyLength, schema);
-    slots[index] = (long) hash << Integer.SIZE | streamCount;
+    int stream = addStream(source, key, keyLength, schema, hash);
+    slots[index] = (hash & ~STREAM_MASK) | streamCount;
     if (2 * streamCount > slots.length) {
       growSlots();
     }
     return stream;
   }
 
-  private int addStream(byte[] source, int keyOffset, int keyLength, int schema) {
-    Invariant.check(streamCount < RowLog.STREAMS_MAX, "a full write buffer takes no more series");
+  private int addStream(byte[] source, int keyOffset, int keyLength, int schema, int hash) {
+    Invariant.check(streamCount < STREAM_MASK, "a full write buffer takes no more series");
     int stream = streamCount++;
     if (stream * Streams.STRIDE == records.length) {
       records = Arrays.copyOf(records, 2 * records.length);
     }
     int key = keys.intern(source, keyOffset, keyOffset + keyLength);
-    Streams.initialize(records, stream, keys.start(key), keyLength, schema);
+    Streams.initialize(records, stream, keys.start(key), keyLength, schema, hash);
     nextStreamOfKey.add(NO_STREAM);
     if (key == firstStreamOfKey.size()) {
       firstStreamOfKey.add(stream);
@@ -208,17 +213,15 @@ final class RowTable {
   }
 
   private void growSlots() {
-    long[] old = slots;
-    slots = new long[2 * old.length];
+    slots = new int[2 * slots.length];
     int mask = slots.length - 1;
-    for (long slot : old) {
-      if (slot != 0) {
-        int index = (int) (slot >>> Integer.SIZE) & mask;
-        while (slots[index] != 0) {
-          index = (index + 1) & mask;
-        }
-        slots[index] = slot;
+    for (int stream = 0; stream < streamCount; stream++) {
+      int hash = Streams.hash(records, stream);
+      int index = hash & mask;
+      while (slots[index] != 0) {
+        index = (index + 1) & mask;
       }
+      slots[index] = (hash & ~STREAM_MASK) | (stream + 1);
     }
   }
 }

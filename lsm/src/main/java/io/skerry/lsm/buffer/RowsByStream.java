@@ -15,7 +15,7 @@ record RowsByStream(int[] addresses, int[] starts) {
     int[] starts = new int[contents.streamCount + 2];
     byte[][] pages = contents.rows.pages();
     int row = 0;
-    for (int pageNumber = 0; row < arrivals.length; pageNumber++) {
+    for (int pageNumber = 1; row < arrivals.length; pageNumber++) {
       byte[] page = pages[pageNumber];
       int offset = 0;
       while (row < arrivals.length) {

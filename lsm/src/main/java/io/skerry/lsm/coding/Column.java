@@ -74,8 +74,17 @@ public final class Column {
     return first;
   }
 
-  /** Sets a point's value to the next one of a reader over {@code source}. */
-  public void setValue(int index, ValueReader reader, byte[] source) {
+  /**
+   * Sets a point's value from a row, whose values start at {@code offset}. Returns the offset of
+   * the value after it.
+   */
+  public int setValue(int index, byte[] source, int offset, int field) {
+    // The compiler keeps a reader this short-lived in registers.
+    ValueReader reader = new ValueReader();
+    reader.reset(source, offset);
+    for (int skipped = 0; skipped < field; skipped++) {
+      reader.next();
+    }
     int tag = reader.next();
     long number = reader.number();
     if (tag == Values.STRING) {
@@ -83,6 +92,7 @@ public final class Column {
     }
     tags[index] = (byte) tag;
     numbers[index] = number;
+    return reader.position();
   }
 
   /** Appends one of another column's points. */

@@ -8,6 +8,7 @@ final class ChunkCursor {
   /** The key once there are no more chunks. Above every key. */
   static final int END = Integer.MAX_VALUE;
 
+  private final FileIndex index;
   private final TimeRuns runs;
   private final Blocks blocks;
   private final PageReader pages;
@@ -21,8 +22,9 @@ final class ChunkCursor {
   private long valueBits;
 
   /** Starts before the first chunk. The page reader must serve nothing else meanwhile. */
-  ChunkCursor(TimeRuns runs, Blocks blocks, PageReader pages) {
-    this.runs = runs;
+  ChunkCursor(FileIndex index, Blocks blocks, PageReader pages) {
+    this.index = index;
+    this.runs = index.runs();
     this.blocks = blocks;
     this.pages = pages;
   }
@@ -53,6 +55,7 @@ final class ChunkCursor {
     run += (int) headers.readSigned();
     valuesBit += valueBits;
     valueBits += headers.readSigned();
+    index.checkChunk(key, run);
   }
 
   /**

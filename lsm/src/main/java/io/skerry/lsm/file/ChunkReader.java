@@ -5,12 +5,14 @@ import io.skerry.lsm.coding.ValueDecoder;
 
 /** One thread's access to a file's chunks. */
 final class ChunkReader {
+  private final FileIndex index;
   private final TimeRuns runs;
   private final PageReader headerPages;
   private final PageReader timePages;
   private final PageReader valuePages;
 
   ChunkReader(FileIndex index, PageSource pages) {
+    this.index = index;
     runs = index.runs();
     headerPages = new PageReader(index, pages);
     timePages = new PageReader(index, pages);
@@ -19,7 +21,7 @@ final class ChunkReader {
 
   /** A new cursor, which ends the use of the previous one. */
   ChunkCursor cursor(Blocks blocks) {
-    return new ChunkCursor(runs, blocks, headerPages);
+    return new ChunkCursor(index, blocks, headerPages);
   }
 
   /** Appends those of a chunk's points that are in an inclusive range. */

@@ -3,6 +3,7 @@ package io.skerry.lsm.file;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** A file's decoded index: all that a reader needs to find any chunk. Immutable. */
 public final class FileIndex {
@@ -20,14 +22,17 @@ public final class FileIndex {
   private final Map<String, Blocks> metrics = new LinkedHashMap<>();
   private final long heapBytes;
 
-  /** Throws {@link MalformedException} unless the bytes are the index with this checksum. */
-  public static FileIndex decode(Slice bytes, int expectedChecksum) {
+  /**
+   * Throws {@link MalformedException} unless the bytes are the index with this checksum, of a file
+   * whose pages end at {@code indexOffset}.
+   */
+  public static FileIndex decode(Slice bytes, int expectedChecksum, int indexOffset) {
     StoredIndex stored = StoredIndex.FORMAT.decode(bytes);
     if (checksumOf(bytes) != expectedChecksum) {
       throw new MalformedException("it is not the file that the manifest describes");
     }
     try {
-      return new FileIndex(stored);
+      return new FileIndex(stored, indexOffset);
     } catch (IndexOutOfBoundsException | ArithmeticException e) {
       throw new MalformedException("its index contradicts itself: " + e.getMessage());
     }
@@ -38,7 +43,7 @@ public final class FileIndex {
     return Bytes.getInt(index.array(), index.end() - Integer.BYTES);
   }
 
-  private FileIndex(StoredIndex stored) {
+  private FileIndex(StoredIndex stored, int indexOffset) {
     pageChecksums = stored.pageChecksums();
     pageOffsets = new int[stored.pageLengths().length + 1];
     pageOffsets[0] = StoredIndex.FIRST_PAGE_OFFSET;
@@ -54,11 +59,16 @@ public final class FileIndex {
     long bytes = 512 + 12L * pageOffsets.length + keys.heapBytes() + runs.heapBytes();
     for (StoredIndex.Metric metric : stored.metrics()) {
       Blocks blocks = new Blocks(metric.blocks(), offset);
+      for (int block = 0; block < blocks.count(); block++) {
+        checkChunk(blocks.firstKey(block), blocks.firstRun(block));
+      }
       metrics.put(metric.name(), blocks);
       offset = blocks.endOffset();
       bytes += 96 + metric.name().length() + blocks.heapBytes();
     }
-    if (offset != pageOffsets[pageCount()] || pageChecksums.length != pageCount()) {
+    if (offset != indexOffset
+        || offset != pageOffsets[pageCount()]
+        || pageChecksums.length != pageCount()) {
       throw new MalformedException("the blocks do not fill the pages");
     }
     heapBytes = bytes;
@@ -88,9 +98,35 @@ public final class FileIndex {
     return bytes;
   }
 
-  /** Starts this file's share of a scan. Empty means that nothing here can match. */
-  public Optional<SourceScan> scan(PageSource pages, Selection selection, ScanGuard guard) {
-    return FileScan.open(this, pages, selection, guard);
+  /** The file as scans see it. */
+  public Source source(PageSource pages) {
+    return new Source() {
+      @Override
+      public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
+        return FileScan.open(FileIndex.this, pages, selection, guard);
+      }
+
+      @Override
+      public void metrics(Consumer<String> names) {
+        metrics.keySet().forEach(names);
+      }
+
+      @Override
+      public void labelNames(Consumer<String> names) {
+        keys.names(names);
+      }
+
+      @Override
+      public void labelValues(byte[] name, Consumer<String> values) {
+        keys.values(name, values);
+      }
+    };
+  }
+
+  void checkChunk(int key, int run) {
+    if (key < 0 || key >= keys.keyCount() || run < 0 || run >= runs.size()) {
+      throw new MalformedException("a chunk has no key or no times");
+    }
   }
 
   int pageAt(long offset) {

@@ -18,6 +18,8 @@ final class FileScan implements SourceScan {
   /** Files are under 2 GiB. */
   private static final int POSITION_BITS = 34;
 
+  private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
+
   private final FileIndex index;
   private final Selection selection;
   private final int[] keys;
@@ -88,7 +90,7 @@ final class FileScan implements SourceScan {
       int key = keys[number];
       cursor.seek(key, selection.minNanos());
       while (cursor.key() == key && runs.minNanos(cursor.run()) <= selection.maxNanos()) {
-        long handle = (long) cursor.run() << POSITION_BITS | cursor.valuesBit();
+        long handle = (long) cursor.run() << POSITION_BITS | (cursor.valuesBit() & POSITION_MASK);
         sink.accept(number, handle, runs.maxNanos(cursor.run()));
         cursor.nextUpTo(key);
       }
@@ -103,7 +105,7 @@ final class FileScan implements SourceScan {
   @Override
   public void read(long handle, Column into) {
     int run = (int) (handle >>> POSITION_BITS);
-    long valuesBit = handle & ((1L << POSITION_BITS) - 1);
+    long valuesBit = handle & POSITION_MASK;
     chunks.read(run, valuesBit, selection.minNanos(), selection.maxNanos(), into);
   }
 }

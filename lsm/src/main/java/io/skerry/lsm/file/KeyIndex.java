@@ -8,6 +8,7 @@ import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.Rows;
 import io.skerry.series.LabelKeys;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * A file's keys and its label index. A <em>term</em> is one label as it stands in a key: name and
@@ -132,6 +133,22 @@ final class KeyIndex {
       }
     }
     return -1;
+  }
+
+  void names(Consumer<String> names) {
+    for (int name = 0; name + 1 < nameStarts.length; name++) {
+      names.accept(
+          LabelKeys.text(termBytes, LabelKeys.spanAt(termBytes, termStarts[nameStarts[name]])));
+    }
+  }
+
+  void values(byte[] name, Consumer<String> values) {
+    int number = name(name);
+    if (number >= 0) {
+      for (int term = nameStarts[number]; term < nameStarts[number + 1]; term++) {
+        values.accept(LabelKeys.text(termBytes, value(term)));
+      }
+    }
   }
 
   /** The first term of a name. The next name's first term is the end of them. */

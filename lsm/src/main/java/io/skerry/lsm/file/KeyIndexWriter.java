@@ -32,8 +32,7 @@ final class KeyIndexWriter {
     for (int rank = 0; rank < keys.length; rank++) {
       Slice key = keys[order[rank]];
       for (int start = key.offset(), end; start < key.end(); start = end) {
-        int nameEnd = LabelKeys.end(LabelKeys.spanAt(key.array(), start));
-        end = LabelKeys.end(LabelKeys.spanAt(key.array(), nameEnd));
+        end = LabelKeys.labelEnd(key.array(), start);
         termsOfKeys.add(terms.intern(key.array(), start, end));
         termCounts[rank]++;
       }

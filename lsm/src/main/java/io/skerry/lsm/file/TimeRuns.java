@@ -41,6 +41,10 @@ final class TimeRuns {
     bodyBytes = offset - firstBodyOffset;
   }
 
+  int size() {
+    return records.length / STRIDE;
+  }
+
   int bodyBytes() {
     return bodyBytes;
   }

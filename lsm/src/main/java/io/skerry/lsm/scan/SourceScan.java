@@ -26,7 +26,7 @@ public interface SourceScan {
   /** Appends a piece's points in the time range, so that of equal times the last write is last. */
   void read(long handle, Column into);
 
-  /** Like {@link #read}, but may leave out any point older than a number that it does append. */
+  /** Like {@link #read}, but may leave out any point but the latest. */
   default void readLatest(long handle, Column into) {
     read(handle, into);
   }

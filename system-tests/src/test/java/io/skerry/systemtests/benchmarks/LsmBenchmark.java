@@ -221,9 +221,12 @@ public final class LsmBenchmark implements Callable<Integer> {
     flush.bytes += region.files.getLast().bytes();
     apply.bytes += frozen.memoryBytes();
     start = cpuNanos();
-    Optional<Compaction> plan;
-    while ((plan = CompactionPlanner.plan(region.files, Long.MIN_VALUE, LsmSettings.defaults()))
-        .isPresent()) {
+    while (true) {
+      Optional<Compaction> plan =
+          CompactionPlanner.plan(region.files, Long.MIN_VALUE, LsmSettings.defaults());
+      if (plan.isEmpty()) {
+        break;
+      }
       Optional<FileInfo> merged = store.compact(plan.get(), "files/" + nextName++);
       region.files = new ArrayList<>(plan.get().applyTo(region.files, merged));
       compact.bytes += merged.orElseThrow().bytes();

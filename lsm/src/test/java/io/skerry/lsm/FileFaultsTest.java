@@ -1,0 +1,153 @@
+package io.skerry.lsm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** A bad file fails the read, a bad cache costs only time, and the caches keep their bounds. */
+final class FileFaultsTest {
+  private static final LsmSettings UNCACHED =
+      LsmSettings.defaults().withMemoryCacheBytes(0).withDiskCacheBytes(0);
+  private static final LsmSettings DISK_ONLY = LsmSettings.defaults().withMemoryCacheBytes(0);
+
+  private final Fixtures fixtures = new Fixtures();
+  private final Random random = new Random(1);
+
+  @Test
+  void anyFlippedByteFailsReadsAndCompactionAndNamesTheFile() throws IOException {
+    FileStore store = fixtures.start(UNCACHED);
+    List<FileInfo> files = List.of(write(store, "r/1", 3, 10));
+    byte[] content = fixtures.objects.get("r/1");
+    // Readers take the index's place from the manifest, and skip the leading copy of it.
+    for (int offset = Integer.BYTES; offset < content.length; offset++) {
+      content[offset] ^= 0x10;
+      assertThatThrownBy(() -> readAll(store, files))
+          .isInstanceOf(MalformedException.class)
+          .hasMessageContaining("r/1 is damaged");
+      assertThatThrownBy(() -> store.compact(new Compaction(files, Long.MIN_VALUE), "r/2"))
+          .isInstanceOf(MalformedException.class);
+      content[offset] ^= 0x10;
+    }
+    assertThat(readAll(store, files)).hasSize(3);
+    assertThat(fixtures.objects).containsOnlyKeys("r/1");
+  }
+
+  @Test
+  void aMissingShortOrSwappedFileFailsTheRead() throws IOException {
+    FileStore store = fixtures.start(UNCACHED);
+    List<FileInfo> files = List.of(store.flush(onePoint(6), "a"));
+    store.flush(onePoint(7), "b");
+    byte[] other = fixtures.objects.get("b");
+    assertThat(other).hasSameSizeAs(fixtures.objects.get("a"));
+    fixtures.objects.put("a", other);
+    assertThatThrownBy(() -> readAll(store, files))
+        .hasMessageContaining("not the file that the manifest describes");
+    fixtures.objects.put("a", Arrays.copyOf(other, other.length - 1));
+    assertThatThrownBy(() -> readAll(store, files)).isInstanceOf(UncheckedIOException.class);
+    fixtures.objects.remove("a");
+    assertThatThrownBy(() -> readAll(store, files)).hasMessageContaining("cannot read file a");
+    assertThatThrownBy(() -> store.compact(new Compaction(files, 0), "c"))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aScanWhoseFileIsDeletedUnderItFailsRatherThanEndsEarly() throws IOException {
+    FileStore store = fixtures.start(LsmSettings.defaults());
+    List<FileInfo> files = List.of(write(store, "a", 100, 300));
+    SeriesCursor cursor =
+        store.view(files, List.of(), Long.MIN_VALUE, () -> {}).open(Selection.of(), ScanGuard.NONE);
+    assertThat(cursor.next()).isTrue();
+    fixtures.objects.remove("a");
+    store.forget("a");
+    assertThatThrownBy(
+            () -> {
+              while (cursor.next()) {
+                assertThat(cursor.points().size()).isEqualTo(300);
+              }
+            })
+        .isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void aDamagedWipedOrFullCacheDiskChangesNoAnswer() throws IOException {
+    FileStore store = fixtures.start(DISK_ONLY);
+    List<FileInfo> files = List.of(write(store, "a", 100, 100));
+    var expected = readAll(store, files);
+    assertThat(fetches()).isZero();
+    fixtures.diskFiles.values().forEach(bytes -> bytes[bytes.length / 2]++);
+    assertThat(readAll(store, files)).isEqualTo(expected);
+    assertThat(fetches()).isOne();
+    fixtures.diskFiles.clear();
+    fixtures.diskFull = true;
+    assertThat(readAll(store, files)).isEqualTo(expected);
+    assertThat(fixtures.diskFiles).isEmpty();
+  }
+
+  @Test
+  void cachesStayWithinTheirBoundsAndEmptyWhenFilesAreForgotten() throws IOException {
+    fixtures.diskFiles.put("cache-left-over", new byte[1 << 20]);
+    fixtures.diskFiles.put("lock", new byte[0]);
+    FileStore store =
+        fixtures.start(
+            LsmSettings.defaults().withMemoryCacheBytes(100_000).withDiskCacheBytes(200_000));
+    List<FileInfo> files = new ArrayList<>();
+    for (int number = 0; number < 30; number++) {
+      files.add(write(store, "f" + number, 20, 200));
+      assertThat(readAll(store, files)).hasSize(20);
+      assertThat(fixtures.diskBytes()).isLessThanOrEqualTo(200_000);
+      assertThat(fixtures.metrics.sum("skerry_file_cache_bytes") - fixtures.diskBytes())
+          .isLessThanOrEqualTo(100_000);
+    }
+    files.forEach(file -> store.forget(file.name()));
+    assertThat(fixtures.diskFiles).containsOnlyKeys("lock");
+  }
+
+  @Test
+  void aColdReadOfOneSeriesFetchesTheIndexAndOneSegment() throws IOException {
+    List<FileInfo> files = List.of(write(fixtures.start(UNCACHED), "a", 800, 1000));
+    assertThat(files.getFirst().bytes()).isGreaterThan(6 << 20);
+    var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});
+    assertThat(Model.read(view, Selection.of(Matcher.equal("device", "d300")))).hasSize(1);
+    assertThat(fetches()).isEqualTo(2);
+    assertThat(fixtures.metrics.sum("skerry_file_fetched_bytes_total")).isLessThan(2 << 20);
+  }
+
+  private int fetches() {
+    return (int) fixtures.metrics.sum("skerry_file_fetches_total");
+  }
+
+  private static BufferSnapshot onePoint(long value) {
+    return Fixtures.buffer(new BatchBuilder().point("m", Map.of(), 1, value).build());
+  }
+
+  private FileInfo write(FileStore store, String name, int devices, int points) throws IOException {
+    BatchBuilder batch = new BatchBuilder();
+    for (int device = 0; device < devices; device++) {
+      for (int time = 0; time < points; time++) {
+        batch.point("m", Map.of("device", "d" + device), time, random.nextLong());
+      }
+    }
+    return store.flush(Fixtures.buffer(batch.build()), name);
+  }
+
+  private static Map<Labels, NavigableMap<Long, Object>> readAll(
+      FileStore store, List<FileInfo> files) {
+    return Model.read(store.view(files, List.of(), Long.MIN_VALUE, () -> {}), Selection.of());
+  }
+}

@@ -1,0 +1,149 @@
+package io.skerry.lsm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Keys;
+import io.skerry.rows.Rows;
+import io.skerry.rows.Schema;
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class WriteBufferTest {
+  private static final Schema TEN_FIELDS =
+      Schema.of("m_", IntStream.range(0, 10).mapToObj(field -> "f" + field).toList());
+
+  private final FileStore store = new Fixtures().start(LsmSettings.defaults());
+
+  @Test
+  void anEmptyBufferHoldsNothing() {
+    WriteBuffer buffer = new WriteBuffer();
+    assertThat(buffer.snapshot().isEmpty()).isTrue();
+    assertThat(buffer.memoryBytes()).isZero();
+    buffer.append(rows(0, 1, 0));
+    assertThat(buffer.freeze().isEmpty()).isFalse();
+    assertThat(buffer.memoryBytes()).isBetween(100L, 3000L);
+  }
+
+  /** Each batch writes its number over two old points and to two new ones, of a new series too. */
+  @Test
+  void otherThreadsSeeExactlyTheBatchesBeforeTheirSnapshot() throws Exception {
+    WriteBuffer buffer = new WriteBuffer();
+    List<Future<?>> checks = new ArrayList<>();
+    try (ExecutorService readers = Executors.newFixedThreadPool(3)) {
+      for (long batch = 1; batch <= 3000; batch++) {
+        buffer.append(
+            new BatchBuilder()
+                .point("m", Map.of("site", "a", "k", "first"), 0, batch)
+                .point("m", Map.of("site", "a", "k", "growing"), batch, batch)
+                .point("m", Map.of("site", "a", "k", "new" + batch), 0, batch)
+                .point("m", Map.of("site", "b", "k", "new" + batch), 0, batch)
+                .point("m", Map.of("site", "a", "k", "last"), 0, batch)
+                .build());
+        if (batch % 10 == 0) {
+          BufferSnapshot snapshot = buffer.snapshot();
+          long count = batch;
+          Future<?> check = readers.submit(() -> checkBatches(snapshot, count));
+          checks.add(check);
+          // Keeps the readers just behind, so that they race with the writes that follow.
+          checks.get(Math.max(0, checks.size() - 3)).get();
+        }
+      }
+      for (Future<?> check : checks) {
+        check.get();
+      }
+    }
+  }
+
+  private void checkBatches(BufferSnapshot snapshot, long count) {
+    var view = store.view(List.of(), List.of(snapshot), Long.MIN_VALUE, () -> {});
+    var series = Model.read(view, Selection.of(Matcher.equal("site", "a")));
+    assertThat(series).hasSize((int) count + 3);
+    series.forEach(
+        (labels, points) -> {
+          switch (labels.get("k")) {
+            case "first", "last" -> assertThat(points).isEqualTo(Map.of(0L, count));
+            case "growing" -> assertThat(points.size()).isEqualTo((int) count);
+            default -> assertThat(points.size()).isOne();
+          }
+        });
+  }
+
+  @Test
+  void theCountedMemoryIsWhatTheHeapHolds() {
+    long before = heapInUse();
+    WriteBuffer buffer = new WriteBuffer();
+    for (int first = 0; first < 200_000; first += 100) {
+      buffer.append(rows(first, 100, 0));
+    }
+    var view = store.view(List.of(), List.of(buffer.snapshot()), Long.MIN_VALUE, () -> {});
+    assertThat(Model.read(view, Selection.of(Matcher.equal("device", "d7")))).hasSize(10);
+    buffer.append(rows(0, 1, 1));
+    long held = heapInUse() - before;
+    assertThat((double) buffer.memoryBytes() / held).isBetween(0.9, 1.1);
+    assertThat(buffer.memoryBytes() / 2_000_000).as("bytes a series").isLessThan(30);
+  }
+
+  @Test
+  void appendingAllocatesLittleBeyondWhatItKeeps() {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    Slice batch = rows(0, 5, 0);
+    WriteBuffer buffer = new WriteBuffer();
+    buffer.append(batch);
+    buffer.snapshot().contents();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    for (int round = 0; round < 100_000; round++) {
+      buffer.append(batch);
+    }
+    long garbage = threads.getCurrentThreadAllocatedBytes() - before - buffer.memoryBytes();
+    assertThat(garbage / 500_000).as("bytes a row").isLessThan(8);
+  }
+
+  @Test
+  void theLargestRowsAndKeysComeBack() throws IOException {
+    String text = "x".repeat(Rows.MAX_VALUES_BYTES - 16);
+    Map<String, String> labels = Map.of("k", "v".repeat(Rows.MAX_KEY_BYTES - 4));
+    BatchBuilder batch = new BatchBuilder();
+    for (long time = 0; time < 20; time++) {
+      batch.row(Schema.of("text", "number"), Keys.encode(labels), time, text + time, time);
+    }
+    BufferSnapshot buffer = Fixtures.buffer(batch.build());
+    var buffered = Model.read(store.view(List.of(), List.of(buffer), 0, () -> {}), Selection.of());
+    List<FileInfo> files = List.of(store.flush(buffer, "file"));
+    assertThat(Model.read(store.view(files, List.of(), 0, () -> {}), Selection.of()))
+        .isEqualTo(buffered);
+    assertThat(buffered.values().stream().map(points -> points.get(19L)))
+        .containsExactlyInAnyOrder(text + 19, 19L);
+  }
+
+  private static Slice rows(int firstDevice, int count, long nanos) {
+    BatchBuilder batch = new BatchBuilder();
+    for (int device = firstDevice; device < firstDevice + count; device++) {
+      Slice key =
+          Keys.encode(Map.of("device", "d" + device, "site", "s" + device / 100, "zone", "z1"));
+      batch.row(
+          TEN_FIELDS,
+          key,
+          nanos,
+          IntStream.range(0, 10).mapToObj(field -> 230.5 + field).toArray());
+    }
+    return batch.build();
+  }
+
+  private static long heapInUse() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}

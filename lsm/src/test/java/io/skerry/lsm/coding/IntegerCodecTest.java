@@ -1,0 +1,67 @@
+package io.skerry.lsm.coding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+
+final class IntegerCodecTest {
+  private final Random random = new Random(1);
+  private final IntegerCodec codec = new IntegerCodec();
+
+  @Test
+  void everyShapeAtEveryWidthComesBack() {
+    for (int round = 0; round < 100_000; round++) {
+      long level = anyWidth();
+      long step = anyWidth();
+      int noiseShift = random.nextInt(64);
+      int noisy = 1 << random.nextInt(8);
+      int outliers = 1 << random.nextInt(12);
+      boolean walk = random.nextBoolean();
+      long[] values = new long[1 + random.nextInt(random.nextBoolean() ? 20 : Column.CHUNK_POINTS)];
+      for (int index = 0; index < values.length; index++) {
+        long noise = random.nextInt(noisy) == 0 ? random.nextLong() >> noiseShift : 0;
+        noise += random.nextInt(outliers) == 0 ? anyWidth() : 0;
+        values[index] = level + noise;
+        level += step + (walk ? noise : 0);
+      }
+      roundTrip(values);
+    }
+  }
+
+  @Test
+  void commonShapesTakeCloseToTheirEntropy() {
+    assertThat(bitsEach(_ -> 230)).isLessThan(0.1);
+    assertThat(bitsEach(index -> index < 100 ? 0 : 1)).isLessThan(0.2);
+    assertThat(bitsEach(index -> 1_000_000 + 77L * index + random.nextInt(12))).isLessThan(4.3);
+    assertThat(bitsEach(index -> (index == 9 ? 100 : 2300) + random.nextInt(8))).isLessThan(5);
+    assertThat(bitsEach(index -> 1000L * index + random.nextInt(8) + (index > 50 ? 1 << 30 : 0)))
+        .isLessThan(5.5);
+  }
+
+  private long anyWidth() {
+    return random.nextInt(4) == 0 ? 0 : random.nextLong() >> random.nextInt(64);
+  }
+
+  private double bitsEach(IntToLongFunction shape) {
+    long[] values = new long[Column.CHUNK_POINTS];
+    Arrays.setAll(values, shape);
+    return (double) roundTrip(values) / values.length;
+  }
+
+  private long roundTrip(long[] values) {
+    BitWriter out = new BitWriter();
+    codec.write(values, 0, values.length, out);
+    long bits = out.bitCount();
+    out.writeNumber(12345);
+    BitReader in = new BitReader(Slice.of(out.slice().toArray()));
+    long[] read = new long[values.length];
+    IntegerCodec.read(in, read, 0, read.length);
+    assertThat(read).isEqualTo(values);
+    assertThat(in.readNumber()).isEqualTo(12345);
+    return bits;
+  }
+}
