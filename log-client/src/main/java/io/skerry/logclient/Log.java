@@ -35,6 +35,9 @@ public interface Log {
   /** Whether the topic is close to full or has stopped answering, so new writes should wait. */
   boolean congested(int topic);
 
+  /** Whether no log node at all has answered for a few seconds, so this process may be cut off. */
+  boolean silent();
+
   /** A call that has not been answered yet. */
   interface Call {
     /** After this the callback does not run. */

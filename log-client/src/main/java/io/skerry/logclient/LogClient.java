@@ -21,6 +21,9 @@ public final class LogClient implements Log {
   private static final Duration TICK = Duration.ofMillis(50);
   private static final int TAIL_WAIT_MILLIS = 2_000;
 
+  /** Longer than a tail waits. Counted in ticks, so that a pause of this process blames nobody. */
+  private static final int TICKS_UNTIL_SILENT = 60;
+
   private final NodeContext context;
   private final Loop loop;
   private final Owner self;
@@ -34,6 +37,7 @@ public final class LogClient implements Log {
   private long lastSendNanos;
   private boolean sendScheduled;
   private boolean ticking;
+  private int unansweredTicks;
 
   public LogClient(NodeContext context) {
     this(context, DEFAULT_PACE);
@@ -159,6 +163,11 @@ public final class LogClient implements Log {
     return link != null && link.congested();
   }
 
+  @Override
+  public boolean silent() {
+    return unansweredTicks >= TICKS_UNTIL_SILENT;
+  }
+
   private TopicLink linkOf(int region) {
     return link(context.cluster().topicOf(region));
   }
@@ -204,11 +213,18 @@ public final class LogClient implements Log {
         keepTicking();
       }
     }
+    if (!ticking) {
+      unansweredTicks = 0;
+    } else if (!silent() && ++unansweredTicks == TICKS_UNTIL_SILENT) {
+      // Callers may cancel all their calls, and only an answer ends the silence.
+      describe(context.cluster().controlRegion(), _ -> {});
+    }
   }
 
   private final class Inbox implements Network.Receiver<LogMessage> {
     @Override
     public void onMessage(Address from, LogMessage message) {
+      unansweredTicks = 0;
       switch (message) {
         case LogMessage.Reply reply -> withLink(reply.topic(), link -> link.onReply(from, reply));
         case LogMessage.Leading(int topic) -> withLink(topic, link -> link.onLeading(from));

@@ -106,6 +106,23 @@ final class LogClientTest {
   }
 
   @Test
+  void aClientThatIsCutOffIsSilentUntilTheLogAnswersAgain() {
+    SimWorld world = new SimWorld(1, SimWorld.spec(2, 1, 3));
+    FakeLog.start(world);
+    Log client = world.addHost(Role.STORAGE, "s1").start(LogClient::new);
+    world.network().isolate("s1");
+    Log.Call call = client.describe(0, _ -> {});
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(client.silent()).isFalse();
+    world.await("silence", Duration.ofSeconds(2), client::silent);
+    call.cancel();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(client.silent()).isTrue();
+    world.network().heal();
+    world.await("an answer", Duration.ofSeconds(1), () -> !client.silent());
+  }
+
+  @Test
   void anEpochNeverGetsASecondWriter() {
     SimWorld world = new SimWorld(1, SimWorld.spec(2, 1, 3));
     FakeLog.start(world);

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,7 +125,17 @@ public final class Chaos {
       }
       case ISOLATION -> cutFor(() -> world.network().isolate(host.id()));
       case ONE_WAY_CUT -> cutFor(() -> cutOneWay(host));
-      case SPLIT -> cutFor(this::split);
+      case SPLIT ->
+          cutFor(() -> split(world.hosts().stream().filter(_ -> world.chance(0.4)).toList()));
+      case SLEEPING_ISLAND -> sleepOnIsland();
+      case LOST_ACKNOWLEDGEMENTS -> {
+        SimHost gateway = world.pick(world.hosts(Role.GATEWAY));
+        cutFor(
+            () ->
+                world
+                    .hosts(Role.STORAGE)
+                    .forEach(storage -> world.network().cut(storage.id(), gateway.id())));
+      }
       case BAD_NETWORK -> {
         SimNetwork.Faults bad =
             new SimNetwork.Faults(
@@ -190,8 +201,25 @@ public final class Chaos {
     }
   }
 
-  private void split() {
-    List<SimHost> side = world.hosts().stream().filter(_ -> world.chance(0.4)).toList();
+  private void sleepOnIsland() {
+    List<SimHost> island =
+        Stream.of(Role.LOG, Role.STORAGE, Role.GATEWAY)
+            .map(role -> world.pick(world.hosts(role)))
+            .toList();
+    split(island);
+    for (SimHost host : island) {
+      cluster.history().disturb(host.id());
+      host.pause();
+    }
+    after(
+        Duration.ofMillis(random.nextInt(1_500, 4_000)),
+        () -> {
+          island.forEach(SimHost::resume);
+          afterOutage(world.network()::heal);
+        });
+  }
+
+  private void split(List<SimHost> side) {
     for (SimHost inside : side) {
       for (SimHost outside : world.hosts()) {
         if (!side.contains(outside)) {

@@ -11,6 +11,13 @@ public enum Fault {
   ISOLATION,
   ONE_WAY_CUT,
   SPLIT,
+  /**
+   * A log node, a storage node and a gateway sleep through a split, and wake still believing each
+   * other.
+   */
+  SLEEPING_ISLAND,
+  /** A gateway hears nothing from storage nodes, so it sends again what is already stored. */
+  LOST_ACKNOWLEDGEMENTS,
   BAD_NETWORK,
   EMPTY_DISK,
   OLD_DISK,
