@@ -65,9 +65,9 @@ final class Replicas implements LogStore.Listener {
   }
 
   @Override
-  public void onBatch() {
+  public void onRelease() {
     for (Replica replica : byTopic.values()) {
-      replica.onBatch();
+      replica.onRelease();
     }
   }
 

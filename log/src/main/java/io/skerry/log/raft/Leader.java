@@ -125,8 +125,8 @@ final class Leader implements Phase {
     others.forEach(id -> followers.computeIfAbsent(id, _ -> new Progress(replica, id, session)));
   }
 
-  /** A group commit begins. */
-  void onBatch() {
+  /** Sends the entries that have been gathered. */
+  void onRelease() {
     released = log.lastIndex();
     for (Progress follower : followers.values()) {
       follower.sendEntries(this);

@@ -27,6 +27,9 @@ final class Progress {
   /** Whether entries wait until the follower is known to hold all that counts as sent. */
   private boolean probing;
 
+  /** Whether entries have left in this tick, which do a heartbeat's work if they are answered. */
+  private boolean streaming;
+
   private int silentTicks;
   private @Nullable Room room;
   private boolean stopping;
@@ -81,8 +84,10 @@ final class Progress {
   }
 
   void tick(Leader leader) {
-    silentTicks++;
-    sendHeartbeat(leader);
+    if (silentTicks++ > 0 || !streaming) {
+      sendHeartbeat(leader);
+    }
+    streaming = false;
   }
 
   /** The follower refuses this if an earlier message was lost, so it needs no timer of its own. */
@@ -97,6 +102,7 @@ final class Progress {
         && sent < log.lastIndex()
         && log.weightBetween(durable, sent) < settings.tailBytes() / 2) {
       send(leader, log.entriesAfter(sent, settings.pageBytes()));
+      streaming = true;
     }
   }
 

@@ -62,16 +62,16 @@ public final class Replica {
     askForFlushes();
   }
 
-  public void onBatch() {
+  public void onRelease() {
     if (phase instanceof Leader leader) {
-      leader.onBatch();
-    }
-    if (flushHorizon < host.store().horizon()) {
-      askForFlushes();
+      leader.onRelease();
     }
   }
 
   public void onDurable() {
+    if (flushHorizon < host.store().horizon()) {
+      askForFlushes();
+    }
     ballot.onDurable();
     phase.onDurable();
   }

@@ -209,7 +209,7 @@ public final class DiskContents implements TopicLog.Recorder {
   }
 
   @Override
-  public long record(JournalRecord record) {
+  public long record(JournalRecord record, boolean proposal) {
     throw new IllegalStateException("nothing is recorded during a load");
   }
 

@@ -26,8 +26,8 @@ public final class LogStore {
 
   /** The store's owner. */
   public interface Listener {
-    /** A group commit begins: the moment to send the same entries to other replicas. */
-    void onBatch();
+    /** The entries that leaders here have gathered are due to be sent to their followers. */
+    void onRelease();
 
     /** More of the journal is durable. */
     void onDurable();
@@ -43,7 +43,8 @@ public final class LogStore {
   private final ImageWriter images;
   private final EntryReader reader;
   private final Trimmer trimmer;
-  private final Pacer pacer;
+  private final Pacer releases;
+  private final Pacer syncs;
   private long freeBytes = Long.MAX_VALUE;
   private long uncommittedBytes;
   private boolean checkingSpace;
@@ -57,7 +58,8 @@ public final class LogStore {
     this.listener = listener;
     topics = contents.topics;
     topics.values().forEach(log -> log.recordTo(recorder));
-    pacer = new Pacer(context.loop(), settings.syncInterval(), this::commitBatch);
+    releases = new Pacer(context.loop(), settings.syncInterval(), this::release);
+    syncs = new Pacer(context.loop(), settings.syncInterval(), this::sync);
     catalog = new Catalog(context, contents);
     StoredFile segment = catalog.nextSegment();
     journal =
@@ -92,7 +94,7 @@ public final class LogStore {
   /** Replaces a log by a later snapshot, whose unflushed entries must all be held already. */
   public void install(TopicLog log, Snapshot snapshot) {
     journal.roll(catalog.nextSegment(), true);
-    log.reset(snapshot, recorder.record(log.standing()));
+    log.reset(snapshot, recorder.record(log.standing(), false));
     images.capture(topics.values());
   }
 
@@ -232,9 +234,18 @@ public final class LogStore {
             });
   }
 
-  private void commitBatch() {
-    listener.onBatch();
+  private void release() {
+    listener.onRelease();
     countUncommitted();
+    requestSync();
+  }
+
+  /** With several topics, other leaders' entries from the same burst are about to arrive. */
+  private void requestSync() {
+    syncs.request(topics.size() > 1);
+  }
+
+  private void sync() {
     if (journal.segment().size >= settings.segmentBytes()) {
       roll(false);
     }
@@ -244,7 +255,7 @@ public final class LogStore {
   private void roll(boolean afterImage) {
     journal.roll(catalog.nextSegment(), afterImage);
     images.capture(topics.values());
-    pacer.request();
+    requestSync();
   }
 
   private void onDurable() {
@@ -260,17 +271,21 @@ public final class LogStore {
 
   private void resumeWriting() {
     if (journal.pendingBytes() > 0) {
-      pacer.request();
+      requestSync();
     }
   }
 
   private final class JournalRecorder implements TopicLog.Recorder {
     @Override
-    public long record(JournalRecord record) {
+    public long record(JournalRecord record, boolean proposal) {
       long before = journal.pendingBytes();
       journal.append(record);
       freeBytes -= journal.pendingBytes() - before;
-      pacer.request();
+      if (proposal) {
+        releases.request(true);
+      } else {
+        requestSync();
+      }
       return journal.nextBatch();
     }
 

@@ -3,11 +3,18 @@ package io.skerry.log.store;
 import io.skerry.base.env.Loop;
 import java.time.Duration;
 
-/** Runs a task when asked: at once after a lull, and otherwise at most once an interval. */
+/**
+ * Runs a task when asked. After a lull it runs at once. Otherwise it keeps an interval between
+ * runs, and lingers a little for the rest of a burst, since a run costs about the same whatever it
+ * holds.
+ */
 final class Pacer {
+  private static final int INTERVALS_PER_LULL = 6;
+
   private final Loop loop;
   private final long intervalNanos;
   private final Runnable task;
+  private final Runnable run = this::run;
   private long lastRunNanos;
   private boolean scheduled;
 
@@ -15,19 +22,22 @@ final class Pacer {
     this.loop = loop;
     this.task = task;
     intervalNanos = interval.toNanos();
-    lastRunNanos = loop.nowNanos() - intervalNanos;
+    lastRunNanos = loop.nowNanos() - INTERVALS_PER_LULL * intervalNanos;
   }
 
-  void request() {
+  /** Asks for a run, saying whether more work is likely to arrive within moments. */
+  void request(boolean moreExpected) {
     if (scheduled) {
       return;
     }
     scheduled = true;
-    long waitNanos = lastRunNanos + intervalNanos - loop.nowNanos();
+    long sinceNanos = loop.nowNanos() - lastRunNanos;
+    boolean linger = moreExpected && sinceNanos < INTERVALS_PER_LULL * intervalNanos;
+    long waitNanos = Math.max(intervalNanos - sinceNanos, linger ? intervalNanos * 3 / 8 : 0);
     if (waitNanos > 0) {
-      loop.after(Duration.ofNanos(waitNanos), this::run);
+      loop.after(Duration.ofNanos(waitNanos), run);
     } else {
-      loop.atTurnEnd(this::run);
+      loop.atTurnEnd(run);
     }
   }
 

@@ -21,8 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class TopicLog {
   /** Where changes are recorded. */
   interface Recorder {
-    /** Adds a record at the end of {@link #segment}, and returns the number of its batch. */
-    long record(JournalRecord record);
+    /**
+     * Adds a record at the end of {@link #segment}, and returns the number of its batch.
+     *
+     * @param proposal whether it is a leader's new entry, which has yet to be sent
+     */
+    long record(JournalRecord record, boolean proposal);
 
     StoredFile segment();
 
@@ -92,7 +96,7 @@ public final class TopicLog {
   public void raiseTerm(long higher) {
     if (higher > term) {
       term = higher;
-      termBatch = recorder.record(new JournalRecord.Standing(topic, term, whole));
+      termBatch = recorder.record(standing(), false);
     }
   }
 
@@ -110,7 +114,7 @@ public final class TopicLog {
   public void markWhole() {
     if (!whole) {
       whole = true;
-      wholeBatch = recorder.record(new JournalRecord.Standing(topic, term, true));
+      wholeBatch = recorder.record(standing(), false);
     }
   }
 
@@ -171,7 +175,7 @@ public final class TopicLog {
 
   /** Adds an entry at the end. */
   public void append(Entry entry) {
-    write(lastIndex() + 1, entry);
+    write(lastIndex() + 1, entry, true);
   }
 
   /** Takes another log's entries after an index at which the two agree, dropping any conflict. */
@@ -180,13 +184,13 @@ public final class TopicLog {
     for (Entry entry : entries) {
       at++;
       if (at > base().index() && (at > lastIndex() || tail.termAt(at) != entry.term())) {
-        write(at, entry);
+        write(at, entry, false);
       }
     }
   }
 
-  private void write(long at, Entry entry) {
-    long batch = recorder.record(new JournalRecord.Logged(topic, at, committed(), entry));
+  private void write(long at, Entry entry, boolean proposal) {
+    long batch = recorder.record(new JournalRecord.Logged(topic, at, committed(), entry), proposal);
     put(at, entry, recorder.segment(), Math.toIntExact(recorder.segment().size), batch);
   }
 
