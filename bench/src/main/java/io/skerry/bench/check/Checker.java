@@ -65,7 +65,6 @@ public final class Checker {
         if (attempt == ATTEMPTS) {
           throw e;
         }
-        System.err.println("reading " + check.selector() + " again: " + e.getMessage());
         Thread.sleep(RETRY_DELAY);
       }
     }

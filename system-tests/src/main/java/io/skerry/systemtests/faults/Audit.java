@@ -23,20 +23,22 @@ import java.util.stream.Collectors;
  * cluster flush, trim and compact. Neither retries, so that every refusal can be checked.
  */
 final class Audit {
+  private final Archive archive;
   private final Bench bench;
   private final Future<Report> load;
   private final Recorder recorder;
 
-  Audit(List<URI> urls, String loadOptions, long seed) throws IOException {
-    String options =
-        "--url %s --seed %d --duration 24h --no-retry --no-flush %s"
-            .formatted(
-                urls.stream().map(URI::toString).collect(Collectors.joining(",")),
-                seed,
-                loadOptions);
-    this.bench = Bench.of(options.split("\\s+", -1));
+  Audit(List<URI> urls, String loadOptions, long seed) throws IOException, InterruptedException {
+    String gateways = urls.stream().map(URI::toString).collect(Collectors.joining(","));
+    String options = "--url " + gateways + " --no-flush --seed " + seed + " " + loadOptions;
+    this.archive = new Archive(bench(options + " --duration 3s --check-threads 1"));
+    this.bench = bench(options + " --duration 24h --no-retry");
     this.load = Background.call(bench::write);
     this.recorder = new Recorder(urls, System.getenv("SKERRY_TOKEN"), seed);
+  }
+
+  private static Bench bench(String options) throws IOException {
+    return Bench.of(options.split("\\s+", -1));
   }
 
   Recorder recorder() {
@@ -55,11 +57,12 @@ final class Audit {
     System.out.println(load.get().text());
     Verdict verdict = bench.check();
     System.out.println(verdict.text());
+    boolean archiveIntact = archive.finish();
     HistoryChecker checker = new HistoryChecker(history);
     System.out.println(
         checker.describe(new Event.Fault("whole run", 0, history.now(), Expectation.OUTAGE)));
     Findings findings = checker.check();
     System.out.println(findings.text());
-    return verdict.passed() && verdict.points() > 0 && findings.broken().isEmpty();
+    return archiveIntact && verdict.passed() && verdict.points() > 0 && findings.broken().isEmpty();
   }
 }

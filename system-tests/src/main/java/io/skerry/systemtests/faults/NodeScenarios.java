@@ -1,6 +1,7 @@
 package io.skerry.systemtests.faults;
 
 import static io.skerry.systemtests.history.Expectation.FROZEN_GATEWAY;
+import static io.skerry.systemtests.history.Expectation.INVISIBLE;
 import static io.skerry.systemtests.history.Expectation.OUTAGE;
 import static io.skerry.systemtests.history.Expectation.RESUMES_IN_10_S;
 
@@ -53,7 +54,9 @@ final class NodeScenarios {
       all.add(harming("wipe", role, RESUMES_IN_10_S, node -> restart(node, NodeProcess::wipe)));
       all.add(harming("roll-back", role, RESUMES_IN_10_S, this::rollBack));
     }
+    all.add(new Scenario("kill-all-controllers", RESUMES_IN_10_S, this::doWithoutControllers));
     for (String role : List.of("storage", "log")) {
+      all.add(harming("terminate", role, INVISIBLE, NodeScenarios::terminate));
       all.add(harming("corrupt", role, RESUMES_IN_10_S, node -> restart(node, this::corrupt)));
     }
     return all;
@@ -138,6 +141,22 @@ final class NodeScenarios {
     node.kill();
     whileDown.to(node);
     recorder.endure(BRIEFLY);
+    node.start();
+  }
+
+  private void doWithoutControllers() throws IOException, InterruptedException {
+    for (NodeProcess controller : cluster.nodes("controller")) {
+      controller.kill();
+    }
+    recorder.endure(UNTIL_REPLACED);
+    for (NodeProcess controller : cluster.nodes("controller")) {
+      controller.start();
+    }
+  }
+
+  /** SIGTERM makes a node hand its work over before it stops. */
+  private static void terminate(NodeProcess node) throws IOException, InterruptedException {
+    node.terminate();
     node.start();
   }
 

@@ -102,8 +102,6 @@ public final class PromiseCheck implements Callable<Integer> {
       cluster.awaitHealthy();
       Await.until("writes are taken", () -> cluster.write("started n=1").statusCode() == 204);
       Audit audit = new Audit(cluster.client().urls(), load, seed);
-      // A limit on pauses is for a running cluster, not for JVMs that are still loading classes.
-      Thread.sleep(Duration.ofSeconds(3));
       audit.recorder().awaitWrites();
       List<Scenario> scenarios = scenarios(cluster, network, audit.recorder());
       boolean completed = true;
