@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.skerry.base.env.Loop;
@@ -26,8 +25,7 @@ import java.util.random.RandomGenerator;
  * message goes from the kernel to its handler and back with no hand-off between threads.
  */
 public final class NettyLoop implements Loop, AutoCloseable {
-  private final EventLoopGroup group = Sockets.newEventLoops("loop", 1);
-  private final SingleThreadEventLoop thread = (SingleThreadEventLoop) group.next();
+  private final SingleThreadEventLoop thread = Sockets.newPacedEventLoop("loop");
   private final RandomGenerator random;
   private final Consumer<Throwable> onCrash;
   private final List<ThreadPoolExecutor> pools;
@@ -138,7 +136,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public void close() {
     pools.forEach(ThreadPoolExecutor::shutdown);
-    group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    thread.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }
 
   private <T> void work(Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {

@@ -5,7 +5,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -28,9 +30,16 @@ public final class Sockets {
   /** Daemon event loops, each started when first used. */
   public static EventLoopGroup newEventLoops(String name, int threads) {
     return new MultiThreadIoEventLoopGroup(
-        threads,
-        new DefaultThreadFactory(name, true),
-        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        threads, new DefaultThreadFactory(name, true), handlers());
+  }
+
+  /** One daemon event loop that batches its wake-ups when busy. */
+  static SingleThreadEventLoop newPacedEventLoop(String name) {
+    return new PacedEventLoop(new DefaultThreadFactory(name, true), handlers());
+  }
+
+  private static IoHandlerFactory handlers() {
+    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   /**

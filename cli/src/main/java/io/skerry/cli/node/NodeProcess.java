@@ -46,7 +46,7 @@ public final class NodeProcess {
   NodeProcess(NettyLoop loop, PrometheusMetrics metrics, HttpServer.Options serving) {
     this.loop = loop;
     this.metrics = metrics;
-    this.http = new HttpServer(serving, List.of());
+    this.http = new HttpServer(serving);
     metrics.sample("skerry_http_connections", "Open client connections", http::openConnections);
     metrics.sample(
         "skerry_http_body_bytes",
@@ -79,7 +79,7 @@ public final class NodeProcess {
             "/metrics",
             Access.READ,
             call -> call.respond(200, PrometheusMetrics.CONTENT_TYPE, metrics.scrape())));
-    http.setRoutes(routes);
+    http.serve(routes);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, role.role()), "stop"));
     LOG.info(
         "{} node {} of cluster {} serves HTTP on port {} and nodes at {}",

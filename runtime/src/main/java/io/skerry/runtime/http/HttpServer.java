@@ -50,18 +50,24 @@ public final class HttpServer implements AutoCloseable {
   private final Channel listener;
   private final AtomicInteger connections = new AtomicInteger();
   private final AtomicInteger requests = new AtomicInteger();
-  private volatile Router router;
+  private volatile Router router = new Router(List.of());
   private volatile boolean closing;
 
   /** Starts to serve. */
   public HttpServer(Options options, List<Route> routes) {
+    this(options);
+    serve(routes);
+  }
+
+  /** Takes the port. Clients wait in the kernel's backlog until {@link #serve}. */
+  public HttpServer(Options options) {
     this.options = options;
-    this.router = new Router(routes);
     this.bodyBudget = new BodyBudget(options.limits());
     this.threads = Sockets.newEventLoops("http", options.threads());
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(threads)
+            .option(ChannelOption.AUTO_READ, false)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES))
@@ -75,9 +81,10 @@ public final class HttpServer implements AutoCloseable {
     this.listener = Sockets.listen(bootstrap, options.address());
   }
 
-  /** Serves these routes from now on. A server that has none answers 503, since it is starting. */
-  public void setRoutes(List<Route> routes) {
+  /** Starts to accept clients. */
+  public void serve(List<Route> routes) {
     router = new Router(routes);
+    listener.config().setAutoRead(true);
   }
 
   public int port() {
@@ -134,9 +141,6 @@ public final class HttpServer implements AutoCloseable {
 
   /** Finds the route and checks the token, or throws the refusal. */
   Route admit(HttpExchange exchange) {
-    if (router.isEmpty()) {
-      throw new HttpException(503, "the node is starting");
-    }
     exchange.parseTarget();
     List<Router.Match> matches;
     try {

@@ -28,10 +28,6 @@ final class Router {
     }
   }
 
-  boolean isEmpty() {
-    return literal.isEmpty() && patterns.isEmpty();
-  }
-
   /** Every route for the path, whatever its methods. */
   List<Match> find(String rawPath) {
     List<Match> exact = literal.get(rawPath);

@@ -84,6 +84,10 @@ public final class DirectoryStore implements ObjectStore {
       } else {
         stored = link(upload, target);
       }
+    } catch (IOException failure) {
+      // Someone may have removed a directory, so the next call looks again.
+      durableDirectories.removeIf(directory -> !directory.equals(root));
+      throw failure;
     } finally {
       Files.deleteIfExists(upload);
     }
@@ -171,7 +175,9 @@ public final class DirectoryStore implements ObjectStore {
     try {
       Files.createDirectory(directory);
     } catch (FileAlreadyExistsException made) {
-      // It still needs the sync below.
+      if (!Files.isDirectory(directory)) {
+        throw made;
+      }
     }
     LocalFile.syncDirectory(parent(directory));
     durableDirectories.add(directory);

@@ -1,5 +1,6 @@
 package io.skerry.runtime.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -27,6 +28,16 @@ class DirectoryStoreTest extends ObjectStoreContract {
     assertThatIOException().isThrownBy(() -> store.list("a/"));
     assertThatIOException().isThrownBy(() -> store.put("b/key", ONE));
     assertThatIOException().isThrownBy(() -> store.delete("a/key"));
+  }
+
+  @Test
+  void putsWorkAgainOnceAnObstacleIsGone() throws IOException {
+    ObjectStore store = emptyStore();
+    Path obstacle = Files.createFile(directory.resolve("store/a"));
+    assertThatIOException().isThrownBy(() -> store.put("a/key", ONE));
+    Files.delete(obstacle);
+    store.put("a/key", ONE);
+    assertThat(store.list("a/")).containsExactly("a/key");
   }
 
   @Test

@@ -1,0 +1,58 @@
+package io.skerry.runtime;
+
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * An event loop that naps between turns while many sockets fire. Waking a thread costs more than
+ * handling a small message, for the sender too, so a node with many busy peers is cheaper if it
+ * takes their messages in batches. A quiet loop never naps.
+ */
+final class PacedEventLoop extends SingleThreadIoEventLoop {
+  private static final long NAP_NANOS = Long.getLong("skerry.nap", 1_000_000);
+  private static final long WINDOW_NANOS = 50_000_000;
+
+  /** Below this a nap saves no wake-up. */
+  private static final int MIN_EVENTS_PER_NAP = 2;
+
+  /**
+   * One fast exchange of requests and replies also looks busy, but napping only slows it. That
+   * shows as a single window of naps, after which the loop stays awake for this long.
+   */
+  private static final long RESPITE_NANOS = 1_000_000_000;
+
+  private long windowStartNanos = System.nanoTime();
+  private long respiteEndNanos = windowStartNanos;
+  private long eventsInWindow;
+  private int windowsNapping;
+
+  PacedEventLoop(ThreadFactory threads, IoHandlerFactory handlers) {
+    super(null, threads, handlers);
+  }
+
+  @Override
+  protected int runIo() {
+    long now = System.nanoTime();
+    if (NAP_NANOS > 0 && now - windowStartNanos >= WINDOW_NANOS) {
+      judgeWindow(now);
+    }
+    if (windowsNapping > 0 && !hasTasks()) {
+      LockSupport.parkNanos(NAP_NANOS);
+    }
+    int events = super.runIo();
+    eventsInWindow += events;
+    return events;
+  }
+
+  private void judgeWindow(long now) {
+    boolean busy = eventsInWindow * NAP_NANOS >= MIN_EVENTS_PER_NAP * (now - windowStartNanos);
+    if (!busy && windowsNapping == 1) {
+      respiteEndNanos = now + RESPITE_NANOS;
+    }
+    windowsNapping = busy && now - respiteEndNanos >= 0 ? Math.min(windowsNapping + 1, 2) : 0;
+    windowStartNanos = now;
+    eventsInWindow = 0;
+  }
+}
