@@ -36,7 +36,7 @@ class FidelityTest {
       List.of("a", "ab", "Tromsø", "東京", "🔌", "x y", "k=v,w", "q\"t", "<b>", "z".repeat(300));
   private static final List<String> FIELDS = List.of("f", "f_g", "g", "état", "kW h", "n", "s");
   private static final List<Double> EDGES =
-      List.of(-0.0, Double.MIN_VALUE, Double.MAX_VALUE, 0.1 + 0.2, 1e22, 1e23, 9007199254740993.0);
+      List.of(-0.0, Double.MIN_VALUE, Double.MAX_VALUE, 0.1 + 0.2, 1e22, 1e23, 0x1p53);
 
   private record Point(String name, String place, String unit, long nanos) {}
 
