@@ -152,14 +152,15 @@ final class Governor {
     pacedUntilNanos.values().removeIf(until -> until - now < 0);
     for (Region region : led) {
       long bytes = region.data().bytes();
+      if (bytes > slowAbove) {
+        pacedUntilNanos.put(region.id(), now + PACED_NANOS);
+      }
       if (bytes > closeAbove
           || ((Leader) region.role()).intake().deferredBytes() > memory.limit() / 2
           || services.log().congested(services.context().cluster().topicOf(region.id()))) {
         limits.add(new Room.Limit(region.id(), 0));
-        pacedUntilNanos.put(region.id(), now + PACED_NANOS);
       } else if (bytes > slowAbove) {
         limits.add(new Room.Limit(region.id(), SLOWED_BATCH_BYTES));
-        pacedUntilNanos.put(region.id(), now + PACED_NANOS);
       } else if (!pacedUntilNanos.isEmpty() && pacedUntilNanos.containsKey(region.id())) {
         limits.add(new Room.Limit(region.id(), SLOWED_BATCH_BYTES, PACED_CREDIT_BYTES));
       }

@@ -162,6 +162,11 @@ public final class StorageNode implements Node {
     }
 
     @Override
+    public boolean logSilent() {
+      return services.log().silent();
+    }
+
+    @Override
     public StorageLink.Usage usage() {
       List<StorageLink.RegionUsage> led = new ArrayList<>();
       long files = 0;
