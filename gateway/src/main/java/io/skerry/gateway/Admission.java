@@ -1,7 +1,6 @@
 package io.skerry.gateway;
 
 import io.skerry.rows.RoutedRows;
-import io.skerry.rows.Rows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,7 +18,6 @@ final class Admission {
   private final GatewaySettings settings;
   private final Lanes lanes;
   private final BiConsumer<Write, String> refuse;
-  private final List<Lane> tried = new ArrayList<>();
 
   /** In order of arrival. */
   private final List<Write> waiting = new ArrayList<>();
@@ -94,35 +92,15 @@ final class Admission {
       return want(write.blocker);
     }
     RoutedRows rows = write.rows;
-    for (int region : rows.regions()) {
-      if (limit(lanes.of(region), small) != Peer.NO_LIMIT) {
-        return fitsLimits(write, small);
-      }
-    }
-    return true;
-  }
-
-  private boolean fitsLimits(Write write, boolean small) {
-    RoutedRows rows = write.rows;
-    for (int row = 0, body = 0; row < rows.count(); row++) {
-      Lane lane = lanes.of(rows.regions()[row]);
-      int length = Rows.length(rows.bodies(), body);
-      if (lane.trialBytes == 0) {
-        tried.add(lane);
-      }
-      lane.trialBytes += length;
-      body += length;
-    }
     boolean fits = true;
-    for (Lane lane : tried) {
-      if (lane.trialBytes > limit(lane, small)) {
+    for (int run = 0; run < rows.runs(); run++) {
+      Lane lane = lanes.of(rows.regions()[run]);
+      if (rows.bytes(run) > limit(lane, small)) {
         write.blocker = lane;
-        write.bytesForBlocker = lane.trialBytes;
+        write.bytesForBlocker = rows.bytes(run);
         fits = want(lane);
       }
-      lane.trialBytes = 0;
     }
-    tried.clear();
     return fits;
   }
 
@@ -133,7 +111,7 @@ final class Admission {
             && peer.reachable
             && !lane.stalled
             && hasRoom(peer.heldBytes, peer.creditBytes(), small)
-        ? peer.limitOf(lane.region)
+        ? peer.limitOf(lane)
         : 0;
   }
 
@@ -153,11 +131,8 @@ final class Admission {
   private void hold(Write write) {
     admittedBytes += write.bytes;
     RoutedRows rows = write.rows;
-    int body = 0;
-    for (int region : rows.regions()) {
-      int length = Rows.length(rows.bodies(), body);
-      lanes.of(region).hold(length);
-      body += length;
+    for (int run = 0; run < rows.runs(); run++) {
+      lanes.of(rows.regions()[run]).hold(rows.bytes(run));
     }
   }
 
@@ -188,7 +163,7 @@ final class Admission {
       return region + " has no leader";
     } else if (!peer.reachable || lane.stalled) {
       return region + " is not taking writes at " + peer.address;
-    } else if (write.bytesForBlocker > peer.limitOf(lane.region)) {
+    } else if (write.bytesForBlocker > peer.limitOf(lane)) {
       return region + " is over its share of memory or log space";
     }
     return "the storage node at " + peer.address + " has no room";

@@ -67,7 +67,7 @@ final class Courier {
       lane.progressNanos = nowNanos;
       lane.resends = 0;
       lane.remove(part);
-      closeRows(part);
+      closeRuns(part);
     }
   }
 
@@ -114,7 +114,7 @@ final class Courier {
         entry = part.cut.next(entry);
       } while (entry != Cut.END);
       lane.remove(part);
-      closeRows(part);
+      closeRuns(part);
     }
   }
 
@@ -156,11 +156,11 @@ final class Courier {
     frames.flush();
   }
 
-  private void closeRows(Part part) {
+  private void closeRuns(Part part) {
     int entry = part.firstEntry;
     do {
       Write write = part.cut.write(entry);
-      if (--write.openRows == 0) {
+      if (--write.openRuns == 0) {
         part.cut.forgetWrite(entry);
         onEnd.accept(write);
       }

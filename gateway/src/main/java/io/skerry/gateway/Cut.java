@@ -4,16 +4,15 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The writes of one tick, with an entry for each row that chains it to its part's next row. */
+/** The writes of one tick, with an entry for each run that chains it to its part's next run. */
 final class Cut {
   /** Ends a chain. Entry 0 follows no other, so it can stand for none. */
   static final int END = 0;
 
   private static final int WRITE = 0;
-  private static final int ROW = 1;
-  private static final int BODY = 2;
-  private static final int NEXT = 3;
-  private static final int ENTRY_INTS = 4;
+  private static final int RUN = 1;
+  private static final int NEXT = 2;
+  private static final int ENTRY_INTS = 3;
 
   final long nanos;
 
@@ -26,19 +25,18 @@ final class Cut {
   Cut(List<Write> admitted, long nanos) {
     this.nanos = nanos;
     writes = admitted.toArray(new Write[0]);
-    int rows = 0;
+    int runs = 0;
     for (Write write : admitted) {
-      rows += write.rows.count();
+      runs += write.rows.runs();
     }
-    entries = new int[ENTRY_INTS * rows];
+    entries = new int[ENTRY_INTS * runs];
   }
 
   /** Returns the new entry. */
-  int add(int writeIndex, int row, int bodyOffset) {
+  int add(int writeIndex, int run) {
     int entry = size;
     entries[entry + WRITE] = writeIndex;
-    entries[entry + ROW] = row;
-    entries[entry + BODY] = bodyOffset;
+    entries[entry + RUN] = run;
     size += ENTRY_INTS;
     return entry;
   }
@@ -51,23 +49,15 @@ final class Cut {
     return entries[entry + NEXT];
   }
 
-  int writeIndex(int entry) {
-    return entries[entry + WRITE];
-  }
-
   Write write(int entry) {
-    return Objects.requireNonNull(writes[writeIndex(entry)]);
+    return Objects.requireNonNull(writes[entries[entry + WRITE]]);
   }
 
-  int row(int entry) {
-    return entries[entry + ROW];
-  }
-
-  int bodyOffset(int entry) {
-    return entries[entry + BODY];
+  int run(int entry) {
+    return entries[entry + RUN];
   }
 
   void forgetWrite(int entry) {
-    writes[writeIndex(entry)] = null;
+    writes[entries[entry + WRITE]] = null;
   }
 }

@@ -19,14 +19,16 @@ final class Cutter {
   private ByteWriter batch = new ByteWriter();
 
   /**
-   * The schemas of the batch in hand, by hash. One that loses its slot is defined again, which
-   * costs bytes but is still a valid batch, and the same one at every sending.
+   * The schemas of the batch in hand, each in one of two slots by its hash. One that loses its slot
+   * is defined again, which costs bytes but is still a valid batch, and the same one at every
+   * sending.
    */
   private final @Nullable Schema[] schemas = new Schema[SCHEMA_SLOTS];
 
   private final int[] schemaNumbers = new int[SCHEMA_SLOTS];
   private final long[] schemaBatches = new long[SCHEMA_SLOTS];
   private long batches;
+  private int schemasDefined;
 
   Cutter(Lanes lanes) {
     this.lanes = lanes;
@@ -39,24 +41,19 @@ final class Cutter {
     List<Part> parts = new ArrayList<>();
     for (int index = 0; index < writes.size(); index++) {
       RoutedRows rows = writes.get(index).rows;
-      int body = 0;
-      for (int row = 0; row < rows.count(); row++) {
-        Lane lane = lanes.of(rows.regions()[row]);
-        int entry = cut.add(index, row, body);
+      for (int run = 0; run < rows.runs(); run++) {
+        Lane lane = lanes.of(rows.regions()[run]);
+        int entry = cut.add(index, run);
         Part part = lane.newest;
-        if (part != null
-            && part.cut == cut
-            && (part.bytes < FULL_PART_BYTES || cut.writeIndex(part.lastEntry) == index)) {
+        if (part != null && part.cut == cut && part.bytes < FULL_PART_BYTES) {
           cut.link(part.lastEntry, entry);
         } else {
           part = new Part(lane, ++lane.lastSequence, cut, entry);
           lane.append(part);
           parts.add(part);
         }
-        int length = Rows.length(rows.bodies(), body);
         part.lastEntry = entry;
-        part.bytes += length;
-        body += length;
+        part.bytes += rows.bytes(run);
       }
     }
     return parts;
@@ -70,26 +67,40 @@ final class Cutter {
     batch.reset();
     batch.writeByte(Rows.BATCH_VERSION);
     batches++;
-    int defined = 0;
-    Cut cut = part.cut;
+    schemasDefined = 0;
     int entry = part.firstEntry;
     do {
-      RoutedRows rows = cut.write(entry).rows;
-      Schema schema = rows.schemas()[cut.row(entry)];
-      int slot = schema.hashCode() & (SCHEMA_SLOTS - 1);
-      if (schemaBatches[slot] == batches && schema.equals(schemas[slot])) {
-        batch.writeVarInt(schemaNumbers[slot]);
-      } else {
-        schemas[slot] = schema;
-        schemaBatches[slot] = batches;
-        schemaNumbers[slot] = defined;
-        batch.writeVarInt(defined++);
-        batch.writeSized(schema.bytes());
-      }
-      int body = cut.bodyOffset(entry);
-      batch.write(rows.bodies(), body, Rows.length(rows.bodies(), body));
-      entry = cut.next(entry);
+      encodeRun(part.cut.write(entry).rows, part.cut.run(entry));
+      entry = part.cut.next(entry);
     } while (entry != Cut.END);
     return batch;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void encodeRun(RoutedRows rows, int run) {
+    int body = rows.offsets()[run];
+    for (int row = rows.firstRows()[run]; row < rows.firstRows()[run + 1]; row++) {
+      Schema schema = rows.schemas()[row];
+      int slot = schema.hashCode() & (SCHEMA_SLOTS - 1);
+      if (schemaBatches[slot] == batches && !schema.equals(schemas[slot])) {
+        slot ^= 1;
+      }
+      boolean known = schemaBatches[slot] == batches && schema.equals(schemas[slot]);
+      if (schemas[slot] != schema) {
+        // Each parser has its own copy of a schema, and the next rows most likely share this one.
+        schemas[slot] = schema;
+      }
+      if (known) {
+        batch.writeVarInt(schemaNumbers[slot]);
+      } else {
+        schemaBatches[slot] = batches;
+        schemaNumbers[slot] = schemasDefined;
+        batch.writeVarInt(schemasDefined++);
+        batch.writeSized(schema.bytes());
+      }
+      int length = Rows.length(rows.bodies(), body);
+      batch.write(rows.bodies(), body, length);
+      body += length;
+    }
   }
 }

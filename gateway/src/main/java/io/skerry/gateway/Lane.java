@@ -31,9 +31,6 @@ final class Lane {
   /** Whether the courier's list of lanes to watch has it. */
   boolean watched;
 
-  /** Admission's running total for the write in hand. */
-  int trialBytes;
-
   Lane(int region) {
     this.region = region;
   }

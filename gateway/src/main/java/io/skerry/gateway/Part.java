@@ -3,7 +3,7 @@ package io.skerry.gateway;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One numbered batch for one region. It holds no bytes, only a chain of rows in a {@link Cut}, and
+ * One numbered batch for one region. It holds no bytes, only a chain of runs in a {@link Cut}, and
  * is encoded at each sending.
  */
 final class Part {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** What the gateway knows of one storage node, and the frame that it is filling for it. */
 final class Peer {
-  static final int NO_LIMIT = Integer.MAX_VALUE;
+  private static final int NO_LIMIT = Integer.MAX_VALUE;
 
   final Address address;
   ByteWriter frame = new ByteWriter();
@@ -25,7 +25,7 @@ final class Peer {
 
   private Room room = Room.INITIAL;
   private int[] limitedRegions = {};
-  private int[] limits = {};
+  private List<Room.Limit> limits = List.of();
 
   Peer(Address address) {
     this.address = address;
@@ -36,9 +36,11 @@ final class Peer {
   }
 
   /** The most that one write may have for a region. */
-  int limitOf(int region) {
-    int index = limits.length == 0 ? -1 : Arrays.binarySearch(limitedRegions, region);
-    return index < 0 ? NO_LIMIT : limits[index];
+  int limitOf(Lane lane) {
+    int index = limitedRegions.length == 0 ? -1 : Arrays.binarySearch(limitedRegions, lane.region);
+    return index < 0 || lane.heldBytes < limits.get(index).creditBytes()
+        ? NO_LIMIT
+        : limits.get(index).maxBatchBytes();
   }
 
   void heard(Room latest) {
@@ -55,10 +57,9 @@ final class Peer {
 
   private void setRoom(Room latest) {
     if (!latest.limits().equals(room.limits())) {
-      List<Room.Limit> sorted =
+      limits =
           latest.limits().stream().sorted(Comparator.comparingInt(Room.Limit::region)).toList();
-      limitedRegions = sorted.stream().mapToInt(Room.Limit::region).toArray();
-      limits = sorted.stream().mapToInt(Room.Limit::maxBatchBytes).toArray();
+      limitedRegions = limits.stream().mapToInt(Room.Limit::region).toArray();
     }
     room = latest;
   }

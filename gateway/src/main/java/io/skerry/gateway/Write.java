@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** One request, from its arrival until its answer. */
 final class Write {
   private static final int OVERHEAD_BYTES = 1024;
-  private static final int BYTES_PER_ROW = 24;
+  private static final int BYTES_PER_ROW = 4;
+  private static final int BYTES_PER_RUN = 24;
 
   /** Rises with the order of arrival. */
   final long number;
@@ -23,8 +24,8 @@ final class Write {
 
   int bytesForBlocker;
 
-  /** Once admitted: the rows that are neither acknowledged nor abandoned. */
-  int openRows;
+  /** Once admitted: the runs that are neither acknowledged nor abandoned. */
+  int openRuns;
 
   /** Once admitted: why some of its rows were abandoned. */
   @Nullable String doubt;
@@ -34,7 +35,11 @@ final class Write {
     this.rows = rows;
     this.listener = listener;
     this.arrivedNanos = arrivedNanos;
-    bytes = OVERHEAD_BYTES + rows.bodies().length + (long) BYTES_PER_ROW * rows.count();
-    openRows = rows.count();
+    bytes =
+        OVERHEAD_BYTES
+            + rows.bodies().length
+            + (long) BYTES_PER_ROW * rows.count()
+            + (long) BYTES_PER_RUN * rows.runs();
+    openRuns = rows.runs();
   }
 }

@@ -58,10 +58,21 @@ class GatewayNodeTest {
   }
 
   @Test
+  void aPacedRegionTakesLargeBatchesOneAtATime() {
+    announceRoom(1 << 20, new Room.Limit(0, 100, 500));
+    rig.hosts.getFirst().pause();
+    List<Sent> heavy = List.of(rig.writeMany(0, 50), rig.writeMany(0, 50));
+    rig.world.runFor(ofMillis(200));
+    assertThat(rig.host.metrics().sum("skerry_gateway_waiting_writes")).isEqualTo(1);
+    rig.hosts.getFirst().resume();
+    heavy.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(Stored.class));
+  }
+
+  @Test
   void whenTooManyWaitTheLargestAreRefusedFirst() {
     announceRoom(0);
     Sent small = rig.write(0);
-    List<Sent> large = Stream.generate(() -> rig.writeMany(0, 2000)).limit(10).toList();
+    List<Sent> large = Stream.generate(() -> rig.writeMany(0, 3500)).limit(10).toList();
     rig.world.runFor(ofMillis(200));
     assertThat(large).filteredOn(sent -> sent.result instanceof Refused).hasSizeBetween(4, 7);
     assertThat(rig.await(rig.write(1))).isInstanceOf(Stored.class);

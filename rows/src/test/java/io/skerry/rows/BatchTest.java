@@ -78,6 +78,39 @@ class BatchTest {
   }
 
   @Test
+  void routingGroupsRowsByRegionAndKeepsTheirOrder() {
+    Partitioner partitioner = new Partitioner(40, List.of());
+    BatchBuilder batch = new BatchBuilder();
+    for (int row = 0; row < 500; row++) {
+      batch.point("m" + row, Map.of("id", "d".repeat(1 + row % 90)), row, 1.5);
+    }
+    RoutedRows rows = RoutedRows.of(batch.build(), partitioner);
+    assertThat(rows.regions()).doesNotHaveDuplicates();
+    assertThat(rows.firstRows()).startsWith(0).endsWith(500);
+    byte[] bodies = rows.bodies();
+    for (int run = 0, body = 0; run < rows.runs(); run++) {
+      assertThat(rows.offsets()[run]).isEqualTo(body);
+      long last = -1;
+      for (int row = rows.firstRows()[run]; row < rows.firstRows()[run + 1]; row++) {
+        assertThat(partitioner.regionOf(bodies, Rows.keyOffset(body), Rows.keyLength(bodies, body)))
+            .isEqualTo(rows.regions()[run]);
+        assertThat(Rows.timestamp(bodies, body)).isGreaterThan(last);
+        last = Rows.timestamp(bodies, body);
+        assertThat(rows.schemas()[row].names()).containsExactly("m" + last);
+        body += Rows.length(bodies, body);
+      }
+    }
+  }
+
+  @Test
+  void regionsNeverChange() {
+    Map<String, String> labels = Map.of("device", "m7", "site", "s1");
+    assertThat(new Partitioner(80_000, List.of()).regionOf(labels)).isEqualTo(73115);
+    assertThat(new Partitioner(80_000, List.of("site", "device")).regionOf(labels))
+        .isEqualTo(63673);
+  }
+
+  @Test
   void onlyPartitionLabelsChooseTheRegion() {
     Partitioner bySite = new Partitioner(1000, List.of("site"));
     int region = bySite.regionOf(Map.of("a", "x".repeat(300), "site", "s1", "z", "1"));

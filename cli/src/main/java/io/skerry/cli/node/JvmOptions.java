@@ -10,6 +10,18 @@ import picocli.CommandLine.Option;
 public final class JvmOptions {
   private static final long MIB = 1 << 20;
 
+  /**
+   * G1 reuses the memory of flushed buffers, where the serial collector copies survivors to ever
+   * new pages and stalls on their faults. What outlives two collections here lives long.
+   */
+  private static final List<String> G1 =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:ParallelGCThreads=2",
+          "-XX:ConcGCThreads=1",
+          "-XX:MaxGCPauseMillis=10",
+          "-XX:MaxTenuringThreshold=1");
+
   @Option(
       names = "--heap",
       paramLabel = "SIZE",
@@ -36,7 +48,7 @@ public final class JvmOptions {
     options.add("-Xmx" + heapMib + "m");
     options.add("-XX:MaxDirectMemorySize=" + (queueBudgetBytes() / MIB + 256) + "m");
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.add("-XX:+UseSerialGC");
+      options.addAll(small ? List.of("-XX:+UseSerialGC") : G1);
     }
     if (small) {
       options.addAll(
