@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.skerry.runtime.Sockets;
+import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Tokens;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -166,6 +167,14 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void authorize(HttpExchange exchange, Route route) {
+    // Any web page can make a browser post to loopback, or with a password that it remembers.
+    String site = exchange.header("sec-fetch-site");
+    if (site != null
+        && site.matches("cross-site|same-site")
+        && exchange.method().equals("POST")
+        && route.access() != Access.READ) {
+      throw new HttpException(403, "a page of another site may not change anything");
+    }
     switch (options.tokens().check(exchange.header("authorization"), route.access())) {
       case ALLOWED -> {}
       case UNKNOWN -> {

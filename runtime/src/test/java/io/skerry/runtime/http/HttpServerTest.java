@@ -193,6 +193,14 @@ class HttpServerTest {
   }
 
   @Test
+  void onlyOurOwnPagesMayPostChanges() throws IOException {
+    assertThat(ask(server, post("/echo", 0) + "Sec-Fetch-Site: cross-site\r\n" + CLOSE))
+        .startsWith("HTTP/1.1 403");
+    assertThat(ask(server, post("/echo", 0) + "Sec-Fetch-Site: same-origin\r\n" + CLOSE))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void checksTokensInEveryForm() throws IOException {
     String write = "w".repeat(16);
     String admin = "a".repeat(16);
