@@ -19,20 +19,25 @@ record BatchHeader(long number, int length, int checksum) {
   private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
 
   /** Fills in the header of the batch that lies between two offsets. */
-  static void seal(byte[] array, int from, int to, long number) {
+  static void seal(byte[] array, int from, int to, long number, long generation) {
     int length = to - from - BYTES;
     Bytes.putInt(array, from, MAGIC);
     Bytes.putLong(array, from + 4, number);
     Bytes.putInt(array, from + 12, length);
     Bytes.putInt(array, from + 16, Bytes.crc32c(array, from + BYTES, length));
-    Bytes.putInt(array, from + CHECKED_BYTES, Bytes.crc32c(array, from, CHECKED_BYTES));
+    Bytes.putInt(array, from + CHECKED_BYTES, checksum(array, from, generation));
+  }
+
+  /** Mixes the segment's generation in, so that what a reused file held before does not pass. */
+  private static int checksum(byte[] array, int from, long generation) {
+    return Bytes.crc32c(array, from, CHECKED_BYTES) ^ (int) generation;
   }
 
   /** The header at an offset, if there is a sound one. */
-  static @Nullable BatchHeader at(byte[] array, int from) {
+  static @Nullable BatchHeader at(byte[] array, int from, long generation) {
     if (array.length - from < BYTES
         || Bytes.getInt(array, from) != MAGIC
-        || Bytes.getInt(array, from + CHECKED_BYTES) != Bytes.crc32c(array, from, CHECKED_BYTES)) {
+        || Bytes.getInt(array, from + CHECKED_BYTES) != checksum(array, from, generation)) {
       return null;
     }
     return new BatchHeader(

@@ -2,6 +2,9 @@ package io.skerry.log.store;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
+import io.skerry.log.LogSettings;
+import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -16,10 +19,19 @@ import org.slf4j.LoggerFactory;
 final class Catalog {
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
 
+  /** A journal that takes longer than this to fill a segment gains too little from spares. */
+  private static final int SPARE_TICKS = 100;
+
   private final NodeContext context;
+  private final LogSettings settings;
   private final TreeSet<StoredFile> files = new TreeSet<>(StoredFile.OLDEST_FIRST);
+
+  /** Dead segments that await reuse: overwriting a file costs a third less than growing one. */
+  private final ArrayDeque<StoredFile> spares = new ArrayDeque<>();
+
   private long generation;
   private long serial;
+  private int ticksSinceSegment;
 
   /** A start would load this generation's index file, and replay its segment and all later ones. */
   private long imageGeneration;
@@ -33,7 +45,8 @@ final class Catalog {
   private boolean deleting;
   private boolean failing;
 
-  Catalog(NodeContext context, DiskContents contents) {
+  Catalog(NodeContext context, LogSettings settings, DiskContents contents) {
+    this.settings = settings;
     this.context = context;
     floorFiles = contents.floorFiles;
     topics = contents.topics.values();
@@ -55,6 +68,8 @@ final class Catalog {
   StoredFile nextSegment() {
     generation++;
     StoredFile segment = describe(StoredFile.Kind.JOURNAL);
+    segment.reuses = spares.isEmpty() ? null : spares.removeFirst().name();
+    ticksSinceSegment = 0;
     files.add(segment);
     return segment;
   }
@@ -98,11 +113,29 @@ final class Catalog {
     return files.stream().mapToLong(file -> file.bytesOf(topic)).sum();
   }
 
-  void deleteGarbage() {
+  void tick() {
+    ticksSinceSegment = Math.min(ticksSinceSegment + 1, SPARE_TICKS);
+  }
+
+  /** Deletes dead files, but keeps segments for reuse while the topics' budgets have room. */
+  void deleteGarbage(Room room) {
     if (deleting) {
       return;
     }
+    long spareBytes =
+        room == Room.PLENTY && ticksSinceSegment < SPARE_TICKS
+            ? topics.size() * settings.topicBudgetBytes()
+                - files.stream().filter(file -> !dead(file)).mapToLong(file -> file.size).sum()
+            : 0;
+    while (!spares.isEmpty() && (long) spares.size() * settings.segmentBytes() > spareBytes) {
+      files.add(spares.removeLast());
+    }
     List<StoredFile> garbage = files.stream().filter(this::dead).toList();
+    List<StoredFile> kept =
+        garbage.stream()
+            .filter(this::reusable)
+            .limit(Math.max(0, spareBytes / settings.segmentBytes() - spares.size()))
+            .toList();
     int floorBytes = FloorFiles.bytesFor(topics);
     if (!garbage.isEmpty()) {
       List<Floors> floors = topics.stream().map(Floors::of).toList();
@@ -110,11 +143,16 @@ final class Catalog {
           () -> {
             floorFiles.write(floors);
             for (StoredFile file : garbage) {
-              context.disk().delete(file.name());
+              if (!kept.contains(file)) {
+                delete(file);
+              }
             }
             return garbage;
           },
-          deleted -> deleted.forEach(files::remove));
+          deleted -> {
+            deleted.forEach(files::remove);
+            spares.addAll(kept);
+          });
     } else if (floorBytes > floorBytesReserved) {
       tidy(
           () -> {
@@ -144,6 +182,20 @@ final class Catalog {
               deleting = false;
               failing = true;
             });
+  }
+
+  /** A segment that was never written still lies under the name of its spare. */
+  private void delete(StoredFile file) throws IOException {
+    context.disk().delete(file.name());
+    if (file.reuses != null) {
+      context.disk().delete(file.reuses);
+    }
+  }
+
+  private boolean reusable(StoredFile file) {
+    return file.kind == StoredFile.Kind.JOURNAL
+        && file.size >= settings.segmentBytes()
+        && file.size < 5L * settings.segmentBytes() / 4;
   }
 
   private boolean dead(StoredFile file) {

@@ -135,7 +135,7 @@ public final class DiskContents implements TopicLog.Recorder {
       file.read(0, bytes, 0, bytes.length);
     }
     for (int at = 0; at < bytes.length; ) {
-      BatchHeader header = BatchHeader.at(bytes, at);
+      BatchHeader header = BatchHeader.at(bytes, at, segment.generation);
       if (header != null && header.number() > nextBatch) {
         return false;
       }

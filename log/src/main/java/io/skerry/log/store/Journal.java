@@ -183,7 +183,8 @@ final class Journal {
         () -> {
           long startNanos = loop.nowNanos();
           Slice bytes = batch.bytes;
-          BatchHeader.seal(bytes.array(), bytes.offset(), bytes.end(), batch.number);
+          BatchHeader.seal(
+              bytes.array(), bytes.offset(), bytes.end(), batch.number, batch.segment.generation);
           writer.write(batch.segment, batch.position, bytes);
           return loop.nowNanos() - startNanos;
         },

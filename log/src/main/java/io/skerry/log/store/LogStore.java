@@ -60,7 +60,7 @@ public final class LogStore {
     topics.values().forEach(log -> log.recordTo(recorder));
     releases = new Pacer(context.loop(), settings.syncInterval(), this::release);
     syncs = new Pacer(context.loop(), settings.syncInterval(), this::sync);
-    catalog = new Catalog(context, contents);
+    catalog = new Catalog(context, settings, contents);
     StoredFile segment = catalog.nextSegment();
     journal =
         new Journal(

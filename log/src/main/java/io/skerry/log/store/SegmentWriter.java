@@ -35,6 +35,9 @@ final class SegmentWriter {
     if (current != null) {
       current.close();
     }
+    if (segment.reuses != null && disk.list().contains(segment.reuses)) {
+      disk.rename(segment.reuses, segment.name());
+    }
     current = disk.open(segment.name());
     file = current;
     generation = segment.generation;

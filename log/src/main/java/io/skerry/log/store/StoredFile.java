@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One of a log node's files, and what keeps it from being deleted. */
 final class StoredFile {
@@ -42,6 +43,9 @@ final class StoredFile {
   final Set<Extent> extents = new LinkedHashSet<>();
 
   long size;
+
+  /** The name of the dead segment whose file this one takes over, if any. */
+  @Nullable String reuses;
 
   /** Read jobs that may still open the file. */
   int readers;

@@ -46,11 +46,12 @@ final class Trimmer {
       file.overdueTicks += overdue(file) ? 1 : 0;
     }
     failed.clear();
+    catalog.tick();
     trim();
   }
 
   void trim() {
-    catalog.deleteGarbage();
+    catalog.deleteGarbage(store.room());
     if (store.room() != Room.PLENTY) {
       horizon = catalog.generation() - 1;
     }
