@@ -16,12 +16,10 @@ import io.skerry.log.raft.Replica;
 import io.skerry.log.store.DiskContents;
 import io.skerry.log.store.LogStore;
 import io.skerry.logclient.LogMessage;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A log node: it loads its disk, reads which topics it holds, and routes messages to them. */
@@ -39,7 +37,7 @@ public final class LogNode implements Node {
   private final List<Runnable> onHandedOver = new ArrayList<>();
 
   /** Null until the disk is loaded. */
-  private @Nullable List<Host> host;
+  private @Nullable Host host;
 
   private boolean stopping;
   private long ticks;
@@ -58,58 +56,33 @@ public final class LogNode implements Node {
         .loop()
         .offload(
             Loop.Pool.IO,
-            this::load,
+            () -> DiskContents.load(context.disk(), context.cluster(), settings),
             this::start,
             failure -> {
               throw new IllegalStateException("cannot load the log: " + failure, failure);
             });
   }
 
-  private NodeContext contextOf(int topic) {
-    return new NodeContext(
-        context.self(),
-        context.incarnation(),
-        context.cluster(),
-        context.loop(),
-        context.network(),
-        new TopicDisk(context.disk(), ".topic" + topic),
-        context.store(),
-        context.metrics());
-  }
-
-  private List<DiskContents> load() throws IOException {
-    List<DiskContents> all = new ArrayList<>();
-    for (int topic = 0; topic < context.cluster().topics(); topic++) {
-      all.add(DiskContents.load(contextOf(topic).disk(), context.cluster(), settings));
-    }
-    return all;
-  }
-
-  private void start(List<DiskContents> all) {
-    host = IntStream.range(0, all.size()).mapToObj(topic -> hostOf(topic, all.get(topic))).toList();
-    reconcile();
-  }
-
-  private Host hostOf(int topic, DiskContents contents) {
+  private void start(DiskContents contents) {
     Metrics metrics = context.metrics();
-    return new Host(
-        context,
-        settings,
-        new LogStore(contextOf(topic), settings, contents, replicas.listenerOf(topic)),
-        directory,
-        peers,
-        clients,
-        metrics.counter(
-            "skerry_log_fenced_total", "Appends and checkpoints refused for their epoch"),
-        metrics.counter("skerry_log_elections_total", "Elections that this node has won"),
-        link::statusChanged);
+    host =
+        new Host(
+            context,
+            settings,
+            new LogStore(context, settings, contents, replicas),
+            directory,
+            peers,
+            clients,
+            metrics.counter(
+                "skerry_log_fenced_total", "Appends and checkpoints refused for their epoch"),
+            metrics.counter("skerry_log_elections_total", "Elections that this node has won"),
+            link::statusChanged);
+    reconcile();
   }
 
   private void reconcile() {
     if (host != null && directory.known()) {
-      for (int topic = 0; topic < host.size(); topic++) {
-        replicas.reconcile(host.get(topic), topic);
-      }
+      replicas.reconcile(host);
     }
   }
 
@@ -153,7 +126,7 @@ public final class LogNode implements Node {
     if (host == null) {
       return;
     }
-    host.forEach(each -> each.store().tick());
+    host.store().tick();
     replicas.all().forEach(Replica::tick);
     link.setReady(ready());
     if (++ticks % TICKS_PER_GAUGE_UPDATE == 0) {

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The replicas on one node, which come and go as the object store's memberships say. */
-final class Replicas {
+final class Replicas implements LogStore.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
   private final Map<Integer, Replica> byTopic = new TreeMap<>();
@@ -29,7 +29,7 @@ final class Replicas {
   }
 
   /** Starts and ends replicas to match a fresh reading of the directory. */
-  void reconcile(Host host, int topic) {
+  void reconcile(Host host) {
     String self = host.context().self().id();
     for (TopicLog log : List.copyOf(host.store().topics())) {
       StoredMembership stored = host.directory().stored(log.topic());
@@ -40,12 +40,13 @@ final class Replicas {
         host.onChange().run();
       }
     }
-
-    Replica replica = byTopic.get(topic);
-    if (replica != null) {
-      replica.onDirectoryRead();
-    } else if (host.directory().membership(topic).members().contains(self)) {
-      byTopic.put(topic, new Replica(host, host.store().open(topic)));
+    for (int topic = 0; topic < host.context().cluster().topics(); topic++) {
+      Replica replica = byTopic.get(topic);
+      if (replica != null) {
+        replica.onDirectoryRead();
+      } else if (host.directory().membership(topic).members().contains(self)) {
+        byTopic.put(topic, new Replica(host, host.store().open(topic)));
+      }
     }
   }
 
@@ -63,17 +64,17 @@ final class Replicas {
         && log.term() < stored.forcedTerm();
   }
 
-  LogStore.Listener listenerOf(int topic) {
-    return new LogStore.Listener() {
-      @Override
-      public void onRelease() {
-        Optional.ofNullable(of(topic)).ifPresent(Replica::onRelease);
-      }
+  @Override
+  public void onRelease() {
+    for (Replica replica : byTopic.values()) {
+      replica.onRelease();
+    }
+  }
 
-      @Override
-      public void onDurable() {
-        Optional.ofNullable(of(topic)).ifPresent(Replica::onDurable);
-      }
-    };
+  @Override
+  public void onDurable() {
+    for (Replica replica : byTopic.values()) {
+      replica.onDurable();
+    }
   }
 }
