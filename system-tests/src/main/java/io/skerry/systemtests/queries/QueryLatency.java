@@ -1,5 +1,6 @@
 package io.skerry.systemtests.queries;
 
+import static io.skerry.systemtests.queries.Timed.get;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.systemtests.harness.Await;
@@ -7,11 +8,9 @@ import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +32,6 @@ import tools.jackson.databind.json.JsonMapper;
     showDefaultValues = true)
 public final class QueryLatency implements Callable<Integer> {
   private static final int SAMPLES_MIN = 3;
-  private static final int WARM_UP_ROUNDS = 1000;
 
   @Option(names = "--devices", description = "Devices, each with ten series.")
   private int devices = 200_000;
@@ -47,12 +45,8 @@ public final class QueryLatency implements Callable<Integer> {
   @Option(names = "--seed")
   private long seed = 1;
 
-  @Option(
-      names = "--hold",
-      description = "Leaves both stores running before the flush, for profiling.")
-  private boolean hold;
-
-  private record Timed(double millis, byte[] body) {}
+  @Option(names = "--cold", description = "Instead, time first reads from S3 (a local MinIO).")
+  private boolean cold;
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new QueryLatency()).execute(arguments));
@@ -63,10 +57,23 @@ public final class QueryLatency implements Callable<Integer> {
     Path dir = Files.createTempDirectory("query-latency");
     long today = Instant.now().getEpochSecond() / GridDay.DAY_SECONDS * GridDay.DAY_SECONDS;
     var day = new GridDay(devices, today - GridDay.DAY_SECONDS, seed);
+    try {
+      if (cold) {
+        ColdReads.run(dir, upOptions, day);
+      } else {
+        sideBySide(dir, day);
+      }
+    } finally {
+      Programs.run("rm", "-rf", dir.toString());
+    }
+    return 0;
+  }
+
+  private void sideBySide(Path dir, GridDay day) throws Exception {
     URI peer = URI.create("http://127.0.0.1:" + Programs.freePort());
     try (LocalCluster cluster = LocalCluster.start(dir, upOptions);
         var _ = Programs.start(dir.resolve("peer.log"), peerCommand(dir, peer))) {
-      Await.until("VictoriaMetrics is up", () -> get(peer, "/health").body.length > 0);
+      Await.until("VictoriaMetrics is up", () -> get(peer, "/health").body().length > 0);
       Future<Integer> loadingPeer =
           Background.call(
               () -> {
@@ -74,23 +81,15 @@ public final class QueryLatency implements Callable<Integer> {
                 return 0;
               });
       day.writeTo(cluster.url());
+      Question.warmUp(day, cluster.url());
       loadingPeer.get();
       get(peer, "/internal/force_flush");
-      System.out.printf(
-          "Skerry at %s with %,d bytes in buffers; VictoriaMetrics at %s%n",
-          cluster.url(), bufferedBytes(cluster), peer);
       awaitMerges(peer);
-      warmUp(day, cluster.url());
-      compare("buffers", day, cluster.url(), peer);
-      if (hold) {
-        Thread.sleep(Duration.ofDays(1));
-      }
+      compare("buffers", day, cluster, peer);
       cluster.client().post("/admin/flush");
-      compare("files", day, cluster.url(), peer);
-    } finally {
-      Programs.run("rm", "-rf", dir.toString());
+      Question.warmUp(day, cluster.url());
+      compare("files", day, cluster, peer);
     }
-    return 0;
   }
 
   private static List<String> peerCommand(Path dir, URI url) {
@@ -107,7 +106,7 @@ public final class QueryLatency implements Callable<Integer> {
     Await.until(
         "VictoriaMetrics has finished merging",
         () ->
-            new String(get(peer, "/metrics").body, UTF_8)
+            new String(get(peer, "/metrics").body(), UTF_8)
                 .lines()
                 .filter(line -> line.startsWith("vm_active_merges"))
                 .allMatch(line -> line.endsWith(" 0")));
@@ -122,24 +121,12 @@ public final class QueryLatency implements Callable<Integer> {
         .sum();
   }
 
-  /**
-   * Java compiles hot code as it runs, and a server that answers all day has long since done so.
-   */
-  private void warmUp(GridDay day, URI skerry) throws IOException {
-    var random = new Random(seed);
-    for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-      for (Question question : Question.about(day)) {
-        if (!question.name().startsWith("fleet")) {
-          get(skerry, question.path().apply(random));
-        }
-      }
-    }
-  }
-
-  private void compare(String phase, GridDay day, URI skerry, URI peer) throws IOException {
+  private void compare(String phase, GridDay day, LocalCluster cluster, URI peer)
+      throws IOException {
+    URI skerry = cluster.url();
     System.out.printf(
-        "%-8s%-28s%6s%18s%18s%7s%n",
-        phase, "ms", "asked", "Skerry p50/p90", "VictoriaMetrics", "ratio");
+        "From %s (%d MB buffered): p50 and p90 ms of Skerry and VictoriaMetrics, ratio%n",
+        phase, bufferedBytes(cluster) / 1_000_000);
     var random = new Random(seed + phase.length());
     for (Question question : Question.about(day)) {
       for (URI store : List.of(skerry, peer)) {
@@ -155,15 +142,13 @@ public final class QueryLatency implements Callable<Integer> {
         String path = question.path().apply(random);
         Timed our = get(skerry, path);
         Timed their = get(peer, path);
-        requireSame(path, our.body, their.body);
-        ours.add(our.millis);
-        theirs.add(their.millis);
+        requireSame(path, our.body(), their.body());
+        ours.add(our.millis());
+        theirs.add(their.millis());
       }
       System.out.printf(
-          "%-8s%-28s%6d%9.2f%9.2f%9.2f%9.2f%7.2f%n",
-          phase,
+          "%-27s%7.2f%7.2f%8.2f%8.2f%6.2f%n",
           question.name(),
-          ours.size(),
           quantile(ours, 0.5),
           quantile(ours, 0.9),
           quantile(theirs, 0.5),
@@ -176,20 +161,7 @@ public final class QueryLatency implements Callable<Integer> {
     return values.stream().sorted().toList().get((int) (fraction * values.size()));
   }
 
-  private static Timed get(URI store, String path) throws IOException {
-    long start = System.nanoTime();
-    var connection = (HttpURLConnection) store.resolve(path).toURL().openConnection();
-    if (connection.getResponseCode() != 200) {
-      throw new IOException(
-          store + path + ": " + new String(connection.getErrorStream().readAllBytes(), UTF_8));
-    }
-    try (var in = connection.getInputStream()) {
-      byte[] body = in.readAllBytes();
-      return new Timed((System.nanoTime() - start) / 1e6, body);
-    }
-  }
-
-  private static void requireSame(String path, byte[] ours, byte[] theirs) throws IOException {
+  static void requireSame(String path, byte[] ours, byte[] theirs) throws IOException {
     Map<String, Double> expected = points(theirs);
     Map<String, Double> actual = points(ours);
     if (expected.isEmpty() || !expected.keySet().equals(actual.keySet())) {

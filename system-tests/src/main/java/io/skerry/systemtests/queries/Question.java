@@ -1,12 +1,30 @@
 package io.skerry.systemtests.queries;
 
 import io.skerry.bench.store.StoreClient;
+import java.io.IOException;
+import java.net.URI;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 
 /** A kind of query that the benchmark times. Each asking picks another device, zone or time. */
 record Question(String name, Function<Random, String> path) {
+  private static final int WARM_UP_ROUNDS = 500;
+
+  /**
+   * Java compiles hot code as it runs, and a server that answers all day has long since done so.
+   */
+  static void warmUp(GridDay day, URI skerry) throws IOException {
+    var random = new Random(day.seed());
+    for (int round = 0; round < WARM_UP_ROUNDS; round++) {
+      for (Question question : about(day)) {
+        if (round < 2 || !question.name().startsWith("fleet")) {
+          Timed.get(skerry, question.path().apply(random));
+        }
+      }
+    }
+  }
+
   static List<Question> about(GridDay day) {
     int zones = Math.max(1, day.devices() / GridDay.DEVICES_PER_ZONE);
     int substations = day.devices() / GridDay.DEVICES_PER_SUBSTATION;
