@@ -24,6 +24,9 @@ final class Requests implements TopicLog.Listener {
   private static final int MAX_CONFIRMS = 1 << 14;
   private static final int TICKS_PER_PRESSURE = 2;
 
+  /** Pressure stops admission for a second, which one large burst should not cost. */
+  private static final int TICKS_BEHIND_UNTIL_PRESSURE = 5;
+
   /** An answer that is due when an entry is committed. */
   private record Promise(long index, Address client, long id) {}
 
@@ -45,6 +48,7 @@ final class Requests implements TopicLog.Listener {
   private boolean roundScheduled;
   private boolean abandoned;
   private long ticks;
+  private int ticksBehind;
 
   Requests(Replica replica, Leader leader) {
     this.replica = replica;
@@ -196,8 +200,11 @@ final class Requests implements TopicLog.Listener {
 
   void tick() {
     reads.tick();
+    boolean behind =
+        uncommitted() > host.settings().tailBytes() / 2 || host.store().overcommitted();
+    ticksBehind = behind ? ticksBehind + 1 : 0;
     if (ticks++ % TICKS_PER_PRESSURE == 0
-        && (!leader.quorumHas(Room.PLENTY) || uncommitted() > host.settings().tailBytes() / 2)) {
+        && (!leader.quorumHas(Room.PLENTY) || ticksBehind >= TICKS_BEHIND_UNTIL_PRESSURE)) {
       replica.tellOwners(new LogMessage.Pressure(log.topic()));
     }
   }
