@@ -1,0 +1,49 @@
+# Replay by region: extents and slots, and no Raft log on disk to read
+
+## The problem
+
+200 regions share a topic, entries are often one row, and a move must cost the region's own bytes.
+A lagging replica must catch up, a damaged entry must be repaired, and a region that cannot flush must
+not pin the others' bytes. Each of these could have had a mechanism of its own.
+
+## The observation
+
+A committed (region, sequence) never changes its bytes. So copies of it can overlap, come from any
+peer, and outlive any change to the Raft log. That gave one structure, the *extent* (consecutive entries
+of one region in one file, with a 12-byte slot each), and one reader for all four jobs:
+
+- Replay reads slots, then entries.
+- A snapshot is only the regions' states. The replica then fetches the entries that it lacks.
+- A repair is the same fetch, for one entry and the page after it.
+- A side file is the same read, written out again locally.
+
+Nothing ever reads Raft entries back from disk but the start-up, so there is no index by Raft position.
+A replica that is behind the leader's 32 MiB in memory takes a snapshot, which skips all that was flushed.
+
+## Options that were weighed and not built
+
+| Question | Rejected | Why |
+| --- | --- | --- |
+| When are records judged? | At the leader, before logging | It needs speculative state, and an undo when entries are truncated. Logging frames as they came costs only the bytes of resends and refused records |
+| How is a region's next entry found? | A back-pointer in each record | Frames would be rewritten on each replica, and reading forward would mean walking the whole chain first |
+| | Segments sorted by region, as in BookKeeper | Every byte would be written twice, and nearly all bytes are never read |
+| | Building the index on first read | With a move a second, every segment is read |
+| What is checksummed? | The frame alone | Checking one row would read a frame of hundreds. The slot's own checksum costs a second pass over hot bytes |
+
+## Where this departs from the starting design
+
+The design asks that the index not grow in memory with the retained log. Slots do not: they leave memory
+with each segment. But one extent of about 120 bytes stays for each region in each retained file: by
+arithmetic 0.4 MB for 200 regions at the default budget, and 4 MB behind 10 GB. A binary search over
+directories on disk would remove it. I kept the extents because pins, live bytes and holes are then plain
+questions to a list, and the retained log is bounded by the budget and the write buffers anyway.
+
+## Trimming, and one trap
+
+Asking for flushes "while the topic is over its budget" looks right, but one stuck region that alone
+exceeds the budget would then make all its neighbours flush at every segment. So files fall behind a
+horizon, and only those ahead of it count toward the budget.
+
+The whole-cluster simulator found an idle topic holding 84 KB against a 32 KB budget with nothing pinned.
+The newest index file named a segment for entries that were not yet applied when it was written, and
+with no traffic no newer one came. An idle node now writes one.
