@@ -10,6 +10,7 @@ import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.series.SeriesSnapshot;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class LimitsTest {
@@ -35,12 +36,35 @@ class LimitsTest {
 
   @Test
   void oversizedQueriesAreRefusedBeforeTheyRun() {
-    refused("(".repeat(20_000), "nested more than 256");
+    refused("(".repeat(20_000), "nested more than 100");
+    refused("(".repeat(90) + "a" + ("+a".repeat(100) + ")").repeat(90), "nested more than 256");
     refused("a" + "+a".repeat(20_000), "nested more than 256");
-    refused("a[" + "-".repeat(20_000) + "1]", "nested more than 256");
+    refused("a[" + "-".repeat(20_000) + "1]", "nested more than 100");
     refused(" ".repeat(70_000), "longer than");
     refused("sum_over_time(a[1y:1s])", "more than 1000000 steps");
     refused("a[999y]", "bad number or duration");
+  }
+
+  @Test
+  void theDeepestQueriesFitOnASmallStack() throws Exception {
+    for (String wrapper :
+        List.of(
+            "sort(X)",
+            "sum(X)",
+            "absent(X)",
+            "vector(scalar(X))",
+            "last_over_time(X[1m:])",
+            "X or b")) {
+      var task =
+          new FutureTask<>(
+              () -> {
+                for (String text = "sum(a)"; ; text = wrapper.replace("X", text)) {
+                  TestStore.run(text, NOW, true, shards, TestStore.budget());
+                }
+              });
+      Thread.ofPlatform().stackSize(512 << 10).start(task);
+      assertThatThrownBy(task::get).hasMessageContaining("nested more than");
+    }
   }
 
   @Test

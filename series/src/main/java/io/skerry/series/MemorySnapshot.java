@@ -41,6 +41,7 @@ public final class MemorySnapshot implements SeriesSnapshot {
             }
           }
         }
+        guard.admitPoints(points.size());
         return points.size() > 0;
       }
 

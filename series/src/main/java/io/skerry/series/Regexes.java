@@ -10,7 +10,17 @@ public final class Regexes {
   /** The most characters a pattern may stand for once its counted repetitions are written out. */
   public static final int EXPANDED_LENGTH_MAX = 20_000;
 
+  /** What an operator or anchor counts for, since each can cost a stack frame in a match. */
+  static final int OPERATOR_WEIGHT = 20;
+
   private static final int NESTING_MAX = 100;
+
+  /** RE2/J never returns from folding the case of these nine old Cyrillic letters. */
+  private static final int UNFOLDABLE_FIRST = 0x1c80;
+
+  private static final int UNFOLDABLE_LAST = 0x1c88;
+  private static final Pattern IGNORE_CASE = Pattern.compile("\\(\\?[a-zA-Z]*i");
+  private static final Pattern HEX_ESCAPE = Pattern.compile("\\\\x\\{0*([0-9a-fA-F]{1,6})\\}");
 
   private Regexes() {}
 
@@ -21,6 +31,9 @@ public final class Regexes {
    */
   public static Pattern compile(String regex) {
     checkSize(regex);
+    if (IGNORE_CASE.matcher(regex).find()) {
+      checkFoldable(regex);
+    }
     try {
       return Pattern.compile(regex, Pattern.DOTALL);
     } catch (PatternSyntaxException e) {
@@ -28,7 +41,10 @@ public final class Regexes {
     }
   }
 
-  /** RE2/J writes out nested repetitions without a bound, so a short pattern can fill the heap. */
+  /**
+   * RE2/J writes out nested repetitions without a bound, so a short pattern can fill the heap, and
+   * it recurses along chains of optional parts, so a long one can fill the stack.
+   */
   private static void checkSize(String regex) {
     Deque<Long> enclosingSizes = new ArrayDeque<>();
     long size = 0;
@@ -40,23 +56,50 @@ public final class Regexes {
         enclosingSizes.push(size);
         size = 0;
       } else if (c == ')' && !enclosingSizes.isEmpty()) {
-        atomSize = size + 1;
+        atomSize = size + 2 * OPERATOR_WEIGHT;
         size = enclosingSizes.pop() + atomSize;
       } else if (c == '{') {
         long added = atomSize * (repeatCount(regex, position) - 1);
-        size += added + 1;
-        atomSize += added;
+        size += added + OPERATOR_WEIGHT;
+        atomSize += added + OPERATOR_WEIGHT;
       } else {
+        boolean anchor =
+            c == '\\' && position < regex.length() && "bBAz".indexOf(regex.charAt(position)) >= 0;
+        int weight = anchor || "|*+?^$".indexOf(c) >= 0 ? OPERATOR_WEIGHT : 1;
         position = c == '\\' ? escapeEnd(regex, position) : position;
         position = c == '[' ? classEnd(regex, position) : position;
-        atomSize = "*+?,}0123456789".indexOf(c) >= 0 ? Math.max(1, atomSize) : 1;
-        size++;
+        atomSize = "*+?,}0123456789".indexOf(c) >= 0 ? Math.max(weight, atomSize) : weight;
+        size += weight;
       }
       if (size > EXPANDED_LENGTH_MAX || enclosingSizes.size() > NESTING_MAX) {
         throw new IllegalArgumentException(
-            "regular expression is too large: the limits are %d expanded characters and %d nested groups"
-                .formatted(EXPANDED_LENGTH_MAX, NESTING_MAX));
+            "regular expression is too large: the limits are %d characters with repetitions written out and operators counted %d times, and %d nested groups"
+                .formatted(EXPANDED_LENGTH_MAX, OPERATOR_WEIGHT, NESTING_MAX));
       }
+    }
+  }
+
+  /** Errs on the side of refusing: any dash after an opening bracket is taken for a range. */
+  private static void checkFoldable(String regex) {
+    var plain = new StringBuilder();
+    var escape = HEX_ESCAPE.matcher(regex);
+    int copied = 0;
+    for (; escape.find(); copied = escape.end()) {
+      int codePoint = Math.min(Character.MAX_CODE_POINT, Integer.parseInt(escape.group(1), 16));
+      plain.append(regex, copied, escape.start()).appendCodePoint(codePoint);
+    }
+    int[] characters = plain.append(regex, copied, regex.length()).codePoints().toArray();
+    boolean afterBracket = false;
+    for (int i = 0; i < characters.length; i++) {
+      int low =
+          afterBracket && i >= 2 && characters[i - 1] == '-'
+              ? Math.min(characters[i - 2], characters[i])
+              : characters[i];
+      if (low <= UNFOLDABLE_LAST && characters[i] >= UNFOLDABLE_FIRST) {
+        throw new IllegalArgumentException(
+            "a regular expression that ignores case cannot cover U+1C80 to U+1C88");
+      }
+      afterBracket |= characters[i] == '[';
     }
   }
 

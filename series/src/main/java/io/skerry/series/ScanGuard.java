@@ -11,4 +11,10 @@ public interface ScanGuard {
    * store need only call it before each fetch and inside long loops that yield nothing.
    */
   void check();
+
+  /**
+   * Throws if the query may not hold this many points of one series at once. A store calls it as a
+   * series grows, since a single long series could otherwise fill the heap. Cheap.
+   */
+  default void admitPoints(int count) {}
 }

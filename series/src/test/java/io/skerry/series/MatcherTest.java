@@ -7,6 +7,7 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class MatcherTest {
@@ -44,6 +45,30 @@ class MatcherTest {
       assertThatThrownBy(() -> regex(bomb)).hasMessageContaining("too large");
     }
     assertThat(regex("[0-9a-f]{8}-\\d{1,3}").matches("0123abcd-12")).isTrue();
+  }
+
+  @Test
+  void refusesPatternsOnWhichTheEngineWouldHang() {
+    for (String pattern :
+        List.of("(?i)\\x{1c80}", "(?si:\u1c88)", "(?i)[\\x{80}-\\x{0001e000}]", "(?i)[^a-東]")) {
+      assertThatThrownBy(() -> regex(pattern)).hasMessageContaining("ignores case");
+    }
+    assertThat(regex("(?i)site-東[一-龥]\\pL\\W[^a-я]").matches("SITE-東京é!1")).isTrue();
+  }
+
+  @Test
+  void theLargestPatternsFitOnASmallStack() throws Exception {
+    for (String part : List.of("a?", "()", "(|)", "a*", "\\b", "(a?)*", "a{0,1}", "(a?){9}")) {
+      var task =
+          new FutureTask<>(
+              () -> {
+                for (int count = 1; ; count += 1 + count / 20) {
+                  assertThat(regex(part.repeat(count) + "b").matches("b")).isTrue();
+                }
+              });
+      Thread.ofPlatform().stackSize(512 << 10).start(task);
+      assertThatThrownBy(task::get).hasMessageContaining("too large");
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.skerry.api.read;
 import io.skerry.promql.model.Notes;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.ResponseStream;
+import io.skerry.series.ScanGuard;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +18,11 @@ final class JsonResponse extends JsonWriter implements AutoCloseable {
 
   private final HttpExchange exchange;
   private final String contentType;
+  private final ScanGuard guard;
   private @Nullable ResponseStream stream;
 
-  JsonResponse(HttpExchange exchange, String contentType) {
+  JsonResponse(HttpExchange exchange, String contentType, ScanGuard guard) {
+    this.guard = guard;
     this.exchange = exchange;
     this.contentType = contentType;
   }
@@ -27,6 +30,7 @@ final class JsonResponse extends JsonWriter implements AutoCloseable {
   /** Sends what has been written if it is enough. Blocks while the client lags. */
   void sendIfFull() throws IOException {
     if (bytes().size() >= HELD_BYTES_MAX) {
+      guard.check();
       if (stream == null) {
         stream = exchange.stream(200, contentType);
       }

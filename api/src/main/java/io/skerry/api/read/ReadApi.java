@@ -113,7 +113,10 @@ public final class ReadApi {
     var request = new Request(exchange, context, reader, memory.newBudget());
     try (request;
         var response =
-            new JsonResponse(exchange, export ? "application/stream+json" : HttpExchange.JSON)) {
+            new JsonResponse(
+                exchange,
+                export ? "application/stream+json" : HttpExchange.JSON,
+                request.budget())) {
       if (!export) {
         request.startDeadline(deadlines);
       }

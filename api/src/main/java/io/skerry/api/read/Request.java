@@ -144,7 +144,7 @@ final class Request implements AutoCloseable {
   private void stop(QueryException.Kind kind, String reason) {
     var cause = new QueryException(kind, reason);
     stopCause = cause;
-    budget.close();
+    budget.cancel();
     events.add(new Failure(cause));
   }
 

@@ -54,6 +54,7 @@ public record RangeCall(
       while (from < to && nanos[from] <= lastExcluded) {
         from++;
       }
+      window.work += 1 + to - from;
       if (from == to) {
         out[step] = Row.ABSENT;
         continue;

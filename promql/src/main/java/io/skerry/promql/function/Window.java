@@ -15,6 +15,13 @@ public final class Window {
   double firstArgument;
   double secondArgument;
 
+  /** The steps taken and points looked at so far, by which a scan knows when to let others run. */
+  long work;
+
+  public long work() {
+    return work;
+  }
+
   int count() {
     return to - from;
   }

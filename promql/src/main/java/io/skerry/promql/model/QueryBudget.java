@@ -20,6 +20,10 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
     return new QueryBudget(memory, this);
   }
 
+  public long bytesMax() {
+    return memory.queryBytesMax();
+  }
+
   public synchronized long reservedBytes() {
     return reservedBytes;
   }
@@ -63,6 +67,11 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
   public double[] doubles(long count) {
     reserve(16 + Double.BYTES * count);
     return new double[Math.toIntExact(count)];
+  }
+
+  /** Stops whatever work remains. The memory stays counted until {@link #close}. */
+  public void cancel() {
+    closed = true;
   }
 
   /** Returns all the memory and stops whatever work remains. */

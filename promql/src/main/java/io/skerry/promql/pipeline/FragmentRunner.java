@@ -34,7 +34,7 @@ public final class FragmentRunner {
       sourceValues = budget.doubles(pipeline.source().times().count());
       stages =
           pipeline.stages().stream()
-              .map(stage -> stage.start(budget, FragmentRunner.this::partner))
+              .map(stage -> stage.start(budget, window, FragmentRunner.this::partner))
               .toList();
     }
 
@@ -87,6 +87,11 @@ public final class FragmentRunner {
     } else {
       sink.accept(fragment, new Partial(current.toLabels(), Partial.NO_NANOS, values));
     }
+  }
+
+  /** A measure of the arithmetic done so far, in points. */
+  public long work() {
+    return window.work();
   }
 
   public void endRegion() {

@@ -24,7 +24,7 @@ public sealed interface Stage {
   boolean dropsName();
 
   /** Makes the function that does it, for one thread. Its result may be reused by its next call. */
-  UnaryOperator<double[]> start(QueryBudget budget, PartnerSource partners);
+  UnaryOperator<double[]> start(QueryBudget budget, Window window, PartnerSource partners);
 
   /** A function of each value. */
   @Tag(1)
@@ -35,7 +35,8 @@ public sealed interface Stage {
     }
 
     @Override
-    public UnaryOperator<double[]> start(QueryBudget budget, PartnerSource partners) {
+    public UnaryOperator<double[]> start(
+        QueryBudget budget, Window window, PartnerSource partners) {
       return values -> {
         for (int step = 0; step < values.length; step++) {
           if (Row.present(values[step])) {
@@ -57,7 +58,8 @@ public sealed interface Stage {
     }
 
     @Override
-    public UnaryOperator<double[]> start(QueryBudget budget, PartnerSource partners) {
+    public UnaryOperator<double[]> start(
+        QueryBudget budget, Window window, PartnerSource partners) {
       return values -> {
         for (int step = 0; step < values.length; step++) {
           double value = values[step];
@@ -86,7 +88,8 @@ public sealed interface Stage {
     }
 
     @Override
-    public UnaryOperator<double[]> start(QueryBudget budget, PartnerSource partners) {
+    public UnaryOperator<double[]> start(
+        QueryBudget budget, Window window, PartnerSource partners) {
       return values -> {
         double[] rights = partners.partner(fragment);
         for (int step = 0; step < values.length; step++) {
@@ -115,10 +118,11 @@ public sealed interface Stage {
     }
 
     @Override
-    public UnaryOperator<double[]> start(QueryBudget budget, PartnerSource partners) {
+    public UnaryOperator<double[]> start(
+        QueryBudget budget, Window window, PartnerSource partners) {
       budget.reserve(16L * innerTimes.count());
       var samples = new Samples();
-      var window = new Window();
+
       double[] out = budget.doubles(call.times().count());
       return values -> {
         call.evaluate(samples.load(innerTimes, values), window, out, budget);

@@ -3,6 +3,7 @@ package io.skerry.promql.plan;
 import io.skerry.promql.function.RangeCall;
 import io.skerry.promql.function.RangeFunction;
 import io.skerry.promql.function.ValueFunction;
+import io.skerry.promql.function.Window;
 import io.skerry.promql.model.Aggregator;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Grouping;
@@ -267,7 +268,7 @@ public final class Planner {
   }
 
   private static List<Row> runStage(Stage stage, List<Row> input, Run run) {
-    UnaryOperator<double[]> function = stage.start(run.budget(), _ -> null);
+    UnaryOperator<double[]> function = stage.start(run.budget(), new Window(), _ -> null);
     List<Row> rows = new ArrayList<>();
     for (Row row : input) {
       run.budget().check();

@@ -24,7 +24,7 @@ final class Lexer {
 
   record Token(Kind kind, String text, double number, int start) {}
 
-  private static final int DEPTH_MAX = 256;
+  private static final int DEPTH_MAX = 100;
   private static final List<String> PAIRS = List.of("==", "!=", "<=", ">=", "=~", "!~");
 
   private final String source;
@@ -72,7 +72,7 @@ final class Lexer {
     }
   }
 
-  /** Bounds the height of the tree, and so the recursion of everything that walks it. */
+  /** Bounds the recursion of the parsers. */
   void descend() {
     if (++depth > DEPTH_MAX) {
       throw error("expression is nested more than " + DEPTH_MAX + " deep");

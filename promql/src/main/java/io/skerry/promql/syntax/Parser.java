@@ -15,6 +15,9 @@ import java.util.function.Supplier;
 public final class Parser {
   public static final int LENGTH_MAX = 64 * 1024;
 
+  /** Bounds the recursion of whatever walks the tree. A chain of operators is a tall tree. */
+  private static final int HEIGHT_MAX = 256;
+
   /** Each regular expression is bounded on its own; this bounds their sum. */
   private static final int REGEX_COUNT_MAX = 256;
 
@@ -34,6 +37,9 @@ public final class Parser {
   private final Lexer lexer;
   private final TimeParser timeParser;
   private int regexCount;
+
+  /** The height of the tallest tree finished within the expression being parsed. */
+  private int tallest;
 
   private Parser(String text, QueryTimes times) {
     if (text.length() > LENGTH_MAX) {
@@ -79,8 +85,10 @@ public final class Parser {
 
   private Expr expression(int precedenceMin) {
     lexer.descend();
-    int levels = 1;
+    int tallestSibling = tallest;
+    tallest = 0;
     Expr left = unary();
+    addLevel();
     while (lexer.peek().kind() != Kind.STRING) {
       Operator operator = Operator.withSymbol(lexer.peek().text());
       if (operator == null || operator.precedence() < precedenceMin) {
@@ -90,8 +98,7 @@ public final class Parser {
       if (operator.isComparison() && lexer.at("/")) {
         throw lexer.error("native histogram operator " + operator.symbol() + "/ is not supported");
       }
-      lexer.descend();
-      levels++;
+
       boolean returnBool = lexer.accept("bool");
       if (returnBool && !operator.isComparison()) {
         throw lexer.error("bool modifier can only be used on comparison operators");
@@ -99,11 +106,20 @@ public final class Parser {
       Expr.Matching matching = matching(operator);
       Expr right = expression(operator.precedence() + (operator == Operator.POWER ? 0 : 1));
       left = new Expr.Binary(operator, returnBool, matching, left, right);
+      addLevel();
     }
-    for (; levels > 0; levels--) {
-      lexer.ascend();
-    }
+    tallest = Math.max(tallest, tallestSibling);
+    lexer.ascend();
     return left;
+  }
+
+  private void addLevel() {
+    if (++tallest > HEIGHT_MAX) {
+      throw lexer.error(
+          "expression is nested more than "
+              + HEIGHT_MAX
+              + " deep, counting each operator of a chain");
+    }
   }
 
   private Expr.Matching matching(Operator operator) {

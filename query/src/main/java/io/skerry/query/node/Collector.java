@@ -39,6 +39,11 @@ sealed interface Collector {
 
   default void accept(int filter, SeriesKey key, Points points) {}
 
+  /** The arithmetic done so far, in points. A few points can take a great deal of it. */
+  default long work() {
+    return 0;
+  }
+
   /** Called after every few series. */
   default void limitMemory() {}
 
@@ -50,6 +55,11 @@ sealed interface Collector {
     @Override
     public void accept(int filter, SeriesKey key, Points points) {
       runner.accept(filter, key, points, sink);
+    }
+
+    @Override
+    public long work() {
+      return runner.work();
     }
 
     @Override

@@ -3,10 +3,12 @@ package io.skerry.query.node;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadMessage.Progress;
 import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
@@ -21,11 +23,14 @@ import org.jspecify.annotations.Nullable;
  * Works through a scan's regions on the query pool, a slice at a time. A scan may have several
  * workers, which share a queue of regions. Only one job touches a worker at a time.
  */
-final class ScanWorker {
+final class ScanWorker implements ScanGuard {
   /** What a series costs beyond its points, counted in points. */
   private static final int SERIES_WORK = 16;
 
-  private static final int WORK_BETWEEN_CLOCK_READS = 8192;
+  private static final int WORK_BETWEEN_CLOCK_READS = 16_384;
+
+  /** The store's columns and the reader's, for each point of the series at hand. */
+  private static final int BYTES_PER_POINT = 40;
 
   /** A chunk ends inside a region only at this many pages: until then a retry is still possible. */
   private static final int CHUNK_PAGES_MAX = 4;
@@ -48,6 +53,7 @@ final class ScanWorker {
   private @Nullable Collector collector;
   private @Nullable Pinned region;
   private int filter;
+  private long admittedPoints = 1024;
   private @Nullable SeriesCursor cursor;
   private final ByteWriter out = new ByteWriter();
   private final List<Integer> finishedInChunk = new ArrayList<>();
@@ -93,6 +99,27 @@ final class ScanWorker {
     return new Step(released, null, Progress.NONE, false);
   }
 
+  @Override
+  public void check() {
+    budget.check();
+  }
+
+  @Override
+  public void admitPoints(int count) {
+    if (count > admittedPoints) {
+      long wanted = count + count / 8L;
+      if (wanted * BYTES_PER_POINT > budget.bytesMax()) {
+        throw QueryException.execution(
+            "one series has more than "
+                + admittedPoints
+                + " points in the time range, which is too many for the query memory: ask for a"
+                + " shorter range");
+      }
+      budget.reserve((wanted - admittedPoints) * BYTES_PER_POINT);
+      admittedPoints = wanted;
+    }
+  }
+
   /** Called when no job is running. */
   void close() {
     if (cursor != null) {
@@ -110,25 +137,25 @@ final class ScanWorker {
   }
 
   /** Reads some series for the current filter, moving to the next filter at their end. */
-  private int advance(Collector into, SeriesSnapshot snapshot) {
+  private long advance(Collector into, SeriesSnapshot snapshot) {
     if (cursor == null) {
-      cursor = into.open(snapshot, selections.get(filter), budget);
+      cursor = into.open(snapshot, selections.get(filter), this);
     }
     SeriesCursor series = cursor;
-    int work = SERIES_WORK;
+    long work = SERIES_WORK - into.work();
     int workMax = Math.min(WORK_BETWEEN_CLOCK_READS, settings.sliceWork());
     int bytesMax = settings.pageBytes() * CHUNK_PAGES_MAX;
     while (series != null && series.next()) {
       Points points = series.points();
       work += SERIES_WORK + points.size();
       into.accept(filter, series.key(), points);
-      if (work >= workMax || out.size() >= bytesMax) {
-        return work;
+      if (work + into.work() >= workMax || out.size() >= bytesMax) {
+        return work + into.work();
       }
     }
     close();
     filter++;
-    return work;
+    return work + into.work();
   }
 
   private Step endChunk(List<Integer> released, boolean done) {
