@@ -1,0 +1,42 @@
+# The fault suite on real processes
+
+## Problem
+
+Last-write-wins hides most faults from a test that writes and then reads: a doubled write looks like
+one, and a revived write looks like the original. The check also had to be independent, so it was
+written from the promises and the public interface alone, before the cluster first ran.
+
+## What the clients write
+
+A general linearizability search was considered and not built. With one serial writer for each set of
+series the order of acknowledged writes is known, and every rule becomes a few operations on bit sets,
+so all reads can be checked, not a sample. Each batch has two new points, to show tearing, and one
+overwrite, to show revival. A writer picks a gateway at random for each request, since a resend by one
+gateway overtaking a write through another is the reorder that the design fears.
+
+## Partitions on one machine
+
+| Option | Verdict |
+| --- | --- |
+| A proxy between nodes | Not built. It needs every node to advertise another address, and ends TCP where a partition would leave it hanging |
+| A namespace for each node | Not built. Nodes would listen beyond loopback, so it would not be the cluster that `up` starts |
+| Firewall rules by port | Not built. A node's outgoing connections have ports that nobody knows in advance |
+| A group id for each node, in one private namespace | Built. Each node sets its bit in the mark of any connection that it sends on, so one rule drops what A sends to B |
+
+## Where the first version was too kind
+
+It passed at once, which said more about it than about the cluster.
+
+- **Faults lasted 4 s and the limit on pauses was 10 s**, so that limit could not fail. One line of the
+  output gave it away: with a storage node cut off from the log, the pause was 4.4 s, the whole
+  fault. Faults now last until writes resume. That scenario then failed with a pause of 11.9 s: a
+  node that still reached the controller was never failed over. Storage nodes now report a silent log,
+  and the pause was 5.9 s.
+- **No recorded write ever got a 504**, because no outage outlasted the gateway's patience. `lone-copy`
+  now lasts 31 s, and half the writers hang up after 600 ms.
+- **Nothing filled the memory**, so refusals came only from gateways that were starting. Hence `fill-memory`.
+- **Exports were too short to be cut off half way.** Hence the archive.
+
+One test was wrong. `DurableIngestTest` demanded that none of its moves fail, and one got the
+documented 409 because the balancer was moving that region. It now turns the balancer off and keeps
+the demand. The fault suite leaves the balancer on.
