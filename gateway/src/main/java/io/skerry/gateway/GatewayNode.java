@@ -152,8 +152,8 @@ public final class GatewayNode implements Node {
     Sender current = sender;
     List<Write> admitted = admission.admit(nowNanos, current != null && !superseded);
     if (current != null && !admitted.isEmpty()) {
-      current.courier.send(cutter.cut(admitted, nowNanos));
-      pacer.ticked(nowNanos, writesOpen);
+      int nodes = current.courier.send(cutter.cut(admitted, nowNanos));
+      pacer.ticked(nowNanos, writesOpen, nodes);
     }
   }
 

@@ -65,7 +65,8 @@ public final class GatewayOptions implements RoleOptions {
   }
 
   @Override
-  public Built build(NodeContext context) {
+  public Built build(NodeContext plain) {
+    NodeContext context = CellNetwork.wrap(plain);
     GatewayNode gateway =
         new GatewayNode(
             context, DEFAULTS.withMemoryBytes(buffer.bytes()).withCoalesce(coalesce.duration()));

@@ -86,6 +86,6 @@ public final class StorageOptions implements RoleOptions {
     if (retention != null) {
       settings = settings.withRetention(retention.duration());
     }
-    return new Built(new StorageNode(context, settings), List.of());
+    return new Built(new StorageNode(CellNetwork.wrap(context), settings), List.of());
   }
 }
