@@ -9,13 +9,13 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
 import io.skerry.base.env.Protocol;
-import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class CellNetwork implements Network {
   private static final int CELL_NODES = Integer.getInteger("skerry.trial.cell", 0);
   private static final Duration LINGER = Duration.ofMillis(Long.getLong("skerry.trial.linger", 4));
+  private static final int WRITE_PROTOCOL = 3;
   private static final Protocol<Bundle> PROTOCOL = Protocol.of(20, Bundle.class);
 
   /** A write message on its way. */
@@ -43,7 +44,7 @@ final class CellNetwork implements Network {
 
   private final Map<Address, List<Letter>> own = new LinkedHashMap<>();
   private final Map<Address, List<Letter>> relayed = new LinkedHashMap<>();
-  private @Nullable Receiver<WriteMessage> writes;
+  private @Nullable Consumer<Letter> writes;
 
   private CellNetwork(NodeContext context) {
     this.context = context;
@@ -69,13 +70,12 @@ final class CellNetwork implements Network {
   }
 
   @Override
-  @SuppressWarnings("unchecked")
   public <M> Channel<M> open(Protocol<M> protocol, Receiver<M> receiver) {
     Channel<M> direct = context.network().open(protocol, receiver);
-    if (protocol.id() != WriteMessage.PROTOCOL.id()) {
+    if (protocol.id() != WRITE_PROTOCOL) {
       return direct;
     }
-    writes = (Receiver<WriteMessage>) receiver;
+    writes = letter -> receiver.onMessage(letter.from(), protocol.codec().decode(letter.message()));
     return (to, message) -> {
       Address relay = via.get(to);
       if (relay == null) {
@@ -131,7 +131,7 @@ final class CellNetwork implements Network {
           if (context.self().role() == Role.STORAGE) {
             via.put(letter.from(), from.equals(letter.from()) ? self : from);
           }
-          writes.onMessage(letter.from(), WriteMessage.PROTOCOL.codec().decode(letter.message()));
+          writes.accept(letter);
         }
       }
     }
