@@ -3,18 +3,25 @@ package io.skerry.storage;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
 import io.skerry.write.DoneRecords;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import io.skerry.write.WriteMessage.Notice;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** The gateways that write to this node, and the one reply that each gets in a turn. */
+/**
+ * The gateways that write to this node, and their replies. A frame's parts commit topic by topic,
+ * so acknowledgements gather until the gateway has nothing more in flight, or for a few ms.
+ */
 final class Gateways {
+  private static final Duration GATHER = Duration.ofMillis(4);
   private static final long ACTIVE_NANOS = 2_000_000_000L;
   private static final long FORGET_NANOS = 600_000_000_000L;
 
@@ -26,7 +33,9 @@ final class Gateways {
     private final ByteWriter done = new ByteWriter();
     private final List<Notice> notices = new ArrayList<>();
     private long heardNanos;
+    private int partsInFlight;
     private boolean owed;
+    private Loop.@Nullable Timer gathering;
 
     private Session(int slot, long generation, Address address) {
       this.slot = slot;
@@ -44,7 +53,15 @@ final class Gateways {
 
     void acknowledge(int region, long sequence) {
       DoneRecords.write(done, region, sequence);
-      oweReply();
+      if (partsInFlight == 0) {
+        oweReply();
+      } else if (gathering == null && !owed) {
+        gathering = context.loop().after(GATHER, this::oweReply);
+      }
+    }
+
+    void countInFlight(int parts) {
+      partsInFlight += parts;
     }
 
     void tell(Notice notice) {
@@ -136,6 +153,10 @@ final class Gateways {
       session.done.reset();
       session.notices.clear();
       session.owed = false;
+      if (session.gathering != null) {
+        session.gathering.cancel();
+        session.gathering = null;
+      }
     }
     unanswered.clear();
   }

@@ -61,7 +61,7 @@ final class Governor {
     askLeadersToFlush();
     rationReplay();
     List<Room.Limit> limits = limits();
-    workers.gateways().update(limits);
+    workers.writes().gateways().update(limits);
     measure(limits);
     led.clear();
     followed.clear();

@@ -3,9 +3,7 @@ package io.skerry.storage;
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.Log;
 import io.skerry.write.WriteMessage;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,20 +11,35 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An acknowledgement waits for the commit alone. While the region is replaying, or memory is
  * full, entries are not applied as they commit but later, and reads wait for that instead.
+ *
+ * <p>A shuffled request brings each region a row or two, so a part costs mostly the cache misses of
+ * reaching its region's state. That is why this class keeps a flat array and a list of its own.
  */
 final class Intake {
-  /** What this epoch has logged from the newest generation that it has seen in one slot. */
-  private static final class Stream {
-    final long generation;
-    long lastPart;
-    long lastEntry;
+  // For each slot, what this epoch has logged from the newest generation that it has seen there.
+  private static final int GENERATION = 0;
+  private static final int LAST_PART = 1;
+  private static final int LAST_ENTRY = 2;
 
-    Stream(long generation) {
-      this.generation = generation;
+  /** 1 once the earlier epochs' marks are taken into account, so they need no more looks. */
+  private static final int CHECKED = 3;
+
+  private static final int LONGS_PER_SLOT = 4;
+
+  private static final class Logged {
+    final long sequence;
+    final Slice entry;
+    final Gateways.Session from;
+    final long part;
+    @Nullable Logged next;
+
+    Logged(long sequence, Slice entry, Gateways.Session from, long part) {
+      this.sequence = sequence;
+      this.entry = entry;
+      this.from = from;
+      this.part = part;
     }
   }
-
-  private record Logged(long sequence, Slice entry, Gateways.Session from, long part) {}
 
   private final int region;
   private final RegionData data;
@@ -34,17 +47,16 @@ final class Intake {
   private final MemoryBudget memory;
   private final StorageMetrics metrics;
   private final long inherited;
-  private final Deque<Logged> uncommitted = new ArrayDeque<>(0);
+  private long[] streams = {};
+  private @Nullable Logged oldestUncommitted;
+  private @Nullable Logged newestUncommitted;
 
-  /** The newest unapplied commits, so that replay need not chase the end of the log for ever. */
-  private final Deque<Logged> recent = new ArrayDeque<>(0);
+  /** Null while all that is committed is applied. */
+  private @Nullable Backlog backlog;
 
-  private @Nullable Stream[] streams = new Stream[0];
-  private long recentBytes;
   private long committed;
   private long uncheckedThrough;
   private long writtenBytes;
-  private long deferredBytes;
 
   /** Takes writes after {@code inherited}, the last entry of the earlier epochs. */
   Intake(int region, RegionData data, Log.RegionWriter writer, long inherited, Services services) {
@@ -78,20 +90,23 @@ final class Intake {
 
   /** How much this epoch has added to the backlog since the region last had none. */
   long deferredBytes() {
-    return behind() ? deferredBytes : 0;
+    return backlog == null ? 0 : backlog.addedBytes();
   }
 
   void accept(Gateways.Session from, long part, boolean first, Slice entry) {
-    Stream stream = streamOf(from.slot(), from.generation());
-    if (stream.generation > from.generation()
-        || data.marks().superseded(from.slot(), from.generation())) {
+    int stream = from.slot() * LONGS_PER_SLOT;
+    boolean checked =
+        stream < streams.length
+            && streams[stream + GENERATION] == from.generation()
+            && streams[stream + CHECKED] != 0;
+    if (!checked && !check(stream, from)) {
       from.tell(new WriteMessage.Superseded(region));
       return;
     }
-    long known = Math.max(stream.lastPart, data.marks().sequence(from.slot(), from.generation()));
+    long known = streams[stream + LAST_PART];
     if (part <= known) {
       // Otherwise the commit of the stream's last entry will acknowledge this part too.
-      if (stream.lastEntry <= committed) {
+      if (streams[stream + LAST_ENTRY] <= committed) {
         from.acknowledge(region, part);
       }
       return;
@@ -102,93 +117,94 @@ final class Intake {
       return;
     }
     long sequence = writer.append(entry);
-    stream.lastPart = part;
-    stream.lastEntry = sequence;
-    if (data.applied() < inherited) {
+    streams[stream + LAST_PART] = part;
+    streams[stream + LAST_ENTRY] = sequence;
+    if (!checked && data.applied() < inherited) {
       uncheckedThrough = sequence;
     }
-    uncommitted.add(new Logged(sequence, entry, from, part));
-    memory.addInFlight(entry.length());
-    writtenBytes += entry.length();
+    enqueue(new Logged(sequence, entry, from, part));
+  }
+
+  /** Brings a stream up to date with the marks, or returns false if its sender is superseded. */
+  private boolean check(int stream, Gateways.Session from) {
+    if (stream >= streams.length) {
+      streams = Arrays.copyOf(streams, stream + LONGS_PER_SLOT);
+    }
+    long generation = from.generation();
+    if (streams[stream + GENERATION] > generation
+        || data.marks().superseded(from.slot(), generation)) {
+      return false;
+    }
+    if (streams[stream + GENERATION] < generation) {
+      Arrays.fill(streams, stream, stream + LONGS_PER_SLOT, 0);
+      streams[stream + GENERATION] = generation;
+    }
+    long mark = data.marks().sequence(from.slot(), generation);
+    streams[stream + LAST_PART] = Math.max(streams[stream + LAST_PART], mark);
+    streams[stream + CHECKED] = data.applied() >= inherited ? 1 : 0;
+    return true;
   }
 
   void onCommitted(long sequence) {
     committed = sequence;
-    int parts = 0;
-    long bytes = 0;
-    while (!uncommitted.isEmpty() && uncommitted.getFirst().sequence <= sequence) {
-      Logged logged = uncommitted.removeFirst();
-      parts++;
-      bytes += logged.entry.length();
-      memory.addInFlight(-logged.entry.length());
+    while (oldestUncommitted != null && oldestUncommitted.sequence <= sequence) {
+      Logged logged = dequeue(oldestUncommitted);
+      metrics.countPart(logged.entry.length());
       if (logged.sequence == data.applied() + 1 && memory.mayApply()) {
         data.applyNext(logged.entry);
-        deferredBytes = 0;
       } else if (logged.sequence > data.applied()) {
-        defer(logged);
+        if (backlog == null) {
+          backlog = new Backlog(memory);
+        }
+        backlog.add(logged.sequence, logged.entry);
+        metrics.entriesDeferred.increment();
       }
       logged.from.acknowledge(region, logged.part);
     }
-    metrics.parts.add(parts);
-    metrics.partBytes.add(bytes);
+    data.wakeWaiters();
   }
 
   /** Applies the deferred entries that replay has reached. */
   void applyRecent() {
-    while (!recent.isEmpty() && recent.getFirst().sequence <= data.applied() + 1) {
-      Logged logged = dropOldestRecent();
-      if (logged.sequence > data.applied() && memory.mayApply()) {
-        data.applyNext(logged.entry);
+    if (backlog != null) {
+      backlog.applyTo(data);
+      if (!behind()) {
+        backlog = null;
       }
-    }
-    if (!behind()) {
-      deferredBytes = 0;
     }
   }
 
   /** Ends the epoch, and tells the gateways of parts still in flight to send them again. */
   void close(WriteMessage.Notice notice) {
-    for (Logged logged : uncommitted) {
-      memory.addInFlight(-logged.entry.length());
-      logged.from.tell(notice);
+    while (oldestUncommitted != null) {
+      dequeue(oldestUncommitted).from.tell(notice);
     }
-    uncommitted.clear();
-    while (!recent.isEmpty()) {
-      dropOldestRecent();
+    if (backlog != null) {
+      backlog.clear();
     }
   }
 
-  private void defer(Logged logged) {
-    metrics.entriesDeferred.increment();
-    int length = logged.entry.length();
-    deferredBytes += length;
-    // A copy, since the slice keeps its whole frame alive.
-    recent.add(
-        new Logged(logged.sequence, Slice.of(logged.entry.toArray()), logged.from, logged.part));
-    recentBytes += length;
-    memory.addInFlight(length);
-    while (!recent.isEmpty()
-        && (recentBytes > memory.pageBytes() || memory.inFlightBytes() > memory.chunkBytes())) {
-      dropOldestRecent();
+  private void enqueue(Logged logged) {
+    if (newestUncommitted == null) {
+      oldestUncommitted = logged;
+    } else {
+      newestUncommitted.next = logged;
     }
+    newestUncommitted = logged;
+    logged.from.countInFlight(1);
+    memory.addInFlight(logged.entry.length());
+    writtenBytes += logged.entry.length();
   }
 
-  private Logged dropOldestRecent() {
-    Logged logged = recent.removeFirst();
-    recentBytes -= logged.entry.length();
-    memory.addInFlight(-logged.entry.length());
-    return logged;
-  }
-
-  private Stream streamOf(int slot, long generation) {
-    if (slot >= streams.length) {
-      streams = Arrays.copyOf(streams, slot + 1);
+  private Logged dequeue(Logged oldest) {
+    oldestUncommitted = oldest.next;
+    if (oldest.next == null) {
+      newestUncommitted = null;
     }
-    Stream stream = streams[slot];
-    if (stream == null || stream.generation < generation) {
-      stream = new Stream(generation);
-      streams[slot] = stream;
-    }
-    return stream;
+    // A dead node that has been promoted would otherwise keep its successors' frames alive.
+    oldest.next = null;
+    oldest.from.countInFlight(-1);
+    memory.addInFlight(-oldest.entry.length());
+    return oldest;
   }
 }

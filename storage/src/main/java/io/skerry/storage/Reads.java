@@ -129,7 +129,7 @@ final class Reads implements RegionSource {
       if (region.role() instanceof Role.Closed) {
         refuse();
       } else if (region.data().applied() < sequence) {
-        region.awaitChange(this);
+        region.data().await(this);
       } else if (!answered) {
         answered = true;
         request.add(new Pinned(region.id(), snapshots.take(region.data())));
@@ -139,7 +139,7 @@ final class Reads implements RegionSource {
     void refuse() {
       if (!answered) {
         answered = true;
-        region.stopAwaiting(this);
+        region.data().stopAwaiting(this);
         request.add(notHere(region.id()));
       }
     }

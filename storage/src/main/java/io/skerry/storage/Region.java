@@ -1,6 +1,5 @@
 package io.skerry.storage;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.control.wire.RegionReport;
@@ -10,8 +9,7 @@ import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +32,6 @@ final class Region {
   private final Workers workers;
   private final RegionData data;
   private final Replayer replayer;
-  private final List<Runnable> waitingReads = new ArrayList<>();
   private Role role = new Role.Following(false);
   private RegionState known = RegionState.INITIAL;
   private boolean described;
@@ -119,15 +116,6 @@ final class Region {
     }
   }
 
-  void accept(Gateways.Session from, long part, boolean first, Slice entry) {
-    if (role instanceof Leader leader && leader.open()) {
-      leader.intake().accept(from, part, first, entry);
-    } else {
-      services.metrics().partsDropped.increment();
-      from.tell(redirection());
-    }
-  }
-
   /** What to tell a gateway whose parts this node does not take. */
   WriteMessage.Notice redirection() {
     Address address = known.owner().address();
@@ -149,7 +137,7 @@ final class Region {
           known.owner().node());
       services.metrics().fenced.increment();
       become(new Role.Following(false));
-      workers.gateways().tellAll(redirection());
+      workers.writes().gateways().tellAll(redirection());
       report(Phase.DEPOSED, known.epoch());
       if (claimBack != null) {
         claimBack.onDeposed(known);
@@ -183,15 +171,6 @@ final class Region {
       cancelClaimBack();
     }
     learn(state);
-  }
-
-  /** Runs {@code check} after the next change of role or progress in replay. */
-  void awaitChange(Runnable check) {
-    waitingReads.add(check);
-  }
-
-  void stopAwaiting(Runnable check) {
-    waitingReads.remove(check);
   }
 
   /** The checkpoint that the data should start from. A leader's later ones are its own work. */
@@ -233,7 +212,7 @@ final class Region {
     if (level || shownThrough >= 0) {
       shownThrough = Math.max(shownThrough, data.applied());
     }
-    wakeReads();
+    data.wakeWaiters();
   }
 
   /** Replay waits for memory. A flush by the leader frees some, and shortens what is to replay. */
@@ -290,11 +269,12 @@ final class Region {
 
   private void claim(long epoch, Optional<Address> from) {
     from.ifPresent(leader -> workers.peers().send(leader, new PeerMessage.Taking(id, epoch)));
-    Log.Call call = services.log().claim(id, epoch - 1, new WriterEvents(), this::onClaim);
+    WriterEvents events = new WriterEvents();
+    Log.Call call = services.log().claim(id, epoch - 1, events, result -> onClaim(result, events));
     become(new Role.Claiming(epoch, from, services.loop().nowNanos(), call));
   }
 
-  private void onClaim(Log.ClaimResult result) {
+  private void onClaim(Log.ClaimResult result, WriterEvents events) {
     Role.Claiming claim = (Role.Claiming) role;
     switch (result) {
       case Log.ClaimResult.Lost(RegionState state) -> {
@@ -306,6 +286,7 @@ final class Region {
       case Log.ClaimResult.Won won -> {
         services.metrics().claims.increment();
         Leader leader = new Leader(id, data, claim, won, services, workers);
+        events.intake = leader.intake();
         cancelClaimBack();
         become(leader);
         report(Phase.OPENING, leader.epoch());
@@ -320,6 +301,7 @@ final class Region {
       return;
     }
     leader.open(services.loop().nowNanos());
+    workers.writes().route(id, leader.intake());
     LOG.info(
         "region {}: leading at epoch {} with {} entries to replay",
         id,
@@ -328,6 +310,7 @@ final class Region {
     services.metrics().takeOver.recordNanos(leader.pauseNanos());
     var self = services.context().self();
     workers
+        .writes()
         .gateways()
         .tellAll(new WriteMessage.Leader(id, leader.epoch(), self.id(), self.address()));
     var took = new PeerMessage.Took(id, leader.claimed());
@@ -340,20 +323,13 @@ final class Region {
     role = next;
     last.end();
     if (last instanceof Leader leader) {
+      workers.writes().route(id, null);
       leader.intake().close(redirection());
       shownThrough = Math.max(shownThrough, shownThrough < 0 ? -1 : data.applied());
     }
     mayReplay |= !(next instanceof Role.Following);
     replayer.restart();
-    wakeReads();
-  }
-
-  private void wakeReads() {
-    if (!waitingReads.isEmpty()) {
-      List<Runnable> woken = List.copyOf(waitingReads);
-      waitingReads.clear();
-      woken.forEach(Runnable::run);
-    }
+    data.wakeWaiters();
   }
 
   private void cancelClaimBack() {
@@ -378,14 +354,14 @@ final class Region {
 
   /** A writer is closed when its role ends, so these come only while the role is its leader. */
   private final class WriterEvents implements Log.WriterListener {
+    private @Nullable Intake intake;
+
     @Override
     public void onCommitted(long sequence) {
-      Intake intake = ((Leader) role).intake();
-      intake.onCommitted(sequence);
+      Objects.requireNonNull(intake).onCommitted(sequence);
       if (intake.behind()) {
         replayer.proceed();
       }
-      wakeReads();
     }
 
     @Override

@@ -34,6 +34,7 @@ final class RegionData {
   private Manifest manifest;
   private Marks marks = new Marks(List.of());
   private @Nullable Buffer live;
+  private @Nullable List<Runnable> waiters;
   private long frozenThrough;
   private long frozenBytes;
   private long fileBytes;
@@ -127,6 +128,29 @@ final class RegionData {
     frozenBytes += liveBytes();
     frozenThrough = applied;
     live = null;
+  }
+
+  /** Runs {@code check} once, at the next {@link #wakeWaiters}. */
+  void await(Runnable check) {
+    if (waiters == null) {
+      waiters = new ArrayList<>();
+    }
+    waiters.add(check);
+  }
+
+  void stopAwaiting(Runnable check) {
+    if (waiters != null) {
+      waiters.remove(check);
+    }
+  }
+
+  /** To be called after applying entries, and when the region's role changes. */
+  void wakeWaiters() {
+    if (waiters != null) {
+      List<Runnable> woken = waiters;
+      waiters = null;
+      woken.forEach(Runnable::run);
+    }
   }
 
   /** Every buffer, oldest first. */

@@ -7,8 +7,6 @@ import io.skerry.base.env.Metrics.Gauge;
 
 /** What a storage node tells its operators. */
 final class StorageMetrics {
-  final Counter parts;
-  final Counter partBytes;
   final Counter partsDropped;
   final Counter repeatsSkipped;
   final Counter entriesDeferred;
@@ -40,6 +38,10 @@ final class StorageMetrics {
   final Durations flushTime;
 
   private final Metrics metrics;
+  private final Counter parts;
+  private final Counter partBytes;
+  private long newParts;
+  private long newPartBytes;
 
   StorageMetrics(Metrics metrics) {
     this.metrics = metrics;
@@ -74,6 +76,19 @@ final class StorageMetrics {
     pinnedBytes = memory("pinned");
     takeOver = metrics.durations("skerry_storage_take_over_seconds", "From claim to taking writes");
     flushTime = metrics.durations("skerry_storage_flush_seconds", "Writing one buffer to a file");
+  }
+
+  /** Counts a committed part, more cheaply than a counter that other threads read. */
+  void countPart(int bytes) {
+    newParts++;
+    newPartBytes += bytes;
+  }
+
+  void publishParts() {
+    parts.add(newParts);
+    partBytes.add(newPartBytes);
+    newParts = 0;
+    newPartBytes = 0;
   }
 
   private Counter counter(String name, String help) {

@@ -50,7 +50,7 @@ public final class StorageNode implements Node {
     link = new StorageLink(context, new Orders());
     workers =
         new Workers(
-            new WriteService(context, services.memory(), regions, this::tickNow).gateways(),
+            new WriteService(services, regions, this::tickNow),
             new Peers(context.network(), regions),
             link::report,
             new ReplaySlots(),
@@ -103,6 +103,7 @@ public final class StorageNode implements Node {
 
   private void review() {
     reviewScheduled = false;
+    services.metrics().publishParts();
     governor.review();
     snapshots.revokeExcess();
   }
@@ -125,7 +126,7 @@ public final class StorageNode implements Node {
       ready = true;
       link.setReady(true);
     }
-    boolean busy = !ready || workers.gateways().anyActive();
+    boolean busy = !ready || workers.writes().gateways().anyActive();
     tick = loop.after(busy ? BUSY_TICK : IDLE_TICK, this::tick);
   }
 

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /** The node-wide queues that regions hand work to, and their ways of reaching other nodes. */
 record Workers(
-    Gateways gateways,
+    WriteService writes,
     Peers peers,
     Consumer<RegionReport> controller,
     ReplaySlots replays,

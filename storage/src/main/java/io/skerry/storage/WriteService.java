@@ -7,6 +7,7 @@ import io.skerry.base.env.Address;
 import io.skerry.write.PartEntry;
 import io.skerry.write.PartRecords;
 import io.skerry.write.WriteMessage;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,21 +19,34 @@ final class WriteService {
   private static final int MAX_SLOTS = 1 << 16;
 
   private final Regions regions;
+  private final @Nullable Intake[] intakes;
+  private final StorageMetrics metrics;
   private final Gateways gateways;
   private final Runnable onFirstFrame;
   private final PartRecords parts = new PartRecords();
   private final PartEntry part = new PartEntry();
 
   /** Calls {@code onFirstFrame} when a frame comes after a lull. */
-  WriteService(NodeContext context, MemoryBudget memory, Regions regions, Runnable onFirstFrame) {
+  WriteService(Services services, Regions regions, Runnable onFirstFrame) {
+    NodeContext context = services.context();
+    metrics = services.metrics();
+    intakes = new Intake[context.cluster().regions()];
     this.regions = regions;
     this.onFirstFrame = onFirstFrame;
     gateways =
-        new Gateways(context, memory, context.network().open(WriteMessage.PROTOCOL, this::receive));
+        new Gateways(
+            context,
+            services.memory(),
+            context.network().open(WriteMessage.PROTOCOL, this::receive));
   }
 
   Gateways gateways() {
     return gateways;
+  }
+
+  /** Sends a region's parts to an open leader's intake, or with null back to their gateways. */
+  void route(int region, @Nullable Intake intake) {
+    intakes[region] = intake;
   }
 
   private void receive(Address from, WriteMessage message) {
@@ -63,11 +77,13 @@ final class WriteService {
     if (part.slot() != session.slot() || part.generation() != session.generation()) {
       throw new MalformedException("a part names another gateway than its frame");
     }
-    Region region = regions.get(parts.region());
-    if (region == null) {
-      session.tell(regions.redirection(parts.region()));
+    int region = parts.region();
+    Intake intake = region < intakes.length ? intakes[region] : null;
+    if (intake == null) {
+      metrics.partsDropped.increment();
+      session.tell(regions.redirection(region));
     } else {
-      region.accept(session, part.sequence(), parts.first(), entry);
+      intake.accept(session, part.sequence(), parts.first(), entry);
     }
   }
 }

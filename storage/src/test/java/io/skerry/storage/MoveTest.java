@@ -57,6 +57,7 @@ class MoveTest {
         // The winner was told to follow after it had won; an epoch is never taken up twice.
         rig.lead(rig.owner(0), 0);
       }
+      rig.runMillis(200);
       String winner = rig.owner(0);
       assertThat(List.of("s1", "s2", "s3")).filteredOn(id -> rig.leads(id, 0)).hasSize(1);
       assertThat(rig.metric(winner, "replayed_bytes_total"))

@@ -2,6 +2,7 @@ package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.LogMessage;
 import io.skerry.testkit.SimNetwork;
@@ -41,7 +42,9 @@ class ReplayTest {
         rig.write(region, 8, 0);
       }
     }
-    assertThat(rig.metric("s1", "part_bytes_total")).isGreaterThan(6.0 * BUDGET);
+    assertThat(rig.log.entries(0).stream().mapToLong(Slice::length).sum())
+        .as("half of the backlog")
+        .isGreaterThan(3 * BUDGET);
     assertThat(rig.memory("s1").used()).isLessThan(BUDGET + 3L * huge);
     rig.host("s1").losePower();
     rig.world.store().failPuts(_ -> false);
