@@ -2,11 +2,13 @@ package io.skerry.log.raft;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
+import io.skerry.log.LogSettings;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.LogStore;
 import io.skerry.log.store.RegionIndex;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.RegionState;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +22,11 @@ import org.jspecify.annotations.Nullable;
  * snapshot implies, before it is installed, and those that were lost or damaged on disk.
  */
 final class Backfill {
-  private static final int MAX_FETCHES = 4;
-  private static final int TICKS_UNTIL_RETRY = 5;
+  private static final int MAX_FETCHES = 32;
+  private static final int TICKS_UNTIL_RETRY = 10;
   private static final int TICKS_PER_SEARCH = 10;
+
+  private record Gap(int region, long from, long until) {}
 
   private static final class Fetch {
     final long from;
@@ -45,6 +49,7 @@ final class Backfill {
   private @Nullable Snapshot target;
   private String source = "";
   private boolean complete;
+  private boolean searchScheduled;
   private long ticks;
 
   Backfill(Replica replica, TopicLog log, Metrics metrics) {
@@ -97,7 +102,7 @@ final class Backfill {
     if (target != null && target.position().index() <= log.committed()) {
       target = null;
     }
-    complete = true;
+    List<Gap> gaps = new ArrayList<>();
     List<RegionIndex> regions = log.regions();
     for (int place = 0; place < regions.size(); place++) {
       RegionIndex region = regions.get(place);
@@ -105,12 +110,16 @@ final class Backfill {
           target == null ? log.state().region(region.region()) : target.regions().get(place);
       long from = region.firstMissing();
       if (from < state.nextSequence()) {
-        complete = false;
-        if (fetches.size() >= MAX_FETCHES) {
-          return;
-        }
-        ask(region.region(), from, state.nextSequence() - 1);
+        gaps.add(new Gap(region.region(), from, state.nextSequence() - 1));
       }
+    }
+    complete = gaps.isEmpty();
+    LogSettings settings = replica.host().settings();
+    for (Gap gap : gaps) {
+      ask(
+          gap,
+          Math.min(
+              settings.pageBytes(), settings.tailBytes() / 2 / Math.min(gaps.size(), MAX_FETCHES)));
     }
     Snapshot reached = target;
     if (complete && reached != null) {
@@ -119,13 +128,17 @@ final class Backfill {
     }
   }
 
-  private void ask(int region, long from, long until) {
+  private void ask(Gap gap, int maxBytes) {
+    int region = gap.region;
     if (source.isEmpty()) {
       turnToNextPeer();
     }
-    if (!source.isEmpty() && !resting.contains(region) && !fetches.containsKey(region)) {
-      fetches.put(region, new Fetch(from));
-      replica.send(source, new PeerMessage.Fetch(region, from, until));
+    if (!source.isEmpty()
+        && !resting.contains(region)
+        && !fetches.containsKey(region)
+        && fetches.size() < MAX_FETCHES) {
+      fetches.put(region, new Fetch(gap.from));
+      replica.send(source, new PeerMessage.Fetch(region, gap.from, gap.until, maxBytes));
     }
   }
 
@@ -160,8 +173,19 @@ final class Backfill {
     if (!progressed) {
       resting.add(region.region());
     }
-    if (!replica.closed()) {
-      search();
+    if (!searchScheduled) {
+      searchScheduled = true;
+      replica
+          .host()
+          .context()
+          .loop()
+          .atTurnEnd(
+              () -> {
+                searchScheduled = false;
+                if (!replica.closed()) {
+                  search();
+                }
+              });
     }
   }
 
@@ -182,8 +206,7 @@ final class Backfill {
     if (fetch.from() <= region.floor()) {
       answer.accept(Slice.EMPTY);
     } else {
-      Host host = replica.host();
-      host.store().read(region, fetch.from(), fetch.until(), host.settings().pageBytes(), answer);
+      replica.host().store().read(region, fetch.from(), fetch.until(), fetch.maxBytes(), answer);
     }
   }
 }

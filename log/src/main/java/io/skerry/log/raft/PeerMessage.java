@@ -126,7 +126,7 @@ public sealed interface PeerMessage {
 
   /** Asks any replica for committed entries of one region. */
   @Tag(22)
-  record Fetch(int region, long from, long until) implements PeerMessage {}
+  record Fetch(int region, long from, long until, int maxBytes) implements PeerMessage {}
 
   /**
    * Some of the entries asked for, or none.

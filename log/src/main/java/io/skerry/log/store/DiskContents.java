@@ -187,20 +187,20 @@ public final class DiskContents implements TopicLog.Recorder {
         continue;
       }
       long slotStart = layout.get().slotStart();
+      long dataStart = file.standalone() ? layout.get().dataStart() : 0;
       for (IndexFile.Run run : layout.get().header().runs()) {
-        loadExtent(run, file, slotStart);
+        loadExtent(run, file, slotStart, dataStart);
         slotStart += run.slotBytes();
       }
     }
     topics.values().forEach(log -> log.regions().forEach(RegionIndex::dropMovedExtents));
   }
 
-  private void loadExtent(IndexFile.Run run, StoredFile file, long slotStart) {
+  private void loadExtent(IndexFile.Run run, StoredFile file, long slotStart, long dataStart) {
     TopicLog log = topics.get(run.topic());
     StoredFile data = file.standalone() ? file : segments.get(run.segment());
     if (log != null && data != null && file.generation >= log.since()) {
-      LogStore.addExtent(
-          Objects.requireNonNull(log.region(run.region())), run, data, file, slotStart);
+      Objects.requireNonNull(log.region(run.region())).add(run, data, dataStart, file, slotStart);
       file.charge(run.topic(), run.slotBytes());
       if (data.generation < imageGeneration) {
         data.charge(run.topic(), run.bytes());

@@ -43,7 +43,11 @@ final class IndexFile {
     }
   }
 
-  record Layout(Header header, long slotStart, long size) {}
+  record Layout(Header header, long slotStart, long size) {
+    long dataStart() {
+      return slotStart + header.runs.stream().mapToLong(Run::slotBytes).sum();
+    }
+  }
 
   private IndexFile() {}
 

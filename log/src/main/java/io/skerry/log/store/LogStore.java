@@ -1,17 +1,13 @@
 package io.skerry.log.store;
 
-import io.skerry.base.bytes.ByteReader;
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.log.LogSettings;
 import io.skerry.log.state.Snapshot;
-import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +38,7 @@ public final class LogStore {
   private final Journal journal;
   private final ImageWriter images;
   private final EntryReader reader;
+  private final CopyWriter copies;
   private final Trimmer trimmer;
   private final Pacer releases;
   private final Pacer syncs;
@@ -66,7 +63,8 @@ public final class LogStore {
         new Journal(
             context, settings.pageBytes() / 4, segment, contents.nextBatch, this::onDurable);
     reader = new EntryReader(context, journal);
-    trimmer = new Trimmer(this, catalog, settings, context.metrics());
+    copies = new CopyWriter(context, catalog);
+    trimmer = new Trimmer(this, catalog, copies, settings, context.metrics());
     images = new ImageWriter(context, catalog, journal, this::onImageWritten);
     journal.roll(segment, true);
     images.capture(topics.values());
@@ -109,51 +107,7 @@ public final class LogStore {
 
   /** Durably keeps committed entries that a peer has sent, and says whether it could. */
   public void keepCopy(RegionIndex region, long from, Slice entries, Consumer<Boolean> onDone) {
-    keep(StoredFile.Kind.COPY, region, from, entries, onDone);
-  }
-
-  void keep(
-      StoredFile.Kind kind, RegionIndex region, long from, Slice entries, Consumer<Boolean> done) {
-    StoredFile file = catalog.describe(kind);
-    context
-        .loop()
-        .offload(
-            Loop.Pool.FLUSH,
-            () -> writeStandalone(file, region, from, entries),
-            layout -> {
-              catalog.add(file, layout.size());
-              file.charge(region.topic(), layout.size());
-              addExtent(region, layout.header().runs().getFirst(), file, file, layout.slotStart());
-              done.accept(true);
-            },
-            failure -> {
-              LOG.warn("cannot write {}: {}", file.name(), failure.toString());
-              done.accept(false);
-            });
-  }
-
-  private IndexFile.Layout writeStandalone(
-      StoredFile file, RegionIndex region, long from, Slice entries) throws IOException {
-    Slots checksums = new Slots();
-    ByteWriter slots = new ByteWriter();
-    int count = 0;
-    for (ByteReader in = new ByteReader(entries); in.hasRemaining(); count++) {
-      int length = in.readVarInt();
-      int offset = in.skip(length);
-      checksums.add(slots, offset - entries.offset(), from + count, in.array(), offset, length);
-    }
-    var run = new IndexFile.Run(region.topic(), region.region(), from, count, entries.length(), 0);
-    var header = new IndexFile.Header(Optional.empty(), List.of(run));
-    return IndexFile.write(context.disk(), file.name(), header, List.of(slots.slice(), entries));
-  }
-
-  static void addExtent(
-      RegionIndex region, IndexFile.Run run, StoredFile data, StoredFile slots, long slotStart) {
-    Extent extent = new Extent(region, data, run.first());
-    extent.count = run.count();
-    extent.bytes = run.bytes();
-    extent.dataStart = data.standalone() ? slotStart + run.slotBytes() : 0;
-    region.add(extent, slots, slotStart);
+    copies.keepFetched(new CopyWriter.Part(region, from, entries, onDone));
   }
 
   public Room room() {

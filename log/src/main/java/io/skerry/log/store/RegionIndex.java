@@ -50,10 +50,7 @@ public final class RegionIndex {
 
   /** The first sequence above the floor that is absent or was found damaged. */
   public long firstMissing() {
-    long sequence = floor + 1;
-    for (Extent extent = find(sequence); extent != null; extent = find(sequence)) {
-      sequence = extent.last() + 1;
-    }
+    long sequence = firstOutside(floor + 1, _ -> true);
     return damaged > floor ? Math.min(sequence, damaged) : sequence;
   }
 
@@ -102,7 +99,12 @@ public final class RegionIndex {
   }
 
   /** Takes in an extent that is durable in its files. */
-  void add(Extent extent, StoredFile slotFile, long slotStart) {
+  void add(
+      IndexFile.Run run, StoredFile data, long dataStart, StoredFile slotFile, long slotStart) {
+    Extent extent = new Extent(this, data, run.first());
+    extent.count = run.count();
+    extent.bytes = run.bytes();
+    extent.dataStart = dataStart;
     if (extent.last() <= floor) {
       return;
     }
@@ -119,18 +121,25 @@ public final class RegionIndex {
 
   /** Lets go of the segments whose live entries are all in side files. */
   void dropMovedExtents() {
-    drop(extent -> !extent.data.standalone() && firstUnmoved(extent) > extent.last());
+    drop(extent -> extent.data.shared() && firstUnmoved(extent) > extent.last());
   }
 
-  /** The extent's first live entry that no side file holds. */
+  /** The extent's first live entry that no later side file holds. An earlier one may be damaged. */
   long firstUnmoved(Extent pinned) {
-    long sequence = pinned.firstLive();
+    return firstOutside(
+        pinned.firstLive(),
+        file ->
+            file.kind == StoredFile.Kind.SIDE
+                && StoredFile.OLDEST_FIRST.compare(file, pinned.data) > 0);
+  }
+
+  /** The first sequence from a given one that none of the chosen files holds. */
+  private long firstOutside(long from, Predicate<StoredFile> chosen) {
+    long sequence = from;
     for (long before = 0; before != sequence; ) {
       before = sequence;
       for (Extent extent : extents) {
-        if (extent.data.kind == StoredFile.Kind.SIDE
-            && extent.first <= sequence
-            && sequence <= extent.last()) {
+        if (extent.first <= sequence && sequence <= extent.last() && chosen.test(extent.data)) {
           sequence = extent.last() + 1;
         }
       }

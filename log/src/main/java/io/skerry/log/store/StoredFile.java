@@ -27,7 +27,7 @@ final class StoredFile {
     INDEX,
     /** One region's entries, moved out of segments that they pinned. */
     SIDE,
-    /** One region's entries, fetched from a peer. */
+    /** Regions' entries, fetched from a peer. */
     COPY
   }
 
@@ -86,6 +86,11 @@ final class StoredFile {
   /** Whether the file holds both entries and their slots. */
   boolean standalone() {
     return kind == Kind.SIDE || kind == Kind.COPY;
+  }
+
+  /** Whether one region's entries can pin those of others here. */
+  boolean shared() {
+    return kind == Kind.JOURNAL || kind == Kind.COPY;
   }
 
   void charge(int topic, long bytes) {

@@ -20,6 +20,7 @@ final class Trimmer {
 
   private final LogStore store;
   private final Catalog catalog;
+  private final CopyWriter copies;
   private final LogSettings settings;
   private final Metrics.Counter movedBytes;
   private final Set<RegionIndex> moving = new LinkedHashSet<>();
@@ -30,7 +31,9 @@ final class Trimmer {
   /** The newest overdue generation. */
   private long horizon;
 
-  Trimmer(LogStore store, Catalog catalog, LogSettings settings, Metrics metrics) {
+  Trimmer(
+      LogStore store, Catalog catalog, CopyWriter copies, LogSettings settings, Metrics metrics) {
+    this.copies = copies;
     this.store = store;
     this.catalog = catalog;
     this.settings = settings;
@@ -110,7 +113,7 @@ final class Trimmer {
     Set<StoredFile> sparse = new LinkedHashSet<>();
     long garbage = 0;
     for (StoredFile file : catalog.files()) {
-      if (overdue(file) && file.kind == StoredFile.Kind.JOURNAL && !file.extents.isEmpty()) {
+      if (overdue(file) && file.shared() && !file.extents.isEmpty()) {
         long live = file.extents.stream().mapToLong(Extent::liveBytes).sum();
         if (live < file.size / 2) {
           sparse.add(file);
@@ -156,7 +159,8 @@ final class Trimmer {
             finish(region, false);
           } else {
             movedBytes.add(entries.length());
-            store.keep(StoredFile.Kind.SIDE, region, from, entries, kept -> finish(region, kept));
+            copies.keepAside(
+                new CopyWriter.Part(region, from, entries, kept -> finish(region, kept)));
           }
         });
   }
