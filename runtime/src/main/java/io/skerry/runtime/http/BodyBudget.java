@@ -6,7 +6,10 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that all of a server's unfinished request bodies share. Thread-safe. */
 final class BodyBudget {
-  private static final long SHED_INTERVAL_NANOS = 100_000_000;
+  private static final long SHED_INTERVAL_NANOS = 20_000_000;
+
+  /** How much sooner a body counts as slow once seven eighths of the budget are in use. */
+  private static final int URGENCY = 10;
 
   private final HttpLimits limits;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -24,7 +27,7 @@ final class BodyBudget {
   boolean reserve(BodyBuffer holder, int bytes) {
     long used = usedBytes.addAndGet(bytes);
     if (used > limits.bodyBudgetBytes() / 4 * 3) {
-      shedSlowBodies();
+      shedSlowBodies(used > limits.bodyBudgetBytes() / 8 * 7 ? URGENCY : 1);
     }
     if (used > limits.bodyBudgetBytes()) {
       usedBytes.addAndGet(-bytes);
@@ -39,15 +42,20 @@ final class BodyBudget {
     usedBytes.addAndGet(-bytes);
   }
 
+  /** Whether bodies should take little more room than they need. */
+  boolean tight() {
+    return usedBytes.get() > limits.bodyBudgetBytes() / 2;
+  }
+
   long usedBytes() {
     return usedBytes.get();
   }
 
-  private void shedSlowBodies() {
+  private void shedSlowBodies(int urgency) {
     long now = System.nanoTime();
     long last = lastShedNanos.get();
     if (now - last >= SHED_INTERVAL_NANOS && lastShedNanos.compareAndSet(last, now)) {
-      long startedBefore = now - limits.slowBody().toNanos();
+      long startedBefore = now - limits.slowBody().toNanos() / urgency;
       holders.forEach(holder -> holder.shedIfStartedBefore(startedBefore));
     }
   }

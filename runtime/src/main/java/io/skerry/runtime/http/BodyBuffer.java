@@ -40,7 +40,8 @@ final class BodyBuffer {
       throw tooLarge(limitBytes);
     }
     if (bytes == null || needed > bytes.capacity()) {
-      int capacity = (int) Math.min(limitBytes, needed * GROWTH);
+      int capacity =
+          (int) Math.min(limitBytes, budget.tight() ? needed + needed / 4 : needed * GROWTH);
       if (!budget.reserve(this, capacity - (bytes == null ? 0 : bytes.capacity()))) {
         throw new HttpException(503, "too many request bodies are arriving at once");
       }
