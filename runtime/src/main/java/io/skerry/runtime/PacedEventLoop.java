@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  * takes their messages in batches. A quiet loop never naps.
  */
 final class PacedEventLoop extends SingleThreadIoEventLoop {
-  private static final long NAP_NANOS = Long.getLong("skerry.nap", 1_000_000);
+  private static final long NAP_NANOS = 1_000_000;
   private static final long WINDOW_NANOS = 50_000_000;
 
   /** Below this a nap saves no wake-up. */
@@ -35,7 +35,7 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
   @Override
   protected int runIo() {
     long now = System.nanoTime();
-    if (NAP_NANOS > 0 && now - windowStartNanos >= WINDOW_NANOS) {
+    if (now - windowStartNanos >= WINDOW_NANOS) {
       judgeWindow(now);
     }
     if (windowsNapping > 0 && !hasTasks()) {

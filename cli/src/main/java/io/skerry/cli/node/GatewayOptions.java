@@ -40,6 +40,12 @@ public final class GatewayOptions implements RoleOptions {
       description = "A gateway's threads for parsing (default: half the cores, up to 4).")
   @Nullable Integer httpThreads;
 
+  @Option(
+      names = "--query-memory",
+      paramLabel = "SIZE",
+      description = "A gateway's memory for queries (default: a quarter of its heap).")
+  @Nullable ByteSize queryMemory;
+
   @Override
   public Role role() {
     return Role.GATEWAY;
@@ -47,7 +53,9 @@ public final class GatewayOptions implements RoleOptions {
 
   @Override
   public long heapBytes(boolean small) {
-    return 2 * buffer.bytes() + ((small ? 256L : 1024L) << 20);
+    return 2 * buffer.bytes()
+        + ((small ? 256L : 1024L) << 20)
+        + (queryMemory == null ? 0 : queryMemory.bytes());
   }
 
   @Override
@@ -74,7 +82,9 @@ public final class GatewayOptions implements RoleOptions {
     routes.addAll(new WriteApi(context, gateway).routes());
     routes.addAll(new AdminApi(context, gateway.controlLink()).routes());
     ReadSettings reads =
-        ReadSettings.defaults().withMemoryBytes(Runtime.getRuntime().maxMemory() / 4);
+        ReadSettings.defaults()
+            .withMemoryBytes(
+                queryMemory != null ? queryMemory.bytes() : Runtime.getRuntime().maxMemory() / 4);
     routes.addAll(new ReadApi(context, gateway.routes(), reads).routes());
     routes.addAll(ConsoleApi.routes());
     return new Built(gateway, routes);

@@ -46,6 +46,19 @@ public final class StorageOptions implements RoleOptions {
       description = "How long a replaced file is kept for readers (default: ${DEFAULT-VALUE}).")
   TimeSpan deletionDelay = new TimeSpan(DEFAULTS.deletionDelay());
 
+  @Option(
+      names = "--scan-memory",
+      paramLabel = "SIZE",
+      description = "A storage node's memory for queries (default: a quarter of its spare heap).")
+  @Nullable ByteSize scanMemory;
+
+  @Option(
+      names = "--query-parallelism",
+      paramLabel = "N",
+      description =
+          "Long scans that a storage node runs at once (default: half the cores, up to 12).")
+  @Nullable Integer queryParallelism;
+
   @Override
   public Role role() {
     return Role.STORAGE;
@@ -53,11 +66,16 @@ public final class StorageOptions implements RoleOptions {
 
   @Override
   public long heapBytes(boolean small) {
-    return writeBuffer.bytes() * 2 + ((small ? 192L : 1024L) << 20);
+    return writeBuffer.bytes() * 2
+        + ((small ? 192L : 1024L) << 20)
+        + (scanMemory == null ? 0 : scanMemory.bytes());
   }
 
   @Override
   public void validate() {
+    if (queryParallelism != null && queryParallelism < 1) {
+      throw new StartupException("--query-parallelism must be at least 1");
+    }
     if (writeBuffer.bytes() < MIN_WRITE_BUFFER.bytes()) {
       throw new StartupException("--write-buffer must be at least " + MIN_WRITE_BUFFER);
     }
@@ -71,7 +89,11 @@ public final class StorageOptions implements RoleOptions {
     // Slow readers may keep as much again as the write buffer alive.
     long heapBytes = Runtime.getRuntime().maxMemory();
     long spareBytes = Math.max(heapBytes - 2 * writeBuffer.bytes(), heapBytes / 4);
-    int scans = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 12);
+    long scanBytes = scanMemory != null ? scanMemory.bytes() : spareBytes / 4;
+    int scans =
+        queryParallelism != null
+            ? queryParallelism
+            : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 12);
     StorageSettings settings =
         DEFAULTS
             .withWriteBufferBytes(writeBuffer.bytes())
@@ -80,7 +102,7 @@ public final class StorageOptions implements RoleOptions {
                     .lsm()
                     .withDiskCacheBytes(cache.bytes())
                     .withMemoryCacheBytes(spareBytes / 4))
-            .withReads(DEFAULTS.reads().withMemoryBytes(spareBytes / 4).withParallelism(scans))
+            .withReads(DEFAULTS.reads().withMemoryBytes(scanBytes).withParallelism(scans))
             .withFlushAge(flushAge.duration())
             .withDeletionDelay(deletionDelay.duration());
     if (retention != null) {
