@@ -85,6 +85,11 @@ final class Adoption {
       return;
     }
     silentTicks = 0;
+    if (agreed.index() < log.committed()) {
+      // A snapshot has shown more to be committed since, and these entries may be from before.
+      restartFromCommitted();
+      return;
+    }
     log.accept(agreed.index(), pulled.entries());
     agreed = log.positionAt(agreed.index() + pulled.entries().size());
     log.commit(Math.min(pulled.committed(), agreed.index()), TopicLog.Listener.NONE);

@@ -39,6 +39,9 @@ public final class DiskContents implements TopicLog.Recorder {
   private final LogSettings settings;
   private final Map<Long, StoredFile> segments = new TreeMap<>();
 
+  /** Whether entries that may have been acknowledged are known to be gone. */
+  private boolean damaged;
+
   private DiskContents(Disk disk, ClusterSpec cluster, LogSettings settings) {
     this.disk = disk;
     floorFiles = new FloorFiles(disk);
@@ -60,6 +63,9 @@ public final class DiskContents implements TopicLog.Recorder {
             .ifPresent(log -> topic.applyTo(log.since(), log.regions()));
       }
       contents.loadExtents();
+    }
+    if (contents.damaged) {
+      contents.topics.values().forEach(log -> log.restore(log.term(), false));
     }
     return contents;
   }
@@ -109,7 +115,7 @@ public final class DiskContents implements TopicLog.Recorder {
       for (Image.Located located : topic.unapplied()) {
         StoredFile segment = segments.get(located.segment());
         if (segment == null) {
-          log.restore(log.term(), false);
+          damaged = true;
           break;
         }
         log.put(log.lastIndex() + 1, located.entry(), segment, located.end(), 0);
@@ -121,7 +127,7 @@ public final class DiskContents implements TopicLog.Recorder {
     for (StoredFile segment : segments.values()) {
       if (segment.generation >= imageGeneration && !replay(segment)) {
         LOG.warn("{} is damaged; the entries after the damage will be fetched", segment.name());
-        topics.values().forEach(log -> log.restore(log.term(), false));
+        damaged = true;
         return;
       }
     }
