@@ -13,8 +13,8 @@
   <description>Write buffer, columnar files, compaction and scans</description>
 
   <properties>
-    <!-- The collector that nodes use, since a test compares counted memory with the heap. -->
-    <test.jvm.options>-Xmx2g -XX:+UseSerialGC</test.jvm.options>
+    <!-- A test compares counted memory with the heap, so a collection must leave nothing dead. -->
+    <test.jvm.options>-Xmx2g -XX:+UseSerialGC -XX:MarkSweepAlwaysCompactCount=1</test.jvm.options>
   </properties>
 
   <dependencies>

@@ -3,6 +3,7 @@ package io.skerry.lsm;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.cache.CachedObjects;
+import io.skerry.lsm.cache.KeyedLocks;
 import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.cache.MemoryCache.Slot;
 import io.skerry.lsm.file.FileIndex;
@@ -15,11 +16,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads files through the caches. Every failure is an exception that names the file. */
 final class OpenFiles {
   private final CachedObjects objects;
   private final MemoryCache memory;
+  private final KeyedLocks loads = new KeyedLocks();
   private final Map<String, Slot<OpenFile>> open = new ConcurrentHashMap<>();
 
   OpenFiles(CachedObjects objects, MemoryCache memory) {
@@ -28,10 +31,19 @@ final class OpenFiles {
   }
 
   Source source(FileInfo file, ScanGuard guard) {
-    Slot<OpenFile> slot = open.get(file.name());
-    OpenFile cached = slot == null ? null : slot.get();
+    OpenFile cached = cached(open.get(file.name()));
+    return (cached != null ? cached : loads.inTurn(file.name(), () -> load(file, guard)))
+        .source(guard);
+  }
+
+  private static <T> @Nullable T cached(@Nullable Slot<T> slot) {
+    return slot == null ? null : slot.get();
+  }
+
+  private OpenFile load(FileInfo file, ScanGuard guard) {
+    OpenFile cached = cached(open.get(file.name()));
     if (cached != null) {
-      return cached.source(guard);
+      return cached;
     }
     guard.check();
     int offset = (int) file.bytes() - file.indexBytes();
@@ -45,7 +57,7 @@ final class OpenFiles {
       memory.release(replaced);
     }
     dropEntry.run();
-    return loaded.source(guard);
+    return loaded;
   }
 
   /** Reads a whole file for one use, without a place in either cache. */
@@ -69,7 +81,7 @@ final class OpenFiles {
 
   void forget(String name) {
     Slot<OpenFile> slot = open.get(name);
-    OpenFile file = slot == null ? null : slot.get();
+    OpenFile file = cached(slot);
     if (slot != null && file != null) {
       memory.release(slot);
       file.releasePages();
@@ -108,8 +120,16 @@ final class OpenFiles {
     }
 
     private Slice page(int number, ScanGuard guard) {
-      Slot<Slice> slot = pages.get(number);
-      Slice cached = slot == null ? null : slot.get();
+      Slice cached = cached(pages.get(number));
+      if (cached != null) {
+        return cached;
+      }
+      Object segment = CachedObjects.segmentAt(info.name(), index.pageOffset(number));
+      return loads.inTurn(segment, () -> loadPage(number, guard));
+    }
+
+    private Slice loadPage(int number, ScanGuard guard) {
+      Slice cached = cached(pages.get(number));
       if (cached != null) {
         return cached;
       }

@@ -20,7 +20,8 @@ import java.util.TreeMap;
 /** Awkward traffic. Each seed picks a style: how many keys, what schemas, times and values. */
 final class RandomWrites {
   private static final List<String> METRICS = List.of("m_a", "m_b", "m_c", "m_é", "other");
-  private static final List<String> NAMES = List.of("device", "site", "z", "rare", "missing");
+  private static final List<String> NAMES =
+      List.of("area", "device", "site", "z", "rare", "missing");
 
   private final Random random;
   private final int devices;
@@ -68,6 +69,9 @@ final class RandomWrites {
 
   private static Map<String, String> labels(int device) {
     Map<String, String> labels = new TreeMap<>();
+    if (device % 13 == 2) {
+      labels.put("area", "d" + device % 2);
+    }
     if (device != 3) {
       labels.put("device", "d" + device);
       labels.put("site", "s" + device % 7);
@@ -122,10 +126,11 @@ final class RandomWrites {
 
   Selection selection() {
     List<Matcher> matchers = new ArrayList<>();
-    for (int count = random.nextInt(3); count > 0; count--) {
+    for (int count = random.nextInt(4); count > 0; count--) {
       String name = random.nextInt(3) == 0 ? Labels.METRIC_NAME : pick(NAMES);
       List<String> values =
-          List.of("d1", "d1|d12|d2|nothing", "s0", "s0|s1", "", ".+", "m_a", "m_.*");
+          List.of(
+              "d1", "d1|d12|d2|nothing", "s0", "s0|s1", "", ".+", ".*1", "d0|d1", "m_a", "m_.*");
       matchers.add(new Matcher(pick(List.of(Matcher.Type.values())), name, pick(values)));
     }
     if (random.nextBoolean()) {

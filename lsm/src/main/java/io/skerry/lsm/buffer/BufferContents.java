@@ -1,7 +1,7 @@
 package io.skerry.lsm.buffer;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.file.FileImage;
+import io.skerry.lsm.file.PackedKeys;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.ByteKeyTable;
@@ -123,7 +123,11 @@ public final class BufferContents implements Source {
     return Streams.keyLength(records, firstStreamOfKey[key]);
   }
 
-  Slice key(int key) {
-    return new Slice(keyBytes, keyStart(key), keyLength(key));
+  PackedKeys keys() {
+    int[] starts = new int[keyCount + 1];
+    for (int key = 0; key < keyCount; key++) {
+      starts[key + 1] = starts[key] + keyLength(key);
+    }
+    return new PackedKeys(keyBytes, starts);
   }
 }

@@ -1,78 +1,97 @@
 package io.skerry.lsm.buffer;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
-import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.coding.LastWrites;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileWriter;
-import io.skerry.rows.ValueReader;
-import io.skerry.rows.Values;
 import java.util.Arrays;
 
-/** Turns a buffer's rows into a file's columns, a key at a time. */
+/**
+ * Turns a buffer's rows into a file's columns. Streams are first put in the file's order of keys,
+ * and a stream's <em>place</em> is its position in that order.
+ */
 final class BufferFlush {
-  private final BufferContents contents;
+  /** Rows are brought into the cache this many at a time, so that their misses overlap. */
+  private static final int WARM_ROWS = 256;
+
   private final byte[][] pages;
   private final FileWriter file;
-  private final int[] addresses;
-  private final int[] starts;
 
   /** For each schema, the file's number for each of its metrics. */
   private final int[][] metricsOfSchema;
 
-  /** For each metric, the last key that was seen to have it, plus one. */
+  /** For each metric, the rank of the last key that was seen to have it, plus one. */
   private final int[] lastKeyOfMetric;
 
+  private final int[] firstPlaceOfRank;
+  private final int[] schemaOfPlace;
+  private final int[] addresses;
+  private final int[] starts;
+
   private final Column column = new Column();
-  private final ValueReader values = new ValueReader();
   private final LastWrites lastWrites = new LastWrites();
-  private final int[] cursors = new int[Column.CHUNK_POINTS];
+
+  /** The address of each row's next value, and last a sum that keeps warming reads alive. */
+  private final int[] cursors = new int[Column.CHUNK_POINTS + 1];
+
   private long[] times = new long[16];
+  private int warmedEnd;
 
   BufferFlush(BufferContents contents) {
-    this.contents = contents;
     pages = contents.rows.pages();
-    Slice[] keys = new Slice[contents.keyCount];
-    Arrays.setAll(keys, contents::key);
-    file = new FileWriter(keys);
-    RowsByStream rows = RowsByStream.of(contents);
-    addresses = rows.addresses();
-    starts = rows.starts();
+    file = new FileWriter(contents.keys());
     metricsOfSchema = new int[contents.schemaCount][];
     for (int schema = 0; schema < contents.schemaCount; schema++) {
       metricsOfSchema[schema] =
           Arrays.stream(contents.metricsOfSchema[schema]).mapToInt(file::metricNumber).toArray();
     }
     lastKeyOfMetric = new int[file.metricCount()];
+    firstPlaceOfRank = new int[contents.keyCount + 1];
+    int[] streams = new int[contents.streamCount];
+    int place = 0;
+    for (int rank = 0; rank < contents.keyCount; rank++) {
+      int stream = contents.firstStreamOfKey[file.keyAtRank(rank)];
+      for (; stream < contents.streamCount; stream = contents.nextStreamOfKey[stream]) {
+        streams[place++] = stream;
+      }
+      firstPlaceOfRank[rank + 1] = place;
+    }
+    schemaOfPlace = new int[streams.length];
+    Arrays.setAll(schemaOfPlace, at -> Streams.schema(contents.records, streams[at]));
+    RowsByStream rows = RowsByStream.of(contents, streams);
+    addresses = rows.addresses();
+    starts = rows.starts();
   }
 
   FileImage write() {
-    IntList streams = new IntList();
-    for (int rank = 0; rank < contents.keyCount; rank++) {
-      streams.clear();
-      int stream = contents.firstStreamOfKey[file.keyAtRank(rank)];
-      for (; stream < contents.streamCount; stream = contents.nextStreamOfKey[stream]) {
-        streams.add(stream);
-      }
-      if (streams.size() > 1 && shareMetric(streams, rank)) {
-        writeInterleaved(streams, rank);
-      } else {
-        for (int index = 0; index < streams.size(); index++) {
-          writeStream(streams.get(index), rank);
-        }
-      }
+    for (int rank = 0; rank + 1 < firstPlaceOfRank.length; rank++) {
+      writeKey(rank, firstPlaceOfRank[rank], firstPlaceOfRank[rank + 1]);
     }
     return file.finish();
   }
 
-  private int[] metrics(int stream) {
-    return metricsOfSchema[Streams.schema(contents.records, stream)];
+  private void writeKey(int rank, int from, int to) {
+    if (to - from > 1 && shareMetric(rank, from, to)) {
+      InterleavedFlush interleaved = new InterleavedFlush(pages);
+      for (int place = from; place < to; place++) {
+        interleaved.addStream(
+            metrics(place), Arrays.copyOfRange(addresses, starts[place], starts[place + 1]));
+      }
+      interleaved.write(file, rank, column);
+    } else {
+      for (int place = from; place < to; place++) {
+        writeStream(rank, place);
+      }
+    }
   }
 
-  private boolean shareMetric(IntList streams, int rank) {
-    for (int index = 0; index < streams.size(); index++) {
-      for (int metric : metrics(streams.get(index))) {
+  private int[] metrics(int place) {
+    return metricsOfSchema[schemaOfPlace[place]];
+  }
+
+  private boolean shareMetric(int rank, int from, int to) {
+    for (int place = from; place < to; place++) {
+      for (int metric : metrics(place)) {
         if (lastKeyOfMetric[metric] == rank + 1) {
           return true;
         }
@@ -83,16 +102,16 @@ final class BufferFlush {
   }
 
   /** The usual case: the stream alone has its metrics, so whole rows are ordered, and only once. */
-  private void writeStream(int stream, int rank) {
-    int start = starts[stream];
-    int count = orderRows(start, starts[stream + 1] - start);
+  private void writeStream(int rank, int place) {
+    int start = starts[place];
+    int count = orderRows(start, starts[place + 1] - start);
     for (int from = 0; from < count; from += Column.CHUNK_POINTS) {
       int points = Math.min(Column.CHUNK_POINTS, count - from);
       int run = file.addTimes(times, from, points);
       for (int row = 0; row < points; row++) {
         cursors[row] = addresses[start + from + row] + RowLog.HEADER_BYTES;
       }
-      for (int metric : metrics(stream)) {
+      for (int metric : metrics(place)) {
         readField(points);
         file.addChunk(metric, rank, run, column, 0, points);
       }
@@ -103,22 +122,11 @@ final class BufferFlush {
   private void readField(int rows) {
     column.clear();
     column.extend(rows);
-    long[] numbers = column.numbers();
-    byte[] tags = column.tags();
-    // A local reader stays in registers.
-    ValueReader reader = new ValueReader();
     for (int row = 0; row < rows; row++) {
       int address = cursors[row];
-      byte[] page = pages[RowLog.page(address)];
-      reader.reset(page, RowLog.offset(address));
-      int tag = reader.next();
-      tags[row] = (byte) tag;
-      numbers[row] =
-          tag == Values.STRING
-              ? column.addText(
-                  page, reader.position() - (int) reader.number(), (int) reader.number())
-              : reader.number();
-      cursors[row] = RowLog.address(RowLog.page(address), reader.position());
+      int offset = RowLog.offset(address);
+      cursors[row] =
+          address - offset + column.setValue(row, pages[RowLog.page(address)], offset, 0);
     }
   }
 
@@ -126,6 +134,9 @@ final class BufferFlush {
   private int orderRows(int start, int count) {
     if (times.length < count) {
       times = new long[count + count / 2];
+    }
+    if (start + count > warmedEnd) {
+      warm(Math.max(start, warmedEnd), Math.min(addresses.length, start + count + WARM_ROWS));
     }
     readTimes(start, count);
     if (LastWrites.strictlyAscending(times, count)) {
@@ -141,103 +152,25 @@ final class BufferFlush {
     return kept;
   }
 
+  /** Touches both ends of each row, taking all to be as long as the first. */
+  private void warm(int from, int to) {
+    int first = addresses[from];
+    int reach =
+        RowLog.HEADER_BYTES + RowLog.valuesLength(pages[RowLog.page(first)], RowLog.offset(first));
+    int sum = 0;
+    for (int row = from; row < to; row++) {
+      byte[] page = pages[RowLog.page(addresses[row])];
+      int offset = RowLog.offset(addresses[row]);
+      sum += page[offset + Long.BYTES] + page[Math.min(page.length - 1, offset + reach)];
+    }
+    cursors[Column.CHUNK_POINTS] = sum;
+    warmedEnd = to;
+  }
+
   private void readTimes(int start, int count) {
     for (int row = 0; row < count; row++) {
       int address = addresses[start + row];
-      times[row] = timestamp(address);
-      byte[] page = pages[RowLog.page(address)];
-      int offset = RowLog.offset(address);
-      cursors[0] += page[Math.min(page.length - 1, offset + 48)];
-    }
-  }
-
-  private long timestamp(int address) {
-    return RowLog.timestamp(pages[RowLog.page(address)], RowLog.offset(address));
-  }
-
-  /** Reads the value at an address into the column, and returns the address of the next. */
-  private int readValue(int address, int index) {
-    int offset = RowLog.offset(address);
-    return address - offset + column.setValue(index, pages[RowLog.page(address)], offset, 0);
-  }
-
-  /**
-   * Streams that share a metric, as when a correction has only some of the fields. Each metric's
-   * values are gathered from all its streams in order of arrival.
-   */
-  private void writeInterleaved(IntList streams, int rank) {
-    StreamCursor[] readers = new StreamCursor[streams.size()];
-    Arrays.setAll(readers, index -> new StreamCursor(streams.get(index)));
-    int fieldCount = Arrays.stream(readers).mapToInt(reader -> reader.metrics.length).sum();
-    long[] byMetric = new long[fieldCount];
-    int[] readerOfField = new int[fieldCount];
-    int field = 0;
-    for (int index = 0; index < readers.length; index++) {
-      readers[index].firstField = field;
-      for (int metric : readers[index].metrics) {
-        readerOfField[field] = index;
-        byMetric[field] = (long) metric << Integer.SIZE | field;
-        field++;
-      }
-    }
-    Arrays.sort(byMetric);
-    for (int from = 0, to; from < fieldCount; from = to) {
-      int metric = (int) (byMetric[from] >>> Integer.SIZE);
-      int count = 0;
-      for (to = from; to < fieldCount && byMetric[to] >>> Integer.SIZE == metric; to++) {
-        count += readers[readerOfField[(int) byMetric[to]]].valueAddresses.length;
-      }
-      long[] writes = new long[count];
-      count = 0;
-      for (int index = from; index < to; index++) {
-        StreamCursor reader = readers[readerOfField[(int) byMetric[index]]];
-        count = reader.collect((int) byMetric[index] - reader.firstField, writes, count);
-      }
-      writeSeries(metric, rank, writes);
-    }
-  }
-
-  /** Each write is a row's address in the high half and a value's in the low. */
-  private void writeSeries(int metric, int rank, long[] writes) {
-    Arrays.sort(writes);
-    column.clear();
-    column.extend(writes.length);
-    for (int index = 0; index < writes.length; index++) {
-      column.times()[index] = timestamp((int) (writes[index] >>> Integer.SIZE));
-      readValue((int) writes[index], index);
-    }
-    column.resolve();
-    file.addPoints(metric, rank, column, column.size());
-  }
-
-  /** A position at one field in all of a stream's rows. Moving forward is the cheap direction. */
-  private final class StreamCursor {
-    final int[] metrics;
-    final int[] valueAddresses;
-    int firstField;
-    private final int start;
-    private int field = Integer.MAX_VALUE;
-
-    StreamCursor(int stream) {
-      metrics = metrics(stream);
-      start = starts[stream];
-      valueAddresses = new int[starts[stream + 1] - start];
-    }
-
-    int collect(int wantedField, long[] writes, int count) {
-      boolean rewind = wantedField < field;
-      for (int row = 0; row < valueAddresses.length; row++) {
-        int rowAddress = addresses[start + row];
-        int address = rewind ? rowAddress + RowLog.HEADER_BYTES : valueAddresses[row];
-        values.reset(pages[RowLog.page(address)], RowLog.offset(address));
-        for (int skip = rewind ? wantedField : wantedField - field; skip > 0; skip--) {
-          values.next();
-        }
-        valueAddresses[row] = RowLog.address(RowLog.page(address), values.position());
-        writes[count++] = (long) rowAddress << Integer.SIZE | valueAddresses[row];
-      }
-      field = wantedField;
-      return count;
+      times[row] = RowLog.timestamp(pages[RowLog.page(address)], RowLog.offset(address));
     }
   }
 }

@@ -28,7 +28,8 @@ public final class Inbox {
 
   private static final int LENGTH_BYTES_MAX = 5;
 
-  private final RowTable table = new RowTable();
+  private final LabelIndex labels = new LabelIndex();
+  private final RowTable table = new RowTable(labels);
   private final Queue<Mark> marks = new ConcurrentLinkedQueue<>();
   private byte[] array = Slice.EMPTY.array();
   private int size;
@@ -70,7 +71,7 @@ public final class Inbox {
   }
 
   public long heapBytes() {
-    return tableBytes + array.length;
+    return tableBytes + labels.heapBytes() + array.length;
   }
 
   /** Loads what is left and frees the array. */

@@ -30,7 +30,7 @@ final class RowTable {
   private final IntList firstStreamOfKey = new IntList();
   private final IntList lastStreamOfKey = new IntList();
   private final IntList nextStreamOfKey = new IntList();
-  private final LabelIndex labels = new LabelIndex();
+  private final LabelIndex labels;
   private String[][] metricsOfSchema = new String[2][];
   private long metricBytes;
 
@@ -43,6 +43,11 @@ final class RowTable {
   private long minNanos = Long.MAX_VALUE;
   private long maxNanos = Long.MIN_VALUE;
 
+  RowTable(LabelIndex labels) {
+    this.labels = labels;
+  }
+
+  /** Without the label index, which readers grow. */
   long heapBytes() {
     return FIXED_BYTES
         + rows.heapBytes()
@@ -52,7 +57,6 @@ final class RowTable {
         + firstStreamOfKey.heapBytes()
         + lastStreamOfKey.heapBytes()
         + nextStreamOfKey.heapBytes()
-        + labels.heapBytes()
         + (long) Integer.BYTES * slots.length
         + (long) Long.BYTES * records.length;
   }

@@ -7,12 +7,28 @@ import io.skerry.rows.ValueReader;
  * counting sort over one pass through the pages, since following the links would miss the cache at
  * every row.
  *
- * @param starts stream {@code s} owns {@code addresses[starts[s]..starts[s + 1])}
+ * @param starts the stream in place {@code p} owns {@code addresses[starts[p]..starts[p + 1])}
  */
 record RowsByStream(int[] addresses, int[] starts) {
-  static RowsByStream of(BufferContents contents) {
+  /** Groups the rows, with the streams in the given order. */
+  static RowsByStream of(BufferContents contents, int[] streams) {
+    int[] next = new int[streams.length];
+    long[] arrivals = list(contents, next);
+    int[] starts = new int[streams.length + 1];
+    for (int place = 0; place < streams.length; place++) {
+      starts[place + 1] = starts[place] + next[streams[place]];
+      next[streams[place]] = starts[place];
+    }
+    int[] addresses = new int[arrivals.length];
+    for (long arrival : arrivals) {
+      addresses[next[(int) (arrival >>> Integer.SIZE)]++] = (int) arrival;
+    }
+    return new RowsByStream(addresses, starts);
+  }
+
+  /** Each row's stream above its address. Also counts each stream's rows. */
+  private static long[] list(BufferContents contents, int[] counts) {
     long[] arrivals = new long[contents.rowCount];
-    int[] starts = new int[contents.streamCount + 2];
     byte[][] pages = contents.rows.pages();
     int row = 0;
     for (int pageNumber = 1; row < arrivals.length; pageNumber++) {
@@ -24,21 +40,14 @@ record RowsByStream(int[] addresses, int[] starts) {
           break;
         }
         arrivals[row++] = (long) stream << Integer.SIZE | RowLog.address(pageNumber, offset);
-        starts[stream + 2]++;
+        counts[stream]++;
         int length = RowLog.valuesLength(page, offset);
         offset += RowLog.HEADER_BYTES;
         offset =
             length < RowLog.LONG_VALUES ? offset + length : end(contents, stream, page, offset);
       }
     }
-    for (int index = 2; index < starts.length; index++) {
-      starts[index] += starts[index - 1];
-    }
-    int[] addresses = new int[arrivals.length];
-    for (long arrival : arrivals) {
-      addresses[starts[(int) (arrival >>> Integer.SIZE) + 1]++] = (int) arrival;
-    }
-    return new RowsByStream(addresses, starts);
+    return arrivals;
   }
 
   private static int end(BufferContents contents, int stream, byte[] page, int valuesOffset) {

@@ -64,6 +64,11 @@ public final class CachedObjects {
     return result;
   }
 
+  /** The segment that holds a byte of an object. */
+  public static Segment segmentAt(String object, int offset) {
+    return new Segment(object, offset / SEGMENT_BYTES);
+  }
+
   public void forget(String object) {
     for (int number = disk.segmentsEnd() - 1; number >= 0; number--) {
       disk.remove(new Segment(object, number));
@@ -75,7 +80,7 @@ public final class CachedObjects {
     while (done < into.length) {
       int position = (offset + done) % SEGMENT_BYTES;
       int length = Math.min(into.length - done, SEGMENT_BYTES - position);
-      Segment segment = new Segment(object, (offset + done) / SEGMENT_BYTES);
+      Segment segment = segmentAt(object, offset + done);
       if (!disk.read(segment, position, into, done, length)) {
         return false;
       }
@@ -87,7 +92,7 @@ public final class CachedObjects {
   private void keep(String object, int start, Slice content) {
     for (int done = 0; done < content.length(); done += SEGMENT_BYTES) {
       disk.put(
-          new Segment(object, (start + done) / SEGMENT_BYTES),
+          segmentAt(object, start + done),
           content.slice(done, Math.min(SEGMENT_BYTES, content.length() - done)));
     }
   }

@@ -30,7 +30,7 @@ public final class BitReader {
     return value;
   }
 
-  long readWide(int width) {
+  public long readWide(int width) {
     return width > STEP_BITS
         ? read(Integer.SIZE) | read(width - Integer.SIZE) << Integer.SIZE
         : read(width);
@@ -69,7 +69,7 @@ public final class BitReader {
   }
 
   /** A count of things that take a bit or more each, so it is safe to allocate for. */
-  public int readCount() {
+  private int readCount() {
     return readAtMost(Math.clamp(8L * array.length - position, 0, Integer.MAX_VALUE - 16));
   }
 
@@ -108,7 +108,7 @@ public final class BitReader {
     return word >>> (position & 7);
   }
 
-  void skip(int bits) {
+  public void skip(int bits) {
     position += bits;
   }
 

@@ -9,6 +9,17 @@ public final class BitWriter {
   /** The most bits that one 8-byte access covers at any bit position. */
   static final int STEP_BITS = 56;
 
+  /** For each width of a number, the bits that announce it, above their count. */
+  private static final int[] PREFIXES = new int[Long.SIZE + 1];
+
+  static {
+    for (int length = 0; length <= Long.SIZE; length++) {
+      int zeros = width(length + 1) - 1;
+      int prefix = (((length + 1) ^ (1 << zeros)) << 1 | 1) << zeros;
+      PREFIXES[length] = prefix << Byte.SIZE | (2 * zeros + 1);
+    }
+  }
+
   private byte[] array = new byte[32];
   private int wholeBytes;
 
@@ -39,6 +50,10 @@ public final class BitWriter {
   /** Writes a value that fits in {@code width} bits, at most {@link #STEP_BITS}. */
   public void write(long value, int width) {
     reserve(0);
+    put(value, width);
+  }
+
+  private void put(long value, int width) {
     long bits = pending | value << pendingBits;
     int count = pendingBits + width;
     Bytes.putLong(array, wholeBytes, bits);
@@ -48,7 +63,7 @@ public final class BitWriter {
   }
 
   /** Writes a value that fits in {@code width} bits, up to 64. */
-  void writeWide(long value, int width) {
+  public void writeWide(long value, int width) {
     if (width > STEP_BITS) {
       write(value & 0xFFFF_FFFFL, Integer.SIZE);
       write(value >>> Integer.SIZE, width - Integer.SIZE);
@@ -60,9 +75,8 @@ public final class BitWriter {
   /** Writes any unsigned value in Elias's delta code: zero takes one bit, 4,095 takes 18. */
   public void writeNumber(long value) {
     int length = width(value);
-    int zeros = width(length + 1) - 1;
-    long prefix = (((length + 1L) ^ (1L << zeros)) << 1 | 1) << zeros;
-    int prefixBits = 2 * zeros + 1;
+    long prefix = (long) PREFIXES[length] >>> Byte.SIZE;
+    int prefixBits = PREFIXES[length] & 0xFF;
     long rest = value ^ Long.highestOneBit(value);
     int restBits = Math.max(0, length - 1);
     if (prefixBits + restBits <= STEP_BITS) {
@@ -85,41 +99,35 @@ public final class BitWriter {
     }
   }
 
-  /** Writes each value less {@code base}, in {@code width} bits. */
-  void writePacked(long[] values, int from, int to, long base, int width) {
+  /** Writes values that each fit in {@code width} bits. */
+  void writePacked(long[] values, int count, int width) {
     if (width > STEP_BITS) {
-      for (int index = from; index < to; index++) {
-        writeWide(values[index] - base, width);
+      for (int index = 0; index < count; index++) {
+        writeWide(values[index], width);
       }
     } else if (width > 0) {
-      reserve((to - from) * Long.BYTES);
-      byte[] target = array;
-      int position = wholeBytes;
-      long bits = pending;
-      int count = pendingBits;
-      for (int index = from; index < to; index++) {
-        bits |= (values[index] - base) << count;
-        count += width;
-        Bytes.putLong(target, position, bits);
-        position += count >>> 3;
-        bits >>>= count & ~7;
-        count &= 7;
+      reserve(count * Long.BYTES);
+      int index = 0;
+      for (; 4 * width <= STEP_BITS && index + 4 <= count; index += 4) {
+        long low = values[index] | values[index + 1] << width;
+        long high = values[index + 2] | values[index + 3] << width;
+        put(low | high << (2 * width), 4 * width);
       }
-      wholeBytes = position;
-      pending = bits;
-      pendingBits = count;
+      for (; index < count; index++) {
+        put(values[index], width);
+      }
     }
   }
 
   /** The bits needed for an unsigned value. */
-  static int width(long value) {
+  public static int width(long value) {
     return Long.SIZE - Long.numberOfLeadingZeros(value);
   }
 
   /** The bits that {@link #writeNumber} takes. */
-  static int numberBits(long value) {
+  public static int numberBits(long value) {
     int length = width(value);
-    return 2 * width(length + 1) - 1 + Math.max(0, length - 1);
+    return (PREFIXES[length] & 0xFF) + Math.max(0, length - 1);
   }
 
   private void reserve(int bytes) {

@@ -155,7 +155,7 @@ public final class Column {
   }
 
   /** Stores a string and returns its number. */
-  public long addText(byte[] source, int offset, int length) {
+  private long addText(byte[] source, int offset, int length) {
     long span = textSpan(text.size(), length);
     text.write(source, offset, length);
     return span;

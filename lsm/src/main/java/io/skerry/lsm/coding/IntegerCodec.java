@@ -33,7 +33,9 @@ public final class IntegerCodec {
   private static final int RICE_ESCAPE = 12;
   private static final int RICE_SHIFT_MAX = 40;
 
-  private final long[] deltas = new long[Column.CHUNK_POINTS];
+  /** In a long sequence, the choice of form looks at one difference in this many. */
+  private static final int SAMPLE_STRIDE = 7;
+
   private final long[] residuals = new long[Column.CHUNK_POINTS];
 
   public void write(long[] values, int from, int count, BitWriter out) {
@@ -46,10 +48,9 @@ public final class IntegerCodec {
     long max = first;
     long deltaMin = Long.MAX_VALUE;
     long deltaMax = Long.MIN_VALUE;
-    for (int index = 1; index < count; index++) {
-      long value = values[from + index];
-      long delta = value - values[from + index - 1];
-      deltas[index] = delta;
+    for (int index = from + 1; index < from + count; index++) {
+      long value = values[index];
+      long delta = value - values[index - 1];
       min = Math.min(min, value);
       max = Math.max(max, value);
       deltaMin = Math.min(deltaMin, delta);
@@ -68,11 +69,10 @@ public final class IntegerCodec {
     if (levelBits <= deltaBits) {
       writeLine(values, from, count, min, 0, levelWidth, out);
     } else {
-      out.write(DELTA, FORM_BITS);
-      out.writeSigned(first);
-      out.writeSigned(deltaMin);
+      writeHead(DELTA, first, deltaMin, out);
       out.writeNumber(deltaWidth);
-      out.writePacked(deltas, 1, count, deltaMin, deltaWidth);
+      setDifferences(values, from, count, deltaMin);
+      out.writePacked(residuals, count - 1, deltaWidth);
     }
   }
 
@@ -80,21 +80,23 @@ public final class IntegerCodec {
   private boolean tryFitted(
       long[] values, int from, int count, int bitsToBeat, int levelWidth, BitWriter out) {
     long slope = levelWidth < 44 ? slope(values, from, count) : 0;
-    long step = usualStep(values[from + count - 1] - values[from], count);
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
-    int widthSum = 0;
-    int unusual = 0;
-    for (int index = 0; index < count; index++) {
-      long residual = values[from + index] - ((slope * index) >> SLOPE_FRACTION_BITS);
-      residuals[index] = residual;
+    long rise = 0;
+    for (int index = from; index < from + count; index++) {
+      long residual = values[index] - (rise >> SLOPE_FRACTION_BITS);
+      rise += slope;
       min = Math.min(min, residual);
       max = Math.max(max, residual);
     }
-    for (int index = 1; index < count; index++) {
-      int width = width(Bytes.zigzag(deltas[index] - step));
-      widthSum += width;
-      unusual += (width + 127) >>> 7;
+    long step = usualStep(values, from, count);
+    int widthSum = 0;
+    int unusual = 0;
+    int stride = count < 16 * SAMPLE_STRIDE ? 1 : SAMPLE_STRIDE;
+    for (int index = from + 1; index < from + count; index += stride) {
+      int width = width(Bytes.zigzag(values[index] - values[index - 1] - step));
+      widthSum += stride * width;
+      unusual += stride * ((width + 127) >>> 7);
     }
     int stepBits = numberBits(Bytes.zigzag(step));
     int shift = Math.max(0, (widthSum - count / 4) / (count - 1));
@@ -105,15 +107,14 @@ public final class IntegerCodec {
     if (best >= bitsToBeat) {
       return false;
     } else if (best == lineBits) {
-      writeLine(residuals, 0, count, min, slope, width(max - min), out);
+      writeLine(values, from, count, min, slope, width(max - min), out);
     } else {
-      out.write(best == sparseBits ? SPARSE : RICE, FORM_BITS);
-      out.writeSigned(values[from]);
-      out.writeSigned(step);
+      writeHead(best == sparseBits ? SPARSE : RICE, values[from], step, out);
+      setDifferences(values, from, count, step);
       if (best == sparseBits) {
-        writeSparse(count, step, unusual, out);
+        writeSparse(count - 1, out);
       } else {
-        writeRice(count, step, shift, out);
+        writeRice(count - 1, shift, out);
       }
     }
     return true;
@@ -131,43 +132,63 @@ public final class IntegerCodec {
   }
 
   /** The mean difference, unless three samples show that an outlier has carried it off. */
-  private long usualStep(long totalRise, int count) {
-    long a = deltas[count / 4];
-    long b = deltas[count / 2];
-    long c = deltas[3 * count / 4];
+  private static long usualStep(long[] values, int from, int count) {
+    long a = values[from + count / 4] - values[from + count / 4 - 1];
+    long b = values[from + count / 2] - values[from + count / 2 - 1];
+    long c = values[from + 3 * count / 4] - values[from + 3 * count / 4 - 1];
     long low = Math.min(a, Math.min(b, c));
     long high = Math.max(a, Math.max(b, c));
     long median = a + b + c - low - high;
-    long mean = totalRise / (count - 1);
+    long mean = (values[from + count - 1] - values[from]) / (count - 1);
     boolean repeated = median == low || median == high;
     return repeated || Math.abs(mean - median) > 4 * (high - low) ? median : mean;
   }
 
-  private static void writeLine(
-      long[] residuals, int from, int count, long base, long slope, int width, BitWriter out) {
-    out.write(LINE, FORM_BITS);
+  private static void writeHead(int form, long base, long step, BitWriter out) {
+    out.write(form, FORM_BITS);
     out.writeSigned(base);
-    out.writeSigned(slope);
-    out.writeNumber(width);
-    out.writePacked(residuals, from, from + count, base, width);
+    out.writeSigned(step);
   }
 
-  private void writeSparse(int count, long step, int unusual, BitWriter out) {
+  private void writeLine(
+      long[] values, int from, int count, long base, long slope, int width, BitWriter out) {
+    writeHead(LINE, base, slope, out);
+    out.writeNumber(width);
+    long rise = 0;
+    for (int index = 0; index < count; index++) {
+      residuals[index] = values[from + index] - base - (rise >> SLOPE_FRACTION_BITS);
+      rise += slope;
+    }
+    out.writePacked(residuals, count, width);
+  }
+
+  /** Sets the residuals to the differences between neighbours, less {@code step}. */
+  private void setDifferences(long[] values, int from, int count, long step) {
+    for (int index = 0; index + 1 < count; index++) {
+      residuals[index] = values[from + index + 1] - values[from + index] - step;
+    }
+  }
+
+  private void writeSparse(int count, BitWriter out) {
+    int unusual = 0;
+    for (int index = 0; index < count; index++) {
+      unusual += residuals[index] == 0 ? 0 : 1;
+    }
     out.writeNumber(unusual);
-    int previous = 0;
-    for (int index = 1; index < count; index++) {
-      if (deltas[index] != step) {
-        out.writeNumber(index - previous - 1);
-        out.writeSigned(deltas[index] - step);
-        previous = index;
+    int next = 0;
+    for (int index = 0; index < count; index++) {
+      if (residuals[index] != 0) {
+        out.writeNumber(index - next);
+        out.writeSigned(residuals[index]);
+        next = index + 1;
       }
     }
   }
 
-  private void writeRice(int count, long step, int shift, BitWriter out) {
+  private void writeRice(int count, int shift, BitWriter out) {
     out.writeNumber(shift);
-    for (int index = 1; index < count; index++) {
-      long residual = Bytes.zigzag(deltas[index] - step);
+    for (int index = 0; index < count; index++) {
+      long residual = Bytes.zigzag(residuals[index]);
       long zeros = residual >>> shift;
       if (zeros >= 0 && zeros < RICE_ESCAPE) {
         out.write(((residual & BitReader.mask(shift)) << 1 | 1) << zeros, (int) zeros + 1 + shift);

@@ -22,9 +22,9 @@ final class ChunkCursor {
   private long valueBits;
 
   /** Starts before the first chunk. The page reader must serve nothing else meanwhile. */
-  ChunkCursor(FileIndex index, Blocks blocks, PageReader pages) {
+  ChunkCursor(FileIndex index, TimeRuns runs, Blocks blocks, PageReader pages) {
     this.index = index;
-    this.runs = index.runs();
+    this.runs = runs;
     this.blocks = blocks;
     this.pages = pages;
   }
@@ -35,6 +35,11 @@ final class ChunkCursor {
 
   int run() {
     return run;
+  }
+
+  /** The chunk's run, until another is asked for. */
+  TimeRuns times() {
+    return runs.at(run);
   }
 
   /** Where in the file the chunk's values start. */
@@ -99,14 +104,14 @@ final class ChunkCursor {
   }
 
   private boolean isBefore(int wantedKey, long nanos) {
-    return key < wantedKey || (key == wantedKey && runs.maxNanos(run) < nanos);
+    return key < wantedKey || (key == wantedKey && times().maxNanos() < nanos);
   }
 
   /** Whether no wanted chunk can come before this block. */
   private boolean startsBy(int candidate, int wantedKey, long nanos) {
     int firstKey = blocks.firstKey(candidate);
     return firstKey < wantedKey
-        || (firstKey == wantedKey && runs.minNanos(blocks.firstRun(candidate)) <= nanos);
+        || (firstKey == wantedKey && runs.at(blocks.firstRun(candidate)).minNanos() <= nanos);
   }
 
   private void enter(int number) {

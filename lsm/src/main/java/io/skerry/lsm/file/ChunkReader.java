@@ -8,27 +8,27 @@ final class ChunkReader {
   private final FileIndex index;
   private final TimeRuns runs;
   private final PageReader headerPages;
-  private final PageReader timePages;
+
   private final PageReader valuePages;
 
   ChunkReader(FileIndex index, PageSource pages) {
     this.index = index;
-    runs = index.runs();
+    runs = new TimeRuns(index, pages);
     headerPages = new PageReader(index, pages);
-    timePages = new PageReader(index, pages);
+
     valuePages = new PageReader(index, pages);
   }
 
   /** A new cursor, which ends the use of the previous one. */
   ChunkCursor cursor(Blocks blocks) {
-    return new ChunkCursor(index, blocks, headerPages);
+    return new ChunkCursor(index, runs, blocks, headerPages);
   }
 
   /** Appends those of a chunk's points that are in an inclusive range. */
   void read(int run, long valuesBit, long minNanos, long maxNanos, Column into) {
-    int count = runs.count(run);
+    int count = runs.at(run).count();
     int first = into.extend(count);
-    runs.read(run, timePages, into.times(), first);
+    runs.read(into.times(), first);
     ValueDecoder.read(valuePages.at(valuesBit), into, first, count);
     into.trimTail(first, minNanos, maxNanos);
   }

@@ -90,7 +90,7 @@ final class ColumnWriter {
       out.writeNumber(directory.get(at) - (at == 0 ? 0 : directory.get(at - 3)));
       out.writeSigned(directory.get(at + 1) - (at == 0 ? 0 : directory.get(at - 2)));
       out.writeNumber(length);
-      pages.add(blocks.array(), offset, length);
+      pages.add(new Slice(blocks.array(), offset, length));
       offset += length;
     }
     return out.slice();

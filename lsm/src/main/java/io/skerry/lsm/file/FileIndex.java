@@ -7,18 +7,19 @@ import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** A file's decoded index: all that a reader needs to find any chunk. Immutable. */
+/** A file's decoded index: where its pages, tables and blocks are. Immutable. */
 public final class FileIndex {
   private final int[] pageOffsets;
   private final int[] pageChecksums;
-  private final KeyIndex keys;
-  private final TimeRuns runs;
+  private final StoredIndex.Keys keys;
+  private final StoredIndex.Runs runs;
   private final Map<String, Blocks> metrics = new LinkedHashMap<>();
   private final long heapBytes;
 
@@ -32,7 +33,7 @@ public final class FileIndex {
       throw new MalformedException("it is not the file that the manifest describes");
     }
     try {
-      return new FileIndex(stored, indexOffset);
+      return new FileIndex(stored, bytes.length(), indexOffset);
     } catch (IndexOutOfBoundsException | ArithmeticException e) {
       throw new MalformedException("its index contradicts itself: " + e.getMessage());
     }
@@ -43,7 +44,7 @@ public final class FileIndex {
     return Bytes.getInt(index.array(), index.end() - Integer.BYTES);
   }
 
-  private FileIndex(StoredIndex stored, int indexOffset) {
+  private FileIndex(StoredIndex stored, int storedBytes, int indexOffset) {
     pageChecksums = stored.pageChecksums();
     pageOffsets = new int[stored.pageLengths().length + 1];
     pageOffsets[0] = StoredIndex.FIRST_PAGE_OFFSET;
@@ -53,10 +54,18 @@ public final class FileIndex {
         throw new MalformedException("page " + page + " has no valid length");
       }
     }
-    keys = new KeyIndex(stored.keys());
-    runs = new TimeRuns(stored.runs(), StoredIndex.FIRST_PAGE_OFFSET);
-    int offset = StoredIndex.FIRST_PAGE_OFFSET + runs.bodyBytes();
-    long bytes = 512 + 12L * pageOffsets.length + keys.heapBytes() + runs.heapBytes();
+    keys = stored.keys();
+    runs = stored.runs();
+    if (!keys.keys().isWhole()
+        || !keys.terms().isWhole()
+        || !keys.postings().isWhole()
+        || keys.postings().count() != keys.terms().count()
+        || !TimeRuns.isValid(runs)) {
+      throw new MalformedException("a table has the wrong shape");
+    }
+    int offset = StoredIndex.FIRST_PAGE_OFFSET;
+    // The names are slices, which keep the stored index alive.
+    long bytes = 512 + 2L * storedBytes + 12L * pageOffsets.length + 64L * keys.names().size();
     for (StoredIndex.Metric metric : stored.metrics()) {
       Blocks blocks = new Blocks(metric.blocks(), offset);
       for (int block = 0; block < blocks.count(); block++) {
@@ -66,10 +75,10 @@ public final class FileIndex {
       offset = blocks.endOffset();
       bytes += 96 + metric.name().length() + blocks.heapBytes();
     }
-    if (offset != indexOffset
-        || offset != pageOffsets[pageCount()]
+    if (offset > indexOffset
+        || indexOffset != pageOffsets[pageCount()]
         || pageChecksums.length != pageCount()) {
-      throw new MalformedException("the blocks do not fill the pages");
+      throw new MalformedException("the pages do not fill the file");
     }
     heapBytes = bytes;
   }
@@ -113,18 +122,24 @@ public final class FileIndex {
 
       @Override
       public void labelNames(Consumer<String> names) {
-        keys.names(names);
+        for (StoredIndex.Name name : keys.names()) {
+          names.accept(new String(name.text().toArray(), StandardCharsets.UTF_8));
+        }
       }
 
       @Override
       public void labelValues(byte[] name, Consumer<String> values) {
-        keys.values(name, values);
+        new KeyIndex(FileIndex.this, pages).values(name, values);
       }
     };
   }
 
+  int keyCount() {
+    return keys.keys().count();
+  }
+
   void checkChunk(int key, int run) {
-    if (key < 0 || key >= keys.keyCount() || run < 0 || run >= runs.size()) {
+    if (key < 0 || key >= keyCount() || run < 0 || run >= runs.count()) {
       throw new MalformedException("a chunk has no key or no times");
     }
   }
@@ -137,11 +152,11 @@ public final class FileIndex {
     return found >= 0 ? found : -found - 2;
   }
 
-  KeyIndex keys() {
+  StoredIndex.Keys keys() {
     return keys;
   }
 
-  TimeRuns runs() {
+  StoredIndex.Runs runs() {
     return runs;
   }
 

@@ -1,7 +1,5 @@
 package io.skerry.lsm.file;
 
-import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.series.ByteKeyTable;
 import java.util.ArrayList;
@@ -37,12 +35,10 @@ public final class FileMerge {
     for (Input input : inputs) {
       readers.add(new Reader(input, keys, retainFromNanos));
     }
-    Slice[] distinct = new Slice[keys.size()];
-    Arrays.setAll(
-        distinct, key -> new Slice(keys.arena(), keys.start(key), keys.end(key) - keys.start(key)));
-    output = new FileWriter(distinct);
-    int[] rankOfKey = new int[distinct.length];
-    for (int rank = 0; rank < distinct.length; rank++) {
+
+    output = new FileWriter(PackedKeys.of(keys));
+    int[] rankOfKey = new int[keys.size()];
+    for (int rank = 0; rank < keys.size(); rank++) {
       rankOfKey[output.keyAtRank(rank)] = rank;
     }
     readers.forEach(reader -> reader.renumber(rankOfKey));
@@ -126,7 +122,6 @@ public final class FileMerge {
     /** The output's rank for the current chunk's key. */
     int rank;
 
-    private final TimeRuns runs;
     private final ChunkReader chunks;
     private final long retainFromNanos;
     private final int[] outputKeys;
@@ -134,24 +129,23 @@ public final class FileMerge {
 
     Reader(Input input, ByteKeyTable keys, long retainFromNanos) {
       index = input.index();
-      runs = index.runs();
+
       chunks = new ChunkReader(index, input.pages());
       cursor = chunks.cursor(Blocks.NONE);
       this.retainFromNanos = retainFromNanos;
-      outputKeys = new int[index.keys().keyCount()];
-      ByteWriter bytes = new ByteWriter();
+      outputKeys = new int[index.keyCount()];
+      KeyIndex keyIndex = new KeyIndex(index, input.pages());
       BitSet live = liveKeys();
       for (int key = live.nextSetBit(0); key >= 0; key = live.nextSetBit(key + 1)) {
-        bytes.reset();
-        index.keys().appendKey(key, bytes);
-        outputKeys[key] = keys.intern(bytes.array(), 0, bytes.size());
+        StringCursor bytes = keyIndex.key(key);
+        outputKeys[key] = keys.intern(bytes.bytes(), 0, bytes.length());
       }
     }
 
     /** The keys with a point left, so that those of series long gone do not pile up. */
     private BitSet liveKeys() {
       BitSet live = new BitSet();
-      if (runs.earliestEnd() >= retainFromNanos) {
+      if (index.runs().earliestEndNanos() >= retainFromNanos) {
         live.set(0, outputKeys.length);
         return live;
       }
@@ -182,16 +176,16 @@ public final class FileMerge {
     }
 
     boolean isFull() {
-      return runs.count(cursor.run()) == Column.CHUNK_POINTS;
+      return cursor.times().count() == Column.CHUNK_POINTS;
     }
 
     long maxNanos() {
-      return runs.maxNanos(cursor.run());
+      return cursor.times().maxNanos();
     }
 
     /** Appends the chunk's points in a range, and moves on if it has none later. */
     void take(long from, long to, Column into) {
-      if (runs.minNanos(cursor.run()) <= to) {
+      if (cursor.times().minNanos() <= to) {
         chunks.read(cursor.run(), cursor.valuesBit(), from, to, into);
       }
       if (maxNanos() <= to) {

@@ -1,6 +1,5 @@
 package io.skerry.lsm.file;
 
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.Matcher;
@@ -25,15 +24,20 @@ final class FileScan implements SourceScan {
   private final int[] keys;
   private final List<String> metrics;
   private final ChunkReader chunks;
-  private final ByteWriter keyBytes = new ByteWriter(96);
+  private final KeyIndex keyIndex;
 
   static Optional<SourceScan> open(
       FileIndex index, PageSource pages, Selection selection, ScanGuard guard) {
-    int[] keys = KeySelector.select(index.keys(), selection, guard);
-    List<String> metrics = keys.length == 0 ? List.of() : selectMetrics(index, selection);
-    return metrics.isEmpty()
+    List<String> metrics = selectMetrics(index, selection);
+    if (metrics.isEmpty()) {
+      return Optional.empty();
+    }
+    KeyIndex keyIndex = new KeyIndex(index, pages);
+    int[] keys = keyIndex.select(selection, guard);
+    return keys.length == 0
         ? Optional.empty()
-        : Optional.of(new FileScan(index, pages, selection, keys, metrics));
+        : Optional.of(
+            new FileScan(index, new ChunkReader(index, pages), keyIndex, selection, keys, metrics));
   }
 
   private static List<String> selectMetrics(FileIndex index, Selection selection) {
@@ -52,12 +56,18 @@ final class FileScan implements SourceScan {
   }
 
   private FileScan(
-      FileIndex index, PageSource pages, Selection selection, int[] keys, List<String> metrics) {
+      FileIndex index,
+      ChunkReader chunks,
+      KeyIndex keyIndex,
+      Selection selection,
+      int[] keys,
+      List<String> metrics) {
     this.index = index;
     this.selection = selection;
     this.keys = keys;
     this.metrics = metrics;
-    chunks = new ChunkReader(index, pages);
+    this.chunks = chunks;
+    this.keyIndex = keyIndex;
   }
 
   @Override
@@ -67,9 +77,8 @@ final class FileScan implements SourceScan {
 
   @Override
   public void key(int number, String metric, SeriesKey into) {
-    keyBytes.reset();
-    index.keys().appendKey(keys[number], keyBytes);
-    into.set(metric, keyBytes.array(), 0, keyBytes.size());
+    StringCursor key = keyIndex.key(keys[number]);
+    into.set(metric, key.bytes(), 0, key.length());
   }
 
   @Override
@@ -83,15 +92,15 @@ final class FileScan implements SourceScan {
     if (blocks == null) {
       return;
     }
-    TimeRuns runs = index.runs();
+
     ChunkCursor cursor = chunks.cursor(blocks);
     int number = 0;
     while (number < keys.length) {
       int key = keys[number];
       cursor.seek(key, selection.minNanos());
-      while (cursor.key() == key && runs.minNanos(cursor.run()) <= selection.maxNanos()) {
+      while (cursor.key() == key && cursor.times().minNanos() <= selection.maxNanos()) {
         long handle = (long) cursor.run() << POSITION_BITS | (cursor.valuesBit() & POSITION_MASK);
-        sink.accept(number, handle, runs.maxNanos(cursor.run()));
+        sink.accept(number, handle, cursor.times().maxNanos());
         cursor.nextUpTo(key);
       }
       number++;

@@ -16,16 +16,16 @@ import java.util.TreeMap;
  */
 public final class FileWriter {
   private final int[] keyAtRank;
-  private final Slice keySection;
+  private final PackedKeys keys;
   private final Map<String, Integer> metricNumbers = new TreeMap<>();
   private final List<ColumnWriter> columns = new ArrayList<>();
   private final TimeRunsWriter runs = new TimeRunsWriter();
   private final ValueEncoder encoder = new ValueEncoder();
 
   /** Starts a file with these distinct keys, in any order. */
-  public FileWriter(Slice[] keys) {
-    keyAtRank = KeyIndexWriter.sort(keys);
-    keySection = KeyIndexWriter.write(keys, keyAtRank);
+  public FileWriter(PackedKeys keys) {
+    keyAtRank = keys.sortedOrder();
+    this.keys = keys;
   }
 
   /** The position among the given keys of the one with this rank. */
@@ -67,11 +67,12 @@ public final class FileWriter {
 
   public FileImage finish() {
     long columnBytes = columns.stream().mapToLong(ColumnWriter::endBlock).sum();
-    long estimate = columnBytes + columnBytes / 32 + runs.bytesBound() + keySection.length();
+    long estimate =
+        columnBytes + columnBytes / 32 + runs.bytesBound() + keys.starts()[keys.size()] / 2;
     ByteWriter out = new ByteWriter(Math.toIntExact(estimate + 64L * (columns.size() + 1)));
     out.writeInt(0);
     PageWriter pages = new PageWriter(out);
-    Slice runSection = runs.finish(pages);
+
     List<StoredIndex.Metric> metrics = new ArrayList<>();
     metricNumbers.forEach(
         (name, number) -> {
@@ -80,11 +81,13 @@ public final class FileWriter {
             metrics.add(new StoredIndex.Metric(name, column.finish(pages)));
           }
         });
+    StoredIndex.Runs runTable = runs.finish(pages);
+    StoredIndex.Keys keyTables = KeyIndexWriter.write(keys.inOrder(keyAtRank), pages);
     pages.endPage();
     Bytes.putInt(out.array(), 0, out.size());
     Slice index =
         StoredIndex.FORMAT.encode(
-            new StoredIndex(pages.lengths(), pages.checksums(), keySection, runSection, metrics));
+            new StoredIndex(pages.lengths(), pages.checksums(), metrics, runTable, keyTables));
     out.write(index);
     return new FileImage(
         out.slice(),

@@ -1,212 +1,243 @@
 package io.skerry.lsm.file;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.coding.BitReader;
 import io.skerry.lsm.coding.IntList;
-import io.skerry.rows.Rows;
+import io.skerry.lsm.file.StoredIndex.Name;
 import io.skerry.series.LabelKeys;
+import io.skerry.series.Matcher;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A file's keys and its label index. A <em>term</em> is one label as it stands in a key: name and
- * value with their lengths. The file holds the sorted terms, each without the start it shares with
- * the one before, and then each key as the numbers of its terms, coded against the key before. The
- * lists of keys by term are rebuilt on loading, which is quicker than reading them would be.
+ * One thread's access to a file's keys and label index, read in place from the pages. A
+ * <em>term</em> is a label as it stands in a key. The file has a sorted table of keys, a sorted
+ * table of terms, and the keys of each term. A key's first label is left out of the terms, since
+ * the sorted keys already index it.
  */
 final class KeyIndex {
-  /** Bounds what a damaged file can make a reader allocate for each bit. */
-  static final int SHARED_BYTES_MAX = 255;
-
-  private final byte[] termBytes;
-  private final int[] termStarts;
-  private final int[] keyTerms;
-  private final int[] keyStarts;
-  private final int[] postings;
-  private final int[] postingStarts;
-
-  /** The first term of each label name, and then the count of terms. */
-  private final int[] nameStarts;
-
-  KeyIndex(Slice section) {
-    BitReader in = new BitReader(section);
-    termStarts = new int[in.readCount() + 1];
-    termBytes = readTerms(in, termStarts);
-    keyStarts = new int[in.readCount() + 1];
-    keyTerms = readKeys(in, keyStarts, termStarts);
-    postingStarts = new int[termStarts.length + 1];
-    for (int term : keyTerms) {
-      postingStarts[term + 2]++;
-    }
-    for (int index = 2; index < postingStarts.length; index++) {
-      postingStarts[index] += postingStarts[index - 1];
-    }
-    postings = new int[keyTerms.length];
-    for (int key = 0; key < keyCount(); key++) {
-      for (int at = keyStarts[key]; at < keyStarts[key + 1]; at++) {
-        postings[postingStarts[keyTerms[at] + 1]++] = key;
-      }
-    }
-    nameStarts = findNames(termBytes, termStarts);
+  /** Keys that a matcher accepts: (first, end) pairs of keys, and terms. */
+  private static final class Hits {
+    final IntList ranges = new IntList();
+    final IntList terms = new IntList();
+    long keyCount;
   }
 
-  private static byte[] readTerms(BitReader in, int[] starts) {
-    ByteWriter bytes = new ByteWriter();
-    for (int term = 0; term + 1 < starts.length; term++) {
-      int previous = term == 0 ? 0 : starts[term - 1];
-      int shared = in.readAtMost(Math.min(SHARED_BYTES_MAX, starts[term] - previous));
-      bytes.write(bytes.array(), previous, shared);
-      in.readBytes(bytes);
-      starts[term + 1] = bytes.size();
-      long name = LabelKeys.spanAt(bytes.array(), starts[term]);
-      long value = LabelKeys.spanAt(bytes.array(), LabelKeys.end(name));
-      if (LabelKeys.start(name) > LabelKeys.end(name)
-          || LabelKeys.start(value) > LabelKeys.end(value)
-          || LabelKeys.end(value) != bytes.size()) {
-        throw new MalformedException("a label has the wrong length");
-      }
-    }
-    return bytes.toArray();
+  /** Receives a string that has a label, and the span of the label's value in its bytes. */
+  @FunctionalInterface
+  private interface Visitor {
+    void visit(int number, byte[] bytes, long value, boolean valueIsNew);
   }
 
-  private static int[] readKeys(BitReader in, int[] starts, int[] termStarts) {
-    IntList terms = new IntList();
-    long previousCount = 0;
-    for (int key = 0; key + 1 < starts.length; key++) {
-      long count = previousCount + in.readSigned();
-      long length = 0;
-      for (int index = 0; index < count; index++) {
-        long above = index < previousCount ? terms.get(starts[key - 1] + index) : 0;
-        int term = (int) (above + in.readSigned());
-        length += termStarts[term + 1] - termStarts[term];
-        if (length > Rows.MAX_KEY_BYTES) {
-          throw new MalformedException("a key is too long");
+  private final List<Name> names;
+  private final StringCursor keys;
+  private final StringCursor terms;
+  private final PostingsCursor postings;
+
+  KeyIndex(FileIndex index, PageSource pages) {
+    StoredIndex.Keys stored = index.keys();
+    names = stored.names();
+    keys = new StringCursor(stored.keys(), new PageReader(index, pages));
+    terms = new StringCursor(stored.terms(), new PageReader(index, pages));
+    postings = new PostingsCursor(stored.postings(), keys.count(), new PageReader(index, pages));
+  }
+
+  /** A cursor at a key, until the next call of any method. */
+  StringCursor key(int key) {
+    keys.moveTo(key);
+    keys.checkLabels();
+    return keys;
+  }
+
+  /**
+   * The keys that all label matchers accept, ascending. The narrowest matcher that lists its values
+   * gives the candidates, or else one that needs its label present, and the rest are tested on
+   * each.
+   */
+  int[] select(Selection selection, ScanGuard guard) {
+    Hits narrowest = null;
+    Matcher needsLabel = null;
+    int labelMatchers = 0;
+    for (Matcher matcher : selection.matchers()) {
+      if (!matcher.onMetricName()) {
+        List<String> values = matcher.requiredValues();
+        Hits hits = values == null ? null : lookUp(matcher, values);
+        if (hits != null && hits.keyCount == 0) {
+          return new int[0];
+        } else if (hits != null && (narrowest == null || hits.keyCount < narrowest.keyCount)) {
+          narrowest = hits;
+        } else if (hits == null && !matcher.matchesEmpty()) {
+          needsLabel = matcher;
         }
-        terms.add(term);
-      }
-      starts[key + 1] = terms.size();
-      previousCount = Math.max(0, count);
-    }
-    return terms.toArray();
-  }
-
-  private static int[] findNames(byte[] bytes, int[] starts) {
-    IntList firsts = new IntList();
-    int nameStart = 0;
-    int nameEnd = 0;
-    for (int term = 0; term + 1 < starts.length; term++) {
-      int end = LabelKeys.end(LabelKeys.spanAt(bytes, starts[term]));
-      if (!Arrays.equals(bytes, nameStart, nameEnd, bytes, starts[term], end)) {
-        firsts.add(term);
-        nameStart = starts[term];
-        nameEnd = end;
+        labelMatchers += hits != null && hits.keyCount == keys.count() ? 0 : 1;
       }
     }
-    firsts.add(starts.length - 1);
-    return firsts.toArray();
-  }
-
-  int keyCount() {
-    return keyStarts.length - 1;
-  }
-
-  long heapBytes() {
-    long ints = 2L * (termStarts.length + keyTerms.length) + keyStarts.length + nameStarts.length;
-    return termBytes.length + Integer.BYTES * ints;
-  }
-
-  void appendKey(int key, ByteWriter out) {
-    for (int at = keyStarts[key]; at < keyStarts[key + 1]; at++) {
-      int term = keyTerms[at];
-      out.write(termBytes, termStarts[term], termStarts[term + 1] - termStarts[term]);
+    if (needsLabel != null && (narrowest == null || narrowest.keyCount > keys.count() / 2)) {
+      narrowest = test(needsLabel, guard);
+      labelMatchers -= narrowest.keyCount == keys.count() ? 1 : 0;
     }
+    int[] candidates = list(narrowest);
+    boolean settled = labelMatchers == (candidates.length < keys.count() ? 1 : 0);
+    return settled ? candidates : filter(candidates, selection, guard);
   }
 
-  /** The number of a label name, or -1 if no key has it. */
-  int name(byte[] name) {
-    for (int number = 0; number + 1 < nameStarts.length; number++) {
-      long span = LabelKeys.spanAt(termBytes, termStarts[nameStarts[number]]);
-      if (LabelKeys.spanEquals(termBytes, span, name)) {
-        return number;
+  private Hits lookUp(Matcher matcher, List<String> values) {
+    Hits hits = new Hits();
+    Name name = name(matcher.nameBytes());
+    ByteWriter term = new ByteWriter();
+    for (int at = 0; name != null && at < values.size(); at++) {
+      term.reset();
+      term.writeSized(name.text());
+      term.writeSized(Slice.of(values.get(at).getBytes(UTF_8)));
+      Slice prefix = term.slice();
+      int first = name.leading() ? keys.firstFrom(prefix) : keys.count();
+      if (keys.startsWith(first, prefix)) {
+        addRange(
+            hits, first, keys.startsWith(first + 1, prefix) ? keys.firstAfter(prefix) : first + 1);
+      }
+      int found = name.inner() ? terms.firstFrom(prefix) : terms.count();
+      if (terms.startsWith(found, prefix)) {
+        addTerm(hits, found);
       }
     }
-    return -1;
+    return hits;
   }
 
-  void names(Consumer<String> names) {
-    for (int name = 0; name + 1 < nameStarts.length; name++) {
-      names.accept(
-          LabelKeys.text(termBytes, LabelKeys.spanAt(termBytes, termStarts[nameStarts[name]])));
+  /** Tests each distinct value of the matcher's label. */
+  private Hits test(Matcher matcher, ScanGuard guard) {
+    Hits hits = new Hits();
+    Name name = name(matcher.nameBytes());
+    if (name != null) {
+      boolean[] accepted = {false};
+      for (StringCursor table : tablesOf(name)) {
+        forEach(
+            table,
+            name,
+            guard,
+            (number, bytes, value, valueIsNew) -> {
+              int start = LabelKeys.start(value);
+              if (valueIsNew) {
+                accepted[0] = matcher.matches(bytes, start, LabelKeys.end(value) - start);
+              }
+              if (accepted[0] && table == keys) {
+                addRange(hits, number, number + 1);
+              } else if (accepted[0]) {
+                addTerm(hits, number);
+              }
+            });
+      }
     }
+    return hits;
   }
 
-  void values(byte[] name, Consumer<String> values) {
-    int number = name(name);
-    if (number >= 0) {
-      for (int term = nameStarts[number]; term < nameStarts[number + 1]; term++) {
-        values.accept(LabelKeys.text(termBytes, value(term)));
+  void values(byte[] nameBytes, Consumer<String> values) {
+    Name name = name(nameBytes);
+    if (name != null) {
+      for (StringCursor table : tablesOf(name)) {
+        forEach(
+            table,
+            name,
+            ScanGuard.NONE,
+            (_, bytes, value, valueIsNew) -> {
+              if (valueIsNew) {
+                values.accept(LabelKeys.text(bytes, value));
+              }
+            });
       }
     }
   }
 
-  /** The first term of a name. The next name's first term is the end of them. */
-  int firstTerm(int name) {
-    return nameStarts[name];
+  private List<StringCursor> tablesOf(Name name) {
+    return name.leading() && name.inner()
+        ? List.of(keys, terms)
+        : List.of(name.leading() ? keys : terms);
   }
 
-  /** The term of a name with this value, or -1. */
-  int term(int name, byte[] value) {
-    ByteWriter wanted = new ByteWriter(value.length + 10);
-    wanted.writeSized(Slice.of(value));
-    int low = nameStarts[name];
-    int high = nameStarts[name + 1] - 1;
-    int nameBytes = LabelKeys.end(LabelKeys.spanAt(termBytes, termStarts[low])) - termStarts[low];
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      int from = termStarts[middle] + nameBytes;
-      int order =
-          Arrays.compareUnsigned(
-              termBytes, from, termStarts[middle + 1], wanted.array(), 0, wanted.size());
-      if (order == 0) {
-        return middle;
-      } else if (order < 0) {
-        low = middle + 1;
-      } else {
-        high = middle - 1;
+  /** Visits the table's strings that start with this name. */
+  private static void forEach(StringCursor table, Name name, ScanGuard guard, Visitor visitor) {
+    ByteWriter sized = new ByteWriter();
+    sized.writeSized(name.text());
+    Slice prefix = sized.slice();
+    ByteWriter previous = new ByteWriter();
+    for (int number = table.firstFrom(prefix); table.startsWith(number, prefix); number++) {
+      table.checkLabels();
+      long value = LabelKeys.spanAt(table.bytes(), prefix.length());
+      int end = LabelKeys.end(value);
+      boolean valueIsNew =
+          !Arrays.equals(table.bytes(), 0, end, previous.array(), 0, previous.size());
+      if (valueIsNew) {
+        previous.reset();
+        previous.write(table.bytes(), 0, end);
+      }
+      visitor.visit(number, table.bytes(), value, valueIsNew);
+      if ((number & 1023) == 1023) {
+        guard.check();
       }
     }
-    return -1;
   }
 
-  byte[] termBytes() {
-    return termBytes;
-  }
-
-  /** The {@link LabelKeys span} of a term's value in {@link #termBytes}. */
-  long value(int term) {
-    return LabelKeys.spanAt(
-        termBytes, LabelKeys.end(LabelKeys.spanAt(termBytes, termStarts[term])));
-  }
-
-  /** The key's term from {@code first} up to {@code end}, or -1. */
-  int termOfKey(int key, int first, int end) {
-    for (int at = keyStarts[key]; at < keyStarts[key + 1]; at++) {
-      if (keyTerms[at] >= first && keyTerms[at] < end) {
-        return keyTerms[at];
+  private @Nullable Name name(byte[] wanted) {
+    for (Name name : names) {
+      Slice text = name.text();
+      if (Arrays.equals(text.array(), text.offset(), text.end(), wanted, 0, wanted.length)) {
+        return name;
       }
     }
-    return -1;
+    return null;
   }
 
-  int postingCount(int term) {
-    return postingStarts[term + 1] - postingStarts[term];
+  private static void addRange(Hits hits, int first, int end) {
+    hits.ranges.add(first);
+    hits.ranges.add(end);
+    hits.keyCount += Math.max(0, end - first);
   }
 
-  /** Copies the ascending keys that have a term, and returns the index after them. */
-  int copyPostings(int term, int[] into, int at) {
-    System.arraycopy(postings, postingStarts[term], into, at, postingCount(term));
-    return at + postingCount(term);
+  private void addTerm(Hits hits, int term) {
+    hits.terms.add(term);
+    hits.keyCount += postings.count(term);
+  }
+
+  /** The keys of the hits, ascending. Null stands for all keys. */
+  private int[] list(@Nullable Hits hits) {
+    if (hits == null || hits.keyCount == keys.count()) {
+      int[] all = new int[keys.count()];
+      Arrays.setAll(all, key -> key);
+      return all;
+    } else if (hits.keyCount > keys.count()) {
+      throw new MalformedException("a label has more keys than the file");
+    }
+    IntList found = new IntList();
+    for (int at = 0; at < hits.ranges.size(); at += 2) {
+      for (int key = hits.ranges.get(at); key < hits.ranges.get(at + 1); key++) {
+        found.add(key);
+      }
+    }
+    for (int at = 0; at < hits.terms.size(); at++) {
+      postings.addKeys(hits.terms.get(at), found);
+    }
+    int[] sorted = found.toArray();
+    Arrays.sort(sorted);
+    return sorted;
+  }
+
+  private int[] filter(int[] candidates, Selection selection, ScanGuard guard) {
+    int kept = 0;
+    for (int at = 0; at < candidates.length; at++) {
+      StringCursor key = key(candidates[at]);
+      if (selection.matchesKey(key.bytes(), 0, key.length())) {
+        candidates[kept++] = candidates[at];
+      }
+      if ((at & 1023) == 1023) {
+        guard.check();
+      }
+    }
+    return Arrays.copyOf(candidates, kept);
   }
 }

@@ -1,85 +1,93 @@
 package io.skerry.lsm.file;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.coding.BitWriter;
 import io.skerry.lsm.coding.IntList;
-import io.skerry.lsm.coding.StableOrder;
+import io.skerry.lsm.file.StoredIndex.Name;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.LabelKeys;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 
 /** Writes what {@link KeyIndex} reads. */
 final class KeyIndexWriter {
   private KeyIndexWriter() {}
 
-  /** The positions of distinct keys in bytewise order. A key's place in it is its rank. */
-  static int[] sort(Slice[] keys) {
-    return new StableOrder()
-        .sort(
-            keys.length,
-            (left, right) -> {
-              Slice a = keys[left];
-              Slice b = keys[right];
-              return Arrays.compareUnsigned(
-                  a.array(), a.offset(), a.end(), b.array(), b.offset(), b.end());
-            });
+  static StoredIndex.Keys write(PackedKeys sortedKeys, PageWriter pages) {
+    ByteKeyTable distinct = new ByteKeyTable();
+    PostingsWriter postings = new PostingsWriter();
+    collectTerms(sortedKeys, distinct, postings);
+    PackedKeys unsorted = PackedKeys.of(distinct);
+    int[] order = unsorted.sortedOrder();
+    PackedKeys terms = unsorted.inOrder(order);
+    return new StoredIndex.Keys(
+        names(sortedKeys, terms),
+        StringTableWriter.write(sortedKeys, pages),
+        StringTableWriter.write(terms, pages),
+        postings.write(order, pages));
   }
 
-  static Slice write(Slice[] keys, int[] order) {
-    ByteKeyTable terms = new ByteKeyTable();
-    IntList termsOfKeys = new IntList();
-    int[] termCounts = new int[keys.length];
-    for (int rank = 0; rank < keys.length; rank++) {
-      Slice key = keys[order[rank]];
-      for (int start = key.offset(), end; start < key.end(); start = end) {
-        end = LabelKeys.labelEnd(key.array(), start);
-        termsOfKeys.add(terms.intern(key.array(), start, end));
-        termCounts[rank]++;
+  /** A label that the key before has in the same position only extends that range. */
+  private static void collectTerms(PackedKeys keys, ByteKeyTable terms, PostingsWriter postings) {
+    byte[] bytes = keys.bytes();
+    int[] starts = keys.starts();
+    IntList openRanges = new IntList();
+    int previousSecond = 0;
+    for (int key = 0; key < keys.size(); key++) {
+      int end = starts[key + 1];
+      int now = starts[key] == end ? end : LabelKeys.labelEnd(bytes, starts[key]);
+      int old = previousSecond;
+      previousSecond = now;
+      for (int position = 0; now < end; position++) {
+        int nowEnd = LabelKeys.labelEnd(bytes, now);
+        int oldEnd = old < starts[key] ? LabelKeys.labelEnd(bytes, old) : old;
+        if (position == openRanges.size()) {
+          openRanges.add(0);
+        }
+        if (Arrays.equals(bytes, old, oldEnd, bytes, now, nowEnd)) {
+          postings.extend(openRanges.get(position));
+        } else {
+          openRanges.set(position, postings.startRange(terms.intern(bytes, now, nowEnd), key));
+        }
+        old = oldEnd;
+        now = nowEnd;
       }
     }
-    BitWriter out = new BitWriter();
-    int[] rankOfTerm = writeTerms(terms, out);
-    out.writeNumber(keys.length);
-    int start = 0;
-    int previousCount = 0;
-    for (int count : termCounts) {
-      out.writeSigned(count - previousCount);
-      for (int index = 0; index < count; index++) {
-        int above =
-            index < previousCount ? rankOfTerm[termsOfKeys.get(start - previousCount + index)] : 0;
-        out.writeSigned(rankOfTerm[termsOfKeys.get(start + index)] - above);
-      }
-      start += count;
-      previousCount = count;
-    }
-    return out.slice();
   }
 
-  private static int[] writeTerms(ByteKeyTable terms, BitWriter out) {
-    byte[] arena = terms.arena();
-    int[] order =
-        new StableOrder()
-            .sort(
-                terms.size(),
-                (a, b) ->
-                    Arrays.compareUnsigned(
-                        arena, terms.start(a), terms.end(a), arena, terms.start(b), terms.end(b)));
-    int[] rankOfTerm = new int[terms.size()];
-    out.writeNumber(terms.size());
-    for (int rank = 0; rank < rankOfTerm.length; rank++) {
-      int start = terms.start(order[rank]);
-      int end = terms.end(order[rank]);
-      int shared = 0;
-      if (rank > 0) {
-        int previous = order[rank - 1];
-        shared =
-            Arrays.mismatch(arena, terms.start(previous), terms.end(previous), arena, start, end);
-        shared = Math.min(shared, KeyIndex.SHARED_BYTES_MAX);
-      }
-      out.writeNumber(shared);
-      out.writeBytes(arena, start + shared, end - start - shared);
-      rankOfTerm[order[rank]] = rank;
+  private static List<Name> names(PackedKeys keys, PackedKeys terms) {
+    ByteKeyTable distinct = new ByteKeyTable();
+    BitSet leading = firstNames(keys, distinct);
+    BitSet inner = firstNames(terms, distinct);
+    List<Name> names = new ArrayList<>();
+    for (int name = 0; name < distinct.size(); name++) {
+      Slice text =
+          new Slice(
+              distinct.arena(), distinct.start(name), distinct.end(name) - distinct.start(name));
+      names.add(new Name(text, leading.get(name), inner.get(name)));
     }
-    return rankOfTerm;
+    return names;
+  }
+
+  /** The numbers in {@code distinct} of the names that sorted strings start with. */
+  private static BitSet firstNames(PackedKeys sorted, ByteKeyTable distinct) {
+    BitSet found = new BitSet();
+    byte[] bytes = sorted.bytes();
+    int previousStart = 0;
+    int previousEnd = 0;
+    for (int number = 0; number < sorted.size(); number++) {
+      int start = sorted.starts()[number];
+      if (start < sorted.starts()[number + 1]) {
+        long name = LabelKeys.spanAt(bytes, start);
+        int end = LabelKeys.end(name);
+        if (!Arrays.equals(bytes, previousStart, previousEnd, bytes, start, end)) {
+          found.set(distinct.intern(bytes, LabelKeys.start(name), end));
+          previousStart = start;
+          previousEnd = end;
+        }
+      }
+    }
+    return found;
   }
 }

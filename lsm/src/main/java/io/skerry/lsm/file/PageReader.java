@@ -1,5 +1,6 @@
 package io.skerry.lsm.file;
 
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.BitReader;
 
@@ -16,14 +17,29 @@ final class PageReader {
     this.source = source;
   }
 
-  /** Moves this object's one reader to a bit of the file. */
+  BitReader reader() {
+    return reader;
+  }
+
+  /** Moves this object's one {@link #reader} to a bit of the file. */
   BitReader at(long bit) {
+    turnTo(bit);
+    reader.reset(page.array(), 8L * page.offset() + bit - pageStartBit);
+    return reader;
+  }
+
+  /** Points a reader at the rest of the page from an offset of the file. */
+  void bytesAt(int offset, ByteReader into) {
+    turnTo(8L * offset);
+    int skipped = offset - (int) (pageStartBit >>> 3);
+    into.reset(page.array(), page.offset() + skipped, page.length() - skipped);
+  }
+
+  private void turnTo(long bit) {
     if (bit < pageStartBit || bit >= pageStartBit + 8L * page.length()) {
-      int number = index.pageAt(bit >>> 3);
+      int number = index.pageAt(bit >> 3);
       page = source.page(number);
       pageStartBit = 8L * index.pageOffset(number);
     }
-    reader.reset(page.array(), 8L * page.offset() + bit - pageStartBit);
-    return reader;
   }
 }

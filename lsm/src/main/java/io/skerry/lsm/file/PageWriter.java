@@ -2,11 +2,12 @@ package io.skerry.lsm.file;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 
 /** Packs blocks into pages, the unit of checksums and caching. No block spans two pages. */
 final class PageWriter {
-  private static final int PAGE_BYTES = 32 * 1024;
+  private static final int PAGE_BYTES = 16 * 1024;
 
   private final ByteWriter out;
   private final IntList lengths = new IntList();
@@ -18,11 +19,19 @@ final class PageWriter {
     pageStart = out.size();
   }
 
-  void add(byte[] block, int offset, int length) {
-    out.write(block, offset, length);
+  /** Where the next block goes in the file. */
+  int offset() {
+    return out.size();
+  }
+
+  /** Returns the block's offset. */
+  int add(Slice block) {
+    int offset = out.size();
+    out.write(block);
     if (out.size() - pageStart >= PAGE_BYTES) {
       endPage();
     }
+    return offset;
   }
 
   void endPage() {

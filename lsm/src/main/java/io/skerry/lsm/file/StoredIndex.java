@@ -5,25 +5,53 @@ import io.skerry.base.codec.StoredFormat;
 import java.util.List;
 
 /**
- * The index as it ends a file.
+ * The index that ends a file. It only says where things are in the pages, so it stays small.
  *
  * <pre>
  * file = indexOffset:u32 page* index
  * </pre>
  *
- * <p>The pages hold the bodies of the time runs, then each metric's blocks in the order given here.
- * The leading offset lets a tool read a file that no manifest describes.
- *
- * @param keys see {@link KeyIndex}
- * @param runs see {@link TimeRuns}
+ * <p>The leading offset lets a tool read a file that no manifest describes.
  */
 record StoredIndex(
-    int[] pageLengths, int[] pageChecksums, Slice keys, Slice runs, List<Metric> metrics) {
+    int[] pageLengths, int[] pageChecksums, List<Metric> metrics, Runs runs, Keys keys) {
   static final StoredFormat<StoredIndex> FORMAT =
-      StoredFormat.of("skerry-series-file", 1, StoredIndex.class);
+      StoredFormat.of("skerry-series-file", 2, StoredIndex.class);
 
   static final int FIRST_PAGE_OFFSET = Integer.BYTES;
 
-  /** A metric's name and its {@link Blocks}. */
+  /** A metric's name and its {@link Blocks}. The metrics' blocks come first, in this order. */
   record Metric(String name, Slice blocks) {}
+
+  /**
+   * See {@link TimeRuns}.
+   *
+   * @param unit the power of 1,000 by which first times and spans are divided
+   * @param base the earliest first time, in that unit
+   * @param earliestEndNanos the earliest last time
+   */
+  record Runs(
+      int count,
+      int offset,
+      int unit,
+      long base,
+      int firstBits,
+      int spanBits,
+      int bodyBits,
+      long earliestEndNanos) {}
+
+  /** See {@link KeyIndex}. */
+  record Keys(List<Name> names, Table keys, Table terms, Table postings) {}
+
+  /** A label name, and whether it is ever a key's first label, and ever a later one. */
+  record Name(Slice text, boolean leading, boolean inner) {}
+
+  /** Entries in blocks of {@link #BLOCK_ENTRIES}, and where each block starts in the file. */
+  record Table(int count, int[] offsets) {
+    static final int BLOCK_ENTRIES = 32;
+
+    boolean isWhole() {
+      return count >= 0 && offsets.length == Math.ceilDiv(count, BLOCK_ENTRIES);
+    }
+  }
 }

@@ -14,6 +14,9 @@ import java.util.Arrays;
 final class TimeRunsWriter {
   private static final int BODY_OFFSET = 2 * Long.BYTES + Integer.BYTES;
 
+  /** A multiple of 8, so that blocks need no padding and the records are one array of bits. */
+  private static final int RECORDS_PER_BLOCK = 64;
+
   /** A run's identity: first time, last time, count, and its body if it has one. */
   private final ByteKeyTable runs = new ByteKeyTable();
 
@@ -88,27 +91,54 @@ final class TimeRunsWriter {
     return 3;
   }
 
-  /** Adds the bodies to the pages, and returns the table that {@link TimeRuns} reads. */
-  Slice finish(PageWriter pages) {
+  /** Adds the bodies and then the records to the pages. */
+  StoredIndex.Runs finish(PageWriter pages) {
     int count = runs.size();
+    int firstBody = pages.offset();
+    int[] bodyOffsets = new int[count];
     long[] bounds = new long[2 * count];
+    long earliestEnd = Long.MAX_VALUE;
     for (int run = 0; run < count; run++) {
       bounds[2 * run] = first(run);
       bounds[2 * run + 1] = last(run);
+      earliestEnd = Math.min(earliestEnd, last(run));
+      int start = runs.start(run) + BODY_OFFSET;
+      if (start < runs.end(run)) {
+        bodyOffsets[run] = pages.add(new Slice(runs.arena(), start, runs.end(run) - start));
+      }
     }
-    BitWriter out = new BitWriter();
-    out.writeNumber(count);
-    out.write(divideByUnit(bounds, bounds.length), TimeRuns.UNIT_BITS);
+    int unit = divideByUnit(bounds, bounds.length);
+    long base = Arrays.stream(bounds).min().orElse(0);
+    long firsts = 0;
+    long spans = 0;
     for (int run = 0; run < count; run++) {
-      int start = runs.start(run);
-      int bodyBytes = runs.end(run) - start - BODY_OFFSET;
-      out.writeNumber(Bytes.getInt(runs.arena(), start + 2 * Long.BYTES) - 1);
-      out.writeSigned(bounds[2 * run] - (run == 0 ? 0 : bounds[2 * run - 2]));
-      out.writeNumber(bounds[2 * run + 1] - bounds[2 * run]);
-      out.writeNumber(bodyBytes);
-      pages.add(runs.arena(), start + BODY_OFFSET, bodyBytes);
+      firsts |= bounds[2 * run] - base;
+      spans |= bounds[2 * run + 1] - bounds[2 * run];
     }
-    return out.slice();
+    int offset = pages.offset();
+    StoredIndex.Runs table =
+        new StoredIndex.Runs(
+            count,
+            offset,
+            unit,
+            base,
+            BitWriter.width(firsts),
+            BitWriter.width(spans),
+            BitWriter.width(offset - firstBody),
+            earliestEnd);
+    BitWriter out = new BitWriter();
+    for (int run = 0; run < count; run++) {
+      out.write(
+          Bytes.getInt(runs.arena(), runs.start(run) + 2 * Long.BYTES) - 1, TimeRuns.COUNT_BITS);
+      out.writeWide(bounds[2 * run] - base, table.firstBits());
+      out.writeWide(bounds[2 * run + 1] - bounds[2 * run], table.spanBits());
+      out.write(bodyOffsets[run] == 0 ? 0 : offset - bodyOffsets[run], table.bodyBits());
+      if ((run + 1) % RECORDS_PER_BLOCK == 0 || run + 1 == count) {
+        pages.add(out.slice());
+        out.reset();
+      }
+    }
+    return table;
   }
 
   /** About the most that the runs can take in the file. */

@@ -152,6 +152,7 @@ public final class MergingCursor implements SeriesCursor {
     for (int index = chain.size() - 1; index >= 0; index--) {
       int piece = chain.get(index);
       scans.get(pieces.source(piece)).read(pieces.handle(piece), column);
+      guard.admitPoints(column.size());
       if ((index & 63) == 63) {
         guard.check();
       }

@@ -1,0 +1,107 @@
+package io.skerry.lsm.file;
+
+import io.skerry.lsm.coding.IntList;
+import io.skerry.series.ByteKeyTable;
+import java.util.Arrays;
+
+/**
+ * Distinct byte strings, end to end.
+ *
+ * @param starts string {@code n} is {@code bytes[starts[n]..starts[n + 1])}
+ */
+public record PackedKeys(byte[] bytes, int[] starts) {
+  /** Says how many of a digit's bytes the string has, so that a shorter one sorts first. */
+  private static final int LENGTH_BITS = 3;
+
+  static PackedKeys of(ByteKeyTable table) {
+    int[] starts = new int[table.size() + 1];
+    Arrays.setAll(starts, table::start);
+    return new PackedKeys(table.arena(), starts);
+  }
+
+  int size() {
+    return starts.length - 1;
+  }
+
+  /**
+   * The strings' numbers in bytewise order. Comparing strings would miss the cache at each step, so
+   * it packs a few bytes of each with its number into a long, sorts those, and repeats on the ties.
+   */
+  int[] sortedOrder() {
+    int numberBits = Integer.SIZE - Integer.numberOfLeadingZeros(size());
+    int digitBytes = (Long.SIZE - 1 - LENGTH_BITS - numberBits) / Byte.SIZE;
+    int[] order = new int[size()];
+    Arrays.setAll(order, number -> number);
+    long[] words = new long[size()];
+    IntList ties = new IntList();
+    addTie(ties, 0, size(), 0);
+    for (int tie = 0; tie < ties.size(); tie += 3) {
+      int from = ties.get(tie);
+      int to = ties.get(tie + 1);
+      int depth = sharedLength(order, from, to, ties.get(tie + 2));
+      for (int at = from; at < to; at++) {
+        words[at] = digit(order[at], depth, digitBytes) << numberBits | order[at];
+      }
+      Arrays.sort(words, from, to);
+      for (int at = from, first = from; at < to; at++) {
+        order[at] = (int) (words[at] & ((1L << numberBits) - 1));
+        if (at + 1 == to || words[at + 1] >>> numberBits != words[at] >>> numberBits) {
+          addTie(ties, first, at + 1, depth + digitBytes);
+          first = at + 1;
+        }
+      }
+    }
+    return order;
+  }
+
+  /** A copy with the strings in the given order. */
+  PackedKeys inOrder(int[] order) {
+    int[] newStarts = new int[starts.length];
+    for (int rank = 0; rank < order.length; rank++) {
+      newStarts[rank + 1] = newStarts[rank] + starts[order[rank] + 1] - starts[order[rank]];
+    }
+    byte[] newBytes = new byte[newStarts[order.length]];
+    for (int rank = 0; rank < order.length; rank++) {
+      System.arraycopy(
+          bytes,
+          starts[order[rank]],
+          newBytes,
+          newStarts[rank],
+          newStarts[rank + 1] - newStarts[rank]);
+    }
+    return new PackedKeys(newBytes, newStarts);
+  }
+
+  private static void addTie(IntList ties, int from, int to, int depth) {
+    if (to - from > 1) {
+      ties.add(from);
+      ties.add(to);
+      ties.add(depth);
+    }
+  }
+
+  /**
+   * The length of the start that some strings share, which is known to be at least {@code depth}.
+   */
+  private int sharedLength(int[] order, int from, int to, int depth) {
+    int first = starts[order[from]] + depth;
+    int shared = starts[order[from] + 1] - first;
+    for (int at = from + 1; at < to && shared > 0; at++) {
+      int start = starts[order[at]] + depth;
+      int limit = Math.min(shared, starts[order[at] + 1] - start);
+      int differs = Arrays.mismatch(bytes, first, first + limit, bytes, start, start + limit);
+      shared = differs < 0 ? limit : differs;
+    }
+    return depth + shared;
+  }
+
+  private long digit(int number, int depth, int digitBytes) {
+    int start = starts[number] + depth;
+    int length = Math.min(digitBytes, starts[number + 1] - start);
+    long digit = 0;
+    for (int index = 0; index < digitBytes; index++) {
+      digit = digit << Byte.SIZE | (index < length ? bytes[start + index] & 0xFF : 0);
+    }
+    return digit << LENGTH_BITS | length;
+  }
+}
