@@ -120,7 +120,7 @@ public final class Run {
     if (world.chance(0.5)) {
       operator.startDraining();
     }
-    Chaos chaos = new Chaos(cluster);
+    Chaos chaos = new Chaos(cluster, clients);
     world.runFor(Duration.ofSeconds(world.random().nextInt(4, 16)));
     chaos.heal();
   }

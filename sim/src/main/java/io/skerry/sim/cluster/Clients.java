@@ -31,6 +31,13 @@ public final class Clients {
     actLater();
   }
 
+  /** Reads each region by itself, through a gateway drawn anew each time. */
+  public void readEachRegion() {
+    for (int region : everyRegion()) {
+      readers.read(new int[] {region}, true, _ -> {});
+    }
+  }
+
   public void stop() {
     working = false;
   }

@@ -2,6 +2,7 @@ package io.skerry.sim.faults;
 
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.Role;
+import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.SimCluster;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
@@ -24,6 +25,7 @@ public final class Chaos {
   private static final long ROOMY_BYTES = 1L << 40;
 
   private final SimCluster cluster;
+  private final Clients clients;
   private final SimWorld world;
   private final RandomGenerator random;
   private final List<Fault> faults;
@@ -33,8 +35,9 @@ public final class Chaos {
   private final Set<Node> stopping = new HashSet<>();
   private boolean active = true;
 
-  public Chaos(SimCluster cluster) {
+  public Chaos(SimCluster cluster, Clients clients) {
     this.cluster = cluster;
+    this.clients = clients;
     world = cluster.world();
     random = world.random();
     double share = random.nextDouble(0.15, 0.9);
@@ -215,6 +218,7 @@ public final class Chaos {
         Duration.ofMillis(random.nextInt(1_500, 4_000)),
         () -> {
           island.forEach(SimHost::resume);
+          clients.readEachRegion();
           afterOutage(world.network()::heal);
         });
   }

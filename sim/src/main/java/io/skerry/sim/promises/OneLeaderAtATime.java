@@ -9,13 +9,16 @@ import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.Owner;
 import io.skerry.logclient.RegionState;
 import io.skerry.testkit.SimNetwork;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
  * P2, checked on the wire as the log answers: an epoch has one owner, nothing of an epoch is
- * committed after the next has begun, and every answer agrees on each entry and checkpoint.
+ * committed or confirmed after the next has begun, and every answer agrees on each entry and
+ * checkpoint.
  */
 public final class OneLeaderAtATime implements SimNetwork.Filter {
   private static final class Region {
@@ -29,6 +32,7 @@ public final class OneLeaderAtATime implements SimNetwork.Filter {
 
   private final Map<Long, LogMessage.Request> requests = new HashMap<>();
   private final Map<Integer, Region> regions = new HashMap<>();
+  private final Map<Long, long[]> epochsWhenAsked = new HashMap<>();
 
   @Override
   public boolean allow(String from, String to, Object message) {
@@ -36,12 +40,31 @@ public final class OneLeaderAtATime implements SimNetwork.Filter {
       case LogMessage.Append(int topic, long id, Slice records) ->
           requests.computeIfAbsent(
               id, _ -> new LogMessage.Append(topic, id, Slice.of(records.toArray())));
-      case LogMessage.Confirm _ -> {}
+      case LogMessage.Confirm(int _, long id, int[] asked) ->
+          epochsWhenAsked.putIfAbsent(
+              id, Arrays.stream(asked).mapToLong(this::latestEpoch).toArray());
+      case LogMessage.Confirmed confirmed -> onConfirmed(confirmed);
       case LogMessage.Request request -> requests.put(request.id(), request);
       case LogMessage.Reply reply -> onReply(reply);
       default -> {}
     }
     return true;
+  }
+
+  private long latestEpoch(int id) {
+    return region(id).firstSequences.isEmpty() ? 0 : region(id).firstSequences.lastKey();
+  }
+
+  private void onConfirmed(LogMessage.Confirmed confirmed) {
+    long[] atLeast = Objects.requireNonNull(epochsWhenAsked.get(confirmed.id()));
+    for (int i = 0; i < atLeast.length; i++) {
+      if (confirmed.epochs()[i] < atLeast[i]) {
+        throw new Violation(
+            this,
+            "epoch %d was confirmed after epoch %d began"
+                .formatted(confirmed.epochs()[i], atLeast[i]));
+      }
+    }
   }
 
   private void onReply(LogMessage.Reply reply) {
