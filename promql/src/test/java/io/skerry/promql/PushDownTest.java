@@ -7,6 +7,7 @@ import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.series.Labels;
 import io.skerry.series.SeriesSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,6 +84,20 @@ class PushDownTest {
     assertThat(fragments)
         .extracting(fragment -> fragment.pipeline().output().getClass().getSimpleName())
         .containsExactly("KeptAsPartner", "Aggregation");
+  }
+
+  @Test
+  void tiesGoToTheSmallerLabelsInWhateverOrderSeriesArrive() {
+    var store = new TestStore();
+    for (int id = 999; id >= 100; id--) {
+      store.add(Labels.of("__name__", "a", "id", "" + id), 0, id % 2);
+    }
+    var picked =
+        answer("topk(2, a)", QueryTimes.instant(0), true, store.shards(3, new Random(1)))
+            .orElseThrow();
+    assertThat(picked)
+        .extracting(series -> series.labels().get("id"))
+        .containsExactly("101", "103");
   }
 
   /** Empty if the data makes the query fail, as duplicate matches do. */

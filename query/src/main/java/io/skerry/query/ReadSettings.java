@@ -5,12 +5,13 @@ package io.skerry.query;
  *
  * @param memoryBytes for all of a process's queries together; one query may use half
  * @param parallelism how many long scans a storage node runs at once
- * @param pageBytes the most data in one message
+ * @param pageBytes the most data in one message. Two pages stay under the size at which the
+ *     collector gives an array regions of its own, which is slow
  * @param sliceWork about how many points a scan reads before it lets others run
  */
 public record ReadSettings(long memoryBytes, int parallelism, int pageBytes, int sliceWork) {
   public static ReadSettings defaults() {
-    return new ReadSettings(256 << 20, 4, 256 << 10, 1 << 22);
+    return new ReadSettings(256 << 20, 4, 120 << 10, 1 << 22);
   }
 
   /** How large one scan thread's aggregates may grow before it hands them on. */

@@ -3,6 +3,8 @@ package io.skerry.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Network;
 import io.skerry.promql.Query;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryMemory;
@@ -10,6 +12,7 @@ import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.fanout.ReadRequest;
 import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
@@ -24,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +76,51 @@ class ClusterReadTest {
       assertThat(test.openSnapshots()).as("seed %d", seed).isZero();
     }
     assertThat(exportsCompleted).isGreaterThan(seeds * 3 / 4);
+  }
+
+  @Test
+  void pagesOfTwoRunsOfOneScanAreNeverMixed() {
+    var test = new ReadWorld(1);
+    SimHost node = test.world.addHost(Role.STORAGE, "scripted");
+    var channel = new AtomicReference<Network.Channel<ReadMessage>>();
+    Network.Receiver<ReadMessage> script =
+        (from, message) -> {
+          List<Long> runs = message instanceof ReadMessage.Open ? List.of(1L) : List.of(2L, 1L);
+          boolean last = runs.size() == 2;
+          for (long run : runs) {
+            var page =
+                new ReadMessage.Page(
+                    message.scan(),
+                    run,
+                    last ? 1 : 0,
+                    List.of(),
+                    Slice.of(new byte[] {(byte) run}),
+                    Optional.of(ReadMessage.Progress.NONE),
+                    last);
+            test.world.after(
+                Duration.ofMillis(20 - 10 * run),
+                () -> node.post(() -> channel.get().send(from, page)));
+          }
+        };
+    channel.set(node.start(context -> context.network().open(ReadMessage.PROTOCOL, script)));
+    test.move(test.regionOf(Labels.of("site", "s7")), node, Duration.ZERO);
+    test.world.runFor(Duration.ofMillis(1));
+    ReadWorld.Outcome outcome =
+        test.read(ReadTask.Export.of(Selection.of(Matcher.equal("site", "s7"))));
+    test.await(outcome);
+    assertThat(outcome.chunks).containsExactly(Slice.of(new byte[] {1}), Slice.of(new byte[] {1}));
+  }
+
+  @Test
+  void aSeriesTooLongForMemoryIsRefusedByName() {
+    var test = new ReadWorld(1);
+    Points points = test.series.values().iterator().next();
+    for (long i = 1; i <= 900_000; i++) {
+      points.addFloat(100_000_000_000L + i, 1);
+    }
+    ReadWorld.Outcome export = test.read(EXPORT_ALL);
+    test.await(export);
+    assertThat(export.failure).hasMessageContaining("ask for a shorter range");
   }
 
   @Test

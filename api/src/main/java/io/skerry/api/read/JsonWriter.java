@@ -3,7 +3,6 @@ package io.skerry.api.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.bytes.Bytes;
 import io.skerry.promql.model.Numbers;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.Labels;
@@ -12,10 +11,6 @@ import java.util.Collection;
 
 /** Appends JSON to a byte buffer. Short decimals, the usual readings, allocate nothing. */
 class JsonWriter {
-  private static final long MILLION = 1_000_000;
-  private static final long EIGHT_DIGITS = 100_000_000;
-  private static final long ASCII_ZEROS = 0x3030303030303030L;
-
   private final ByteWriter out = new ByteWriter();
 
   final ByteWriter bytes() {
@@ -103,61 +98,22 @@ class JsonWriter {
   }
 
   final JsonWriter integer(long value) {
-    if (value == Long.MIN_VALUE) {
-      return raw(Long.toString(value));
-    }
-    return (value < 0 ? raw('-') : this).magnitude(Math.abs(value));
+    out.setSize(Digits.putInteger(out.reserve(Digits.ROOM), out.size(), value));
+    return this;
   }
 
   /** The shortest text that reads back as this value. NaN and infinities are not valid JSON. */
   final JsonWriter number(double value) {
     double millionths = Math.rint(value * 1e6);
     if (Math.abs(millionths) < 1e15 && millionths / 1e6 == value && value != 0) {
-      long exact = (long) Math.abs(millionths);
-      return decimal(value < 0, exact / MILLION, exact % MILLION * (EIGHT_DIGITS / MILLION));
+      out.setSize(Digits.putMillionths(out.reserve(Digits.ROOM), out.size(), (long) millionths));
+      return this;
     }
     return raw(Numbers.format(value));
   }
 
   final JsonWriter seconds(long millis) {
-    return decimal(
-        millis < 0, Math.abs(millis / 1000), Math.abs(millis % 1000) * (EIGHT_DIGITS / 1000));
-  }
-
-  /** The fraction has eight digits, of which trailing zeros are left out. */
-  private JsonWriter decimal(boolean negative, long whole, long fraction) {
-    (negative ? raw('-') : this).magnitude(whole);
-    if (fraction == 0) {
-      return this;
-    }
-    long digits = eightDigits(fraction);
-    return raw('.').digits(digits, Long.BYTES - Long.numberOfLeadingZeros(digits) / Byte.SIZE);
-  }
-
-  private JsonWriter magnitude(long value) {
-    if (value >= EIGHT_DIGITS) {
-      return magnitude(value / EIGHT_DIGITS).digits(eightDigits(value % EIGHT_DIGITS), Long.BYTES);
-    }
-    long digits = eightDigits(value);
-    int leadingZeros = Math.min(Long.BYTES - 1, Long.numberOfTrailingZeros(digits) / Byte.SIZE);
-    return digits(digits >>> (Byte.SIZE * leadingZeros), Long.BYTES - leadingZeros);
-  }
-
-  private JsonWriter digits(long digits, int count) {
-    Bytes.putLong(out.reserve(Long.BYTES), out.size(), digits | ASCII_ZEROS);
-    out.setSize(out.size() + count);
+    out.setSize(Digits.putThousandths(out.reserve(Digits.ROOM), out.size(), millis));
     return this;
-  }
-
-  /**
-   * A digit in each byte, the first in the lowest. It splits the number into fours, pairs and
-   * single digits, dividing all the parts at once by multiplying with reciprocals.
-   */
-  private static long eightDigits(long value) {
-    long fours = value / 10_000 | (value % 10_000) << 32;
-    long highPairs = ((fours * 10_486) >>> 20) & 0x0000007f0000007fL;
-    long pairs = highPairs | (fours - 100 * highPairs) << 16;
-    long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
-    return tens | (pairs - 10 * tens) << 8;
   }
 }

@@ -33,7 +33,7 @@ final class ScanWorker implements ScanGuard {
   private static final int BYTES_PER_POINT = 40;
 
   /** A chunk ends inside a region only at this many pages: until then a retry is still possible. */
-  private static final int CHUNK_PAGES_MAX = 4;
+  private static final int CHUNK_PAGES_MAX = 2;
 
   /**
    * The outcome of one slice.
