@@ -190,11 +190,15 @@ public final class LsmBenchmark implements Callable<Integer> {
       region.batch.reset();
       region.schemas.clear();
     }
-    for (int row = 0, body = 0; row < rows.count(); row++) {
-      Region region = regions.get(rows.regions()[row]);
-      if (region.batch.size() == 0) {
-        region.batch.writeByte(Rows.BATCH_VERSION);
-      }
+    for (int run = 0; run < rows.runs(); run++) {
+      addRun(rows, run, regions.get(rows.regions()[run]));
+    }
+  }
+
+  private void addRun(RoutedRows rows, int run, Region region) {
+    region.batch.writeByte(Rows.BATCH_VERSION);
+    int body = rows.offsets()[run];
+    for (int row = rows.firstRows()[run]; row < rows.firstRows()[run + 1]; row++) {
       Schema schema = rows.schemas()[row];
       int known = 0;
       while (known < region.schemas.size() && !schema.equals(region.schemas.get(known))) {
