@@ -75,5 +75,11 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- Netty prefers this to the JDK's TLS, which costs far more CPU. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 </project>
