@@ -24,6 +24,7 @@ public final class StoreClient {
 
   private final List<URI> urls;
   private final @Nullable String token;
+  private final Duration timeout;
   private final AtomicInteger turn = new AtomicInteger();
   private final HttpClient http =
       HttpClient.newBuilder()
@@ -47,6 +48,12 @@ public final class StoreClient {
   }
 
   public StoreClient(List<URI> urls, @Nullable String token) {
+    this(urls, token, TIMEOUT);
+  }
+
+  /** Makes a client that hangs up if a response has not begun within {@code timeout}. */
+  public StoreClient(List<URI> urls, @Nullable String token, Duration timeout) {
+    this.timeout = timeout;
     this.urls = List.copyOf(urls);
     this.token = token;
   }
@@ -77,7 +84,7 @@ public final class StoreClient {
     URI url = urls.get(Math.floorMod(turn.getAndIncrement(), urls.size())).resolve(path);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url)
-            .timeout(TIMEOUT)
+            .timeout(timeout)
             .method(method, HttpRequest.BodyPublishers.noBody());
     if (token != null) {
       request.header("Authorization", "Bearer " + token);

@@ -133,7 +133,7 @@ final class NodeScenarios {
     if (expectation == RESUMES_IN_10_S) {
       recorder.endure(time);
     } else {
-      Thread.sleep(time);
+      Thread.sleep(expectation == OUTAGE ? time.multipliedBy(2) : time);
     }
   }
 

@@ -26,21 +26,18 @@ final class Partitions {
 
   private final List<NodeProcess> nodes;
 
-  /** Restarts the whole cluster, with each node in its group. */
+  /** Puts each node of a stopped cluster in its group, for when it next starts. */
   Partitions(LocalCluster cluster) throws IOException, InterruptedException {
     if (NetworkInterface.networkInterfaces().anyMatch(found -> !found.getName().equals("lo"))) {
       throw new IOException("partitions change the firewall, so they need a private network");
     }
     this.nodes = cluster.nodes();
     Programs.run("nft", TABLE);
-    cluster.killAll();
     for (NodeProcess node : nodes) {
       addRule(
           "mark_ends meta skgid %d ct mark set ct mark or %d".formatted(group(node), bit(node)));
       node.launchThrough(List.of("setpriv", "--clear-groups", "--regid=" + group(node)));
-      node.start();
     }
-    cluster.awaitHealthy();
   }
 
   /** Cuts some nodes off from all the others, both ways. */

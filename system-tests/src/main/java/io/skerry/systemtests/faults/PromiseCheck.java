@@ -2,6 +2,7 @@ package io.skerry.systemtests.faults;
 
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
 import io.skerry.systemtests.history.Event;
 import io.skerry.systemtests.history.Expectation;
@@ -17,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiFunction;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,14 +42,15 @@ public final class PromiseCheck implements Callable<Integer> {
   private long seed = 1;
 
   @Option(
-      names = "--partitions",
-      description = "Include partitions. Needs root and a private network.")
-  private boolean partitions;
+      names = "--isolated",
+      description =
+          "Add partitions and power loss. The script passes this, once in its namespaces.")
+  private boolean isolated;
 
   @Option(names = "--up", description = "Options of `skerry up`.")
   private String up =
       "--log 3 --storage 4 --gateways 2 --controllers 2 --regions 32 --topics 2 --followers 1"
-          + " --write-buffer 32MiB --topic-budget 32MiB";
+          + " --write-buffer 32MiB --topic-budget 32MiB --partition-by device";
 
   @Option(
       names = "--load",
@@ -98,46 +100,67 @@ public final class PromiseCheck implements Callable<Integer> {
 
   private boolean breakOwnCluster(Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, up)) {
-      Partitions network = partitions ? new Partitions(cluster) : null;
-      cluster.awaitHealthy();
-      Await.until("writes are taken", () -> cluster.write("started n=1").statusCode() == 204);
-      Audit audit = new Audit(cluster.client().urls(), load, seed);
-      audit.recorder().awaitWrites();
-      List<Scenario> scenarios = scenarios(cluster, network, audit.recorder());
-      boolean completed = true;
-      try {
-        for (int round = 0; round < rounds; round++) {
-          for (Scenario scenario : scenarios) {
-            completed &= run(scenario, cluster, audit.recorder());
-          }
-        }
-      } catch (AssertionError stuck) {
-        System.out.println("  THE CLUSTER DID NOT RECOVER: " + stuck + ", " + stuck.getCause());
-        completed = false;
+      if (!isolated) {
+        System.out.println("partitions and power loss are left out");
+        return audit(cluster, dir, (_, _) -> List.of());
       }
-      return audit.finish(dir.resolve("history.jsonl")) && completed;
+      cluster.killAll();
+      Partitions network = new Partitions(cluster);
+      Disks disks = new Disks(cluster);
+      try {
+        for (NodeProcess node : cluster.nodes()) {
+          node.start();
+        }
+        return audit(
+            cluster,
+            dir,
+            (nodes, random) -> {
+              List<Scenario> more = new ArrayList<>(disks.scenarios());
+              more.addAll(nodes.ofNetwork(network));
+              more.add(
+                  new Scenario(
+                      "storm", Expectation.FROZEN_GATEWAY, new Storm(cluster, network, random)));
+              return more;
+            });
+      } finally {
+        cluster.killAll();
+        disks.release();
+      }
     }
   }
 
-  private List<Scenario> scenarios(
-      LocalCluster cluster, @Nullable Partitions network, Recorder recorder) {
+  private boolean audit(
+      LocalCluster cluster, Path dir, BiFunction<NodeScenarios, Random, List<Scenario>> privileged)
+      throws Exception {
+    cluster.awaitHealthy();
+    Await.until("writes are taken", () -> cluster.write("started n=1").statusCode() == 204);
+    Audit audit = new Audit(cluster.client().urls(), load, seed);
+    Recorder recorder = audit.recorder();
+    recorder.awaitWrites();
+
     Random random = new Random(seed);
     NodeScenarios nodes = new NodeScenarios(cluster, recorder, random);
-    List<Scenario> all = new ArrayList<>(new MoveScenarios(cluster, recorder, random).all());
-    all.addAll(nodes.ofProcesses());
-    all.addAll(new OutageScenarios(cluster).all());
-    if (network != null) {
-      all.addAll(nodes.ofNetwork(network));
-      all.add(
-          new Scenario("storm", Expectation.FROZEN_GATEWAY, new Storm(cluster, network, random)));
-    } else {
-      System.out.println("partitions are left out");
-    }
-    all.removeIf(scenario -> !scenario.name().matches(only));
-    if (all.isEmpty()) {
+    List<Scenario> scenarios = new ArrayList<>(new MoveScenarios(cluster, recorder, random).all());
+    scenarios.addAll(nodes.ofProcesses());
+    scenarios.addAll(new OutageScenarios(cluster).all());
+    scenarios.addAll(privileged.apply(nodes, random));
+    scenarios.removeIf(scenario -> !scenario.name().matches(only));
+    if (scenarios.isEmpty()) {
       throw new IllegalArgumentException("no scenario matches " + only);
     }
-    return all;
+
+    boolean completed = true;
+    try {
+      for (int round = 0; round < rounds; round++) {
+        for (Scenario scenario : scenarios) {
+          completed &= run(scenario, cluster, recorder);
+        }
+      }
+    } catch (AssertionError stuck) {
+      System.out.println("  THE CLUSTER DID NOT RECOVER: " + stuck + ", " + stuck.getCause());
+      completed = false;
+    }
+    return audit.finish(dir.resolve("history.jsonl")) && completed;
   }
 
   /** Runs a scenario and waits for recovery. Returns false if the scenario itself failed. */

@@ -16,12 +16,14 @@ public final class NodeProcess {
   private final ClusterFile.Node node;
   private final Path log;
   private final StoreClient client;
+  private volatile Path dir;
   private volatile ProcessHandle process;
   private volatile List<String> launcher = List.of();
 
   NodeProcess(ClusterFile.Node node, Path log) {
     this.node = node;
     this.log = log;
+    this.dir = Path.of(node.dir());
     this.client = new StoreClient(List.of(node.url()), null);
     this.process = ProcessHandle.of(node.pid()).orElseThrow();
     Programs.own(process);
@@ -40,7 +42,7 @@ public final class NodeProcess {
   }
 
   public Path dir() {
-    return Path.of(node.dir());
+    return dir;
   }
 
   public long pid() {
@@ -85,10 +87,18 @@ public final class NodeProcess {
     this.launcher = List.copyOf(launcher);
   }
 
+  /** Makes later starts use another directory. */
+  public void useDirectory(Path directory) {
+    dir = directory;
+  }
+
   /** Starts the stopped node again, with any further options, and returns at once. */
   public void start(String... options) throws IOException {
     List<String> command =
-        Stream.of(launcher, node.command(), List.of(options)).flatMap(List::stream).toList();
+        Stream.of(launcher, node.command(), List.of(options))
+            .flatMap(List::stream)
+            .map(word -> word.equals(node.dir()) ? dir.toString() : word)
+            .toList();
     process = Programs.start(log, command).process().toHandle();
   }
 
@@ -106,14 +116,14 @@ public final class NodeProcess {
 
   /** Deletes the stopped node's directory. */
   public void wipe() throws IOException, InterruptedException {
-    Programs.run("rm", "-rf", node.dir());
+    Programs.run("rm", "-rf", dir.toString());
   }
 
   /** Copies the directory as it is at one instant, for {@link #rollBack}. */
   public void snapshot() throws IOException, InterruptedException {
     freeze();
     try {
-      Programs.run("cp", "-a", node.dir(), node.dir() + ".old");
+      Programs.run("cp", "-a", dir.toString(), dir + ".old");
     } finally {
       thaw();
     }
@@ -122,7 +132,7 @@ public final class NodeProcess {
   /** Replaces the stopped node's directory with the last {@link #snapshot}. */
   public void rollBack() throws IOException, InterruptedException {
     wipe();
-    Programs.run("mv", node.dir() + ".old", node.dir());
+    Programs.run("mv", dir + ".old", dir.toString());
   }
 
   /** Returns the sum of the samples on {@code /metrics} whose lines start with {@code prefix}. */

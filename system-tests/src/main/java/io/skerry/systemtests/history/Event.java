@@ -2,7 +2,7 @@ package io.skerry.systemtests.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.BitSet;
-import java.util.List;
+import java.util.Map;
 
 /**
  * Something that a client did or saw. Times are microseconds on the recorder's one clock.
@@ -34,8 +34,9 @@ public sealed interface Event {
     }
   }
 
-  /** A complete export of a writer's devices, from request {@code from} onwards. */
-  record Read(int writer, boolean follower, int from, long start, long end, List<View> devices)
+  /** A complete export of some of a writer's devices, from request {@code from} onwards. */
+  record Read(
+      int writer, boolean follower, int from, long start, long end, Map<Integer, View> devices)
       implements Event {}
 
   /**

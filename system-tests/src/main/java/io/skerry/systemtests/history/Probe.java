@@ -10,9 +10,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -26,12 +28,15 @@ final class Probe {
   /** Every other writer hangs up early, which leaves requests in doubt to race with later ones. */
   private static final Duration IMPATIENT = Duration.ofMillis(600);
 
+  private static final Duration GLANCE = Duration.ofMillis(200);
+
   /** Entries are a millisecond apart, from this long ago. The register lies after them all. */
   private static final Duration AGE = Duration.ofHours(2);
 
   private static final int REGISTER_OFFSET_MILLIS = 3_600_000;
 
   private final StoreClient client;
+  private final StoreClient hastyClient;
   private final @Nullable String token;
   private final History history;
   private final int writer;
@@ -43,6 +48,7 @@ final class Probe {
 
   Probe(List<URI> urls, @Nullable String token, History history, String run, int writer) {
     this.client = new StoreClient(urls, token);
+    this.hastyClient = new StoreClient(urls, token, GLANCE);
     this.token = token;
     this.history = history;
     this.run = run;
@@ -95,7 +101,7 @@ final class Probe {
       long time = originMillis + (measurement.equals("register") ? REGISTER_OFFSET_MILLIS : number);
       for (int device = 0; device < DEVICES; device++) {
         lines.append(measurement).append(",probe=").append(run).append(",writer=").append(writer);
-        lines.append(",device=").append(device).append(" n=").append(number);
+        lines.append(",device=").append(writer * DEVICES + device).append(" n=").append(number);
         lines.append("i ").append(time).append('\n');
       }
     }
@@ -104,11 +110,26 @@ final class Probe {
 
   /** Exports everything from request {@code from} on. A read that fails leaves no event. */
   void read(boolean follower, int from) throws IOException {
+    read(client, selector(), follower, from, IntStream.range(0, DEVICES));
+  }
+
+  /**
+   * Exports one device from its leader, or gives up soon. With regions partitioned by device this
+   * needs only one storage node, so it reaches a deposed leader on the small side of a partition.
+   */
+  void glance(int device, int from) throws IOException {
+    String one = "{probe=\"%s\",device=\"%d\"}".formatted(run, writer * DEVICES + device);
+    read(hastyClient, one, false, from, IntStream.of(device));
+  }
+
+  private void read(
+      StoreClient reader, String selector, boolean follower, int from, IntStream devices)
+      throws IOException {
     long millis = originMillis + from;
     String path =
         "/api/v1/export?match%%5B%%5D=%s&start=%d.%03d%s"
             .formatted(
-                StoreClient.escape(selector()),
+                StoreClient.escape(selector),
                 millis / 1000,
                 millis % 1000,
                 follower ? "&read_from=follower" : "");
@@ -116,9 +137,9 @@ final class Probe {
     List<BitSet> echoes = Stream.generate(BitSet::new).limit(DEVICES).toList();
     int[] registers = new int[DEVICES];
     long start = history.now();
-    try (ExportReader export = new ExportReader(client.open("GET", path))) {
+    try (ExportReader export = new ExportReader(reader.open("GET", path))) {
       while (export.next()) {
-        int device = Integer.parseInt(export.labels().getOrDefault("device", ""));
+        int device = Integer.parseInt(export.labels().getOrDefault("device", "")) % DEVICES;
         switch (export.labels().getOrDefault("__name__", "")) {
           case "entry_n" -> collect(export, from, entries.get(device));
           case "echo_n" -> collect(export, from, echoes.get(device));
@@ -126,10 +147,11 @@ final class Probe {
         }
       }
     }
-    List<Event.View> views = new ArrayList<>();
-    for (int device = 0; device < DEVICES; device++) {
+    Map<Integer, Event.View> views = new TreeMap<>();
+    for (int device : devices.toArray()) {
       long[] entryWords = entries.get(device).toLongArray();
-      views.add(new Event.View(entryWords, echoes.get(device).toLongArray(), registers[device]));
+      views.put(
+          device, new Event.View(entryWords, echoes.get(device).toLongArray(), registers[device]));
     }
     history.add(new Event.Read(writer, follower, from, start, history.now(), views));
   }

@@ -1,5 +1,7 @@
 package io.skerry.systemtests.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.skerry.systemtests.history.Event.Count;
 import io.skerry.systemtests.history.Event.Read;
 import io.skerry.systemtests.history.Event.View;
@@ -45,8 +47,11 @@ final class ReadChecker {
 
   void checkReads() {
     for (int device = 0; device < reads.getLast().devices().size(); device++) {
-      long[] firstShown = firstShown(device);
-      for (Read read : reads) {
+      int number = device;
+      List<Read> ofDevice =
+          reads.stream().filter(read -> read.devices().containsKey(number)).toList();
+      long[] firstShown = firstShown(ofDevice, device);
+      for (Read read : ofDevice) {
         new Sight(read, device, firstShown).check();
       }
     }
@@ -70,11 +75,11 @@ final class ReadChecker {
   }
 
   /** Returns, for each request, when the earliest read that showed it ended. */
-  private long[] firstShown(int device) {
+  private long[] firstShown(List<Read> ofDevice, int device) {
     long[] times = new long[writes.size() + 1];
     Arrays.fill(times, NEVER);
-    for (Read read : reads) {
-      read.devices().get(device).entrySet().stream()
+    for (Read read : ofDevice) {
+      requireNonNull(read.devices().get(device)).entrySet().stream()
           .map(bit -> bit + read.from())
           .forEach(number -> times[number] = Math.min(times[number], read.end()));
     }
@@ -97,7 +102,7 @@ final class ReadChecker {
       this.read = read;
       this.device = device;
       this.firstShown = firstShown;
-      this.view = read.devices().get(device);
+      this.view = requireNonNull(read.devices().get(device));
       this.shown = view.entrySet();
     }
 

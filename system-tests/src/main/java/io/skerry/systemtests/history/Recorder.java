@@ -23,6 +23,7 @@ public final class Recorder {
   private static final Duration WRITE_GAP = Duration.ofMillis(15);
   private static final Duration READ_GAP = Duration.ofMillis(120);
   private static final long PAST_EVERY_LIMIT_MICROS = 11_000_000;
+  private static final Duration GLANCE_GAP = Duration.ofMillis(60);
   private static final int RECENT_REQUESTS = 200;
   private static final int ONE_FULL_READ_IN = 40;
   private static final int ONE_COUNT_IN = 8;
@@ -50,6 +51,10 @@ public final class Recorder {
       repeat(seeds.nextLong(), WRITE_GAP, random -> write(probe, acknowledged, random));
       repeat(seeds.nextLong(), READ_GAP, random -> readLeader(probe, acknowledged, random));
       repeat(seeds.nextLong(), READ_GAP, random -> probe.read(true, from(probe, random)));
+      repeat(
+          seeds.nextLong(),
+          GLANCE_GAP,
+          random -> probe.glance(random.nextInt(Probe.DEVICES), from(probe, random)));
     }
   }
 

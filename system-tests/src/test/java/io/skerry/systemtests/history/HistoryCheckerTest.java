@@ -3,7 +3,7 @@ package io.skerry.systemtests.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -131,7 +131,7 @@ class HistoryCheckerTest {
   }
 
   private void read(boolean follower, Event.View view) {
-    history.add(new Event.Read(0, follower, 1, tick(), tick(), List.of(view)));
+    history.add(new Event.Read(0, follower, 1, tick(), tick(), Map.of(0, view)));
   }
 
   private void count(double perDevice) {
