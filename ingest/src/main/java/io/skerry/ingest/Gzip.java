@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
 
@@ -25,6 +26,13 @@ final class Gzip {
   private static final int STEP_BYTES = 16 << 10;
 
   private final DeflateDecompressor deflate = DeflateDecompressor.create();
+
+  private final IntConsumer expect;
+
+  /** Tells {@code expect} how large the output is about to be. */
+  Gzip(IntConsumer expect) {
+    this.expect = expect;
+  }
 
   /** Fills an empty writer. */
   void decompress(Slice body, ByteWriter out) {
@@ -52,7 +60,8 @@ final class Gzip {
         return false;
       }
     }
-    byte[] array = out.reserve(size);
+    expect.accept(size);
+    byte[] array = out.reserve(size + Input.TAIL_BYTES);
     try {
       if (deflate.decompress(in, from, trailer - from, array, 0, size) != size) {
         return false;
@@ -66,12 +75,12 @@ final class Gzip {
     return out.size() > 0;
   }
 
-  private static void decompressStream(Slice body, ByteWriter out) {
+  private void decompressStream(Slice body, ByteWriter out) {
     InputStream packed = new ByteArrayInputStream(body.array(), body.offset(), body.length());
     try (InputStream in = new GZIPInputStream(packed, STEP_BYTES)) {
       for (int read = 0; read >= 0; ) {
         out.setSize(out.size() + read);
-        Input.checkSize(out.size());
+        expect.accept(out.size());
         read = in.read(out.reserve(STEP_BYTES), out.size(), STEP_BYTES);
       }
     } catch (EOFException cut) {

@@ -20,14 +20,22 @@ final class Input {
   private static final byte[] DATABASE_BYTES = DATABASE_LABEL.getBytes(UTF_8);
   private static final int SLACK_BYTES = 32;
 
+  /** The most that follows a body. */
+  static final int TAIL_BYTES = 3 * SLACK_BYTES + Limits.NAME_BYTES;
+
   /** No snappy element yields more than 64 bytes from 3. */
   private static final int SNAPPY_MAX_RATIO = 22;
 
   private final SnappyDecompressor snappy = SnappyDecompressor.create();
-  private final Gzip gzip = new Gzip();
+  private final Gzip gzip = new Gzip(this::expect);
   private final ByteWriter bytes = new ByteWriter();
+  private final Runnable onLarge;
   private int end;
   private int databaseLength;
+
+  Input(Runnable onLarge) {
+    this.onLarge = onLarge;
+  }
 
   void copy(Slice body) {
     begin(body.length()).write(body);
@@ -98,15 +106,19 @@ final class Input {
   }
 
   private ByteWriter begin(long length) {
-    checkSize(length);
+    expect(length);
     bytes.reset();
-    bytes.reserve((int) length + 3 * SLACK_BYTES + Limits.NAME_BYTES);
+    bytes.reserve((int) length + TAIL_BYTES);
     return bytes;
   }
 
-  static void checkSize(long length) {
+  /** Comes before the body grows to a length. */
+  private void expect(long length) {
     if (length > Limits.BODY_BYTES) {
       throw BodyException.overLimit("the decompressed body", Limits.BODY_BYTES, "bytes");
+    }
+    if (length > WriteParser.LARGE_BYTES) {
+      onLarge.run();
     }
   }
 }

@@ -25,15 +25,20 @@ final class Output {
   private static final int CAUSES_KEPT = 100;
 
   private final RoutedRows.Builder rows;
+  private final Runnable onLarge;
   private final List<String> causes = new ArrayList<>();
   private int rejected;
 
-  Output(Partitioner partitioner) {
+  Output(Partitioner partitioner, Runnable onLarge) {
+    this.onLarge = onLarge;
     rows = new RoutedRows.Builder(partitioner);
   }
 
   /** The array in which to write the next body, at {@link #end}. */
   byte[] reserveRow() {
+    if (rows.end() > WriteParser.LARGE_BYTES) {
+      onLarge.run();
+    }
     return rows.reserve(ROW_ROOM_BYTES);
   }
 

@@ -9,15 +9,27 @@ import io.skerry.rows.Partitioner;
  * BodyException}. In both calls an empty database name means that there is none.
  */
 public final class WriteParser {
-  private static final int KEPT_BUFFER_BYTES = 8 << 20;
+  /** A body or its rows past this size make a request large. */
+  static final int LARGE_BYTES = 4 << 20;
 
-  private final Input input = new Input();
+  private final Input input;
   private final Output output;
   private final LineParser lines;
   private final RemoteWriteParser remoteWrite;
 
   public WriteParser(Partitioner partitioner) {
-    output = new Output(partitioner);
+    this(partitioner, () -> {});
+  }
+
+  /**
+   * Makes a parser whose owner bounds the memory of large requests.
+   *
+   * @param onLarge runs, perhaps many times, before buffers grow past 4 MiB. They stay that large,
+   *     so the parser should then be dropped
+   */
+  public WriteParser(Partitioner partitioner, Runnable onLarge) {
+    input = new Input(onLarge);
+    output = new Output(partitioner, onLarge);
     lines = new LineParser(input, output);
     remoteWrite = new RemoteWriteParser(input, output);
   }
@@ -43,10 +55,5 @@ public final class WriteParser {
     input.seal(database);
     remoteWrite.parse(version2);
     return output.build();
-  }
-
-  /** Whether the last request left buffers so large that this parser should be dropped. */
-  public boolean isBloated() {
-    return input.array().length > KEPT_BUFFER_BYTES || output.end() > KEPT_BUFFER_BYTES;
   }
 }

@@ -10,6 +10,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.bench.store.StoreClient;
 import io.skerry.ingest.Limits;
 import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.NodeProcess;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,8 +21,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -127,6 +130,25 @@ class WriteEndpointsTest {
     assertThat(post("/write", body.toArray()).statusCode()).isEqualTo(204);
     assertThat(export("large_f").stream().mapToInt(series -> series.get("values").size()).sum())
         .isEqualTo(lines);
+  }
+
+  @Test
+  void manySmallBodiesThatGrowHugeHarmNothing() throws Exception {
+    String path = "/write?db=" + "d".repeat(1000);
+    byte[] justFits = gzip("swollen f=1 1\n".repeat(45_000).getBytes(UTF_8));
+    byte[] tooLarge = gzip("swollen f=1 1\n".repeat(2_000_000).getBytes(UTF_8));
+    HttpClient crowd = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    List<CompletableFuture<HttpResponse<String>>> answers = new ArrayList<>();
+    for (int client = 0; client < 24; client++) {
+      byte[] body = client % 2 == 0 ? justFits : tooLarge;
+      HttpRequest request = request(path, GZIP).POST(BodyPublishers.ofByteArray(body)).build();
+      answers.add(crowd.sendAsync(request, HttpResponse.BodyHandlers.ofString()));
+    }
+    assertThat(answers.stream().map(answer -> answer.join().statusCode()))
+        .contains(204, 413)
+        .isSubsetOf(204, 413, 503);
+    assertThat(cluster.write("swollen f=2 2").statusCode()).isEqualTo(204);
+    assertThat(cluster.nodes()).allMatch(NodeProcess::isAlive);
   }
 
   @Test

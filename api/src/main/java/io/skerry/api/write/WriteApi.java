@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** Parses writes on the HTTP threads, each with a parser of its own, and posts them to the loop. */
@@ -37,13 +38,18 @@ public final class WriteApi {
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
 
+  /**
+   * Large requests are parsed one at a time, as each may need 250 MB for a fraction of a second.
+   */
+  private final ReentrantLock largeRequest = new ReentrantLock();
+
   @SuppressWarnings("ThreadLocalUsage") // A parser belongs to one cluster's partitioner.
   private final ThreadLocal<WriteParser> parsers;
 
   public WriteApi(NodeContext context, GatewayNode gateway) {
     loop = context.loop();
     mailbox = new Mailbox(loop, gateway);
-    parsers = ThreadLocal.withInitial(() -> new WriteParser(gateway.partitioner()));
+    parsers = ThreadLocal.withInitial(() -> new WriteParser(gateway.partitioner(), this::takeTurn));
     Metrics metrics = context.metrics();
     rejectedLines =
         metrics.counter("skerry_gateway_bad_lines_total", "Lines and series left out as bad data");
@@ -76,9 +82,16 @@ public final class WriteApi {
     } catch (HttpException bad) {
       reject(exchange, bad.status(), bad);
     } finally {
-      if (parser.isBloated()) {
+      if (largeRequest.isHeldByCurrentThread()) {
         parsers.remove();
+        largeRequest.unlock();
       }
+    }
+  }
+
+  private void takeTurn() {
+    if (!largeRequest.isHeldByCurrentThread()) {
+      largeRequest.lock();
     }
   }
 
