@@ -88,8 +88,8 @@ final class Compactor {
           loop.after(
               REST_AFTER_FAILURE,
               () -> {
+                // Its next checkpoint offers it again, so a damaged file does not hog a slot.
                 region.cancelRewrite();
-                offer(region);
                 freeSlot();
               });
         });

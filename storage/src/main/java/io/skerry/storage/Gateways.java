@@ -139,7 +139,7 @@ final class Gateways {
 
   /** Half of an equal share of what is free, since new series take more memory than their rows. */
   private long creditBytes() {
-    long free = memory.creditLevel() - memory.used();
+    long free = memory.creditBytes();
     return free <= 0 ? 0 : 1 + free / (2L * Math.max(1, active));
   }
 

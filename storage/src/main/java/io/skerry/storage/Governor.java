@@ -47,8 +47,11 @@ final class Governor {
   void review() {
     liveBytes = 0;
     followerBytes = 0;
+    long deferredBytes = 0;
     for (Region region : regions.all()) {
-      if (region.openLeader() != null) {
+      Leader leader = region.openLeader();
+      if (leader != null) {
+        deferredBytes += leader.intake().deferredBytes();
         led.add(region);
         liveBytes += region.data().liveBytes();
       } else {
@@ -56,6 +59,7 @@ final class Governor {
         followerBytes += region.data().bytes();
       }
     }
+    memory.setDeferredBytes(deferredBytes);
     flushLargeAndOld();
     flushForRoom();
     askLeadersToFlush();
@@ -156,7 +160,7 @@ final class Governor {
         pacedUntilNanos.put(region.id(), now + PACED_NANOS);
       }
       if (bytes > closeAbove
-          || ((Leader) region.role()).intake().deferredBytes() > memory.limit() / 2
+          || ((Leader) region.role()).intake().deferredBytes() > memory.limit() / 4
           || services.log().congested(services.context().cluster().topicOf(region.id()))) {
         limits.add(new Room.Limit(region.id(), 0));
       } else if (bytes > slowAbove) {

@@ -17,6 +17,7 @@ final class MemoryBudget {
   private long bufferBytes;
   private long inFlightBytes;
   private long pinnedBytes;
+  private long deferredBytes;
   private long driftBytes;
 
   /** Calls {@code onDrift} each time that buffers have changed by a small part of the limit. */
@@ -63,6 +64,16 @@ final class MemoryBudget {
 
   void addPinned(long bytes) {
     pinnedBytes += bytes;
+  }
+
+  /** Sets how much is acknowledged but only in the log, for which memory will be needed. */
+  void setDeferredBytes(long bytes) {
+    deferredBytes = bytes;
+  }
+
+  /** What gateways may still be promised; not positive if nothing. */
+  long creditBytes() {
+    return creditLevel() - used() - deferredBytes;
   }
 
   /** Buffers that are not on their way to files are kept below this. */

@@ -57,6 +57,29 @@ class MemoryTest {
   }
 
   @Test
+  void writesThatCannotBeAppliedUseUpCredit() {
+    Rig rig = new Rig(7, 16, SETTINGS);
+    rig.world.store().failPuts(_ -> true);
+    for (int region = 0; region < 16; region++) {
+      rig.write(region, 15, 10_000);
+    }
+    rig.host("s1").losePower();
+    for (int region = 0; region < 16; region++) {
+      rig.lead("s2", region);
+    }
+    int[] steps = {0};
+    rig.keepWriting(2, () -> rig.sender.offer(steps[0]++ % 16, 3_000));
+    rig.runMillis(5_000);
+    rig.stopWriting();
+    assertThat(rig.metric("s2", "part_bytes_total")).isBetween(1.0, (double) BUDGET);
+
+    rig.world.store().failPuts(_ -> false);
+    rig.runMillis(10_000);
+    assertThat(rig.memory("s2").creditBytes()).isPositive();
+    rig.assertWhole(15);
+  }
+
+  @Test
   void aHotRegionThatCannotFlushIsSlowedThenClosedAlone() {
     Rig rig = new Rig(3, 10, SETTINGS);
     rig.world.store().failPuts(key -> key.startsWith(ObjectKeys.prefix(0)));
