@@ -77,6 +77,13 @@ final class NodeScenarios {
             n -> network.cut(List.of(n), cluster.nodes())));
     all.add(
         cutting(
+            "deafen",
+            "gateway",
+            OUTAGE,
+            network,
+            node -> network.cut(cluster.nodes("storage"), List.of(node))));
+    all.add(
+        cutting(
             "cut-from-log",
             "storage",
             RESUMES_IN_10_S,

@@ -35,6 +35,7 @@ final class OutageScenarios {
   List<Scenario> all() {
     return List.of(
         new Scenario("lone-copy", OUTAGE, this::leaveOneCopy),
+        new Scenario("lone-copy-restart", OUTAGE, this::restartWithOneCopy),
         new Scenario("kill-all-log", OUTAGE, () -> restartTogether(cluster.nodes("log"))),
         new Scenario("kill-everything", OUTAGE, () -> restartTogether(cluster.nodes())),
         new Scenario("fill-memory", MEMORY_PRESSURE, this::fillMemory));
@@ -60,6 +61,18 @@ final class OutageScenarios {
     stale.thaw();
     Thread.sleep(TOO_LONG);
     holder.thaw();
+  }
+
+  /** As above, but all three start together, so that any of them may win the election. */
+  private void restartWithOneCopy() throws IOException, InterruptedException {
+    NodeProcess wiped = cluster.topicLeader(0);
+    List<NodeProcess> logs = cluster.nodes("log");
+    logs.get((logs.indexOf(wiped) + 1) % logs.size()).kill();
+    Thread.sleep(A_WHILE.dividedBy(2));
+    logs.forEach(NodeProcess::sendKill);
+    wiped.kill();
+    wiped.wipe();
+    restartTogether(logs);
   }
 
   private static void restartTogether(List<NodeProcess> nodes)

@@ -8,10 +8,10 @@ import java.util.Map;
  * Something that a client did or saw. Times are microseconds on the recorder's one clock.
  *
  * <p>Each writer sends numbered requests one after the other, and never repeats one. Request n
- * gives each of the writer's devices one batch of three lines: an <em>entry</em> and an
- * <em>echo</em>, both with value n at a timestamp of their own, and a <em>register</em>, with value
- * n at a timestamp that every request overwrites. So a lost, torn, doubled or revived batch all
- * show.
+ * gives each of the writer's devices one batch, in which every value is n: an <em>entry</em> and an
+ * <em>echo</em> at time n, a <em>link</em> at times n and n - 1, and a <em>register</em> at a time
+ * that every request overwrites. So a lost, torn, doubled or revived batch all show, and a revived
+ * one leaves its link behind even once the register has moved on.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 public sealed interface Event {
@@ -43,9 +43,10 @@ public sealed interface Event {
    * What a read showed of one device.
    *
    * @param entries the words of a bit set, in which bit i stands for request {@code from + i}
+   * @param ownLinks the requests whose link has not been overwritten by the next request
    * @param register the register's value, or 0 if it was absent
    */
-  record View(long[] entries, long[] echoes, int register) {
+  record View(long[] entries, long[] echoes, long[] ownLinks, int register) {
     BitSet entrySet() {
       return BitSet.valueOf(entries);
     }

@@ -92,20 +92,26 @@ final class Probe {
     return write;
   }
 
-  /**
-   * A device's three lines lie far apart in the body, so nothing but the store keeps them whole.
-   */
+  /** A device's lines lie far apart in the body, so nothing but the store keeps them whole. */
   private String body(int number) {
     StringBuilder lines = new StringBuilder();
-    for (String measurement : List.of("entry", "register", "echo")) {
-      long time = originMillis + (measurement.equals("register") ? REGISTER_OFFSET_MILLIS : number);
-      for (int device = 0; device < DEVICES; device++) {
-        lines.append(measurement).append(",probe=").append(run).append(",writer=").append(writer);
-        lines.append(",device=").append(writer * DEVICES + device).append(" n=").append(number);
-        lines.append("i ").append(time).append('\n');
-      }
+    for (String measurement : List.of("entry", "link", "register", "echo")) {
+      append(
+          lines,
+          measurement,
+          number,
+          measurement.equals("register") ? REGISTER_OFFSET_MILLIS : number);
     }
+    append(lines, "link", number, number - 1);
     return lines.toString();
+  }
+
+  private void append(StringBuilder lines, String measurement, int number, int time) {
+    for (int device = 0; device < DEVICES; device++) {
+      lines.append(measurement).append(",probe=").append(run).append(",writer=").append(writer);
+      lines.append(",device=").append(writer * DEVICES + device).append(" n=").append(number);
+      lines.append("i ").append(originMillis + time).append('\n');
+    }
   }
 
   /** Exports everything from request {@code from} on. A read that fails leaves no event. */
@@ -135,6 +141,7 @@ final class Probe {
                 follower ? "&read_from=follower" : "");
     List<BitSet> entries = Stream.generate(BitSet::new).limit(DEVICES).toList();
     List<BitSet> echoes = Stream.generate(BitSet::new).limit(DEVICES).toList();
+    List<BitSet> ownLinks = Stream.generate(BitSet::new).limit(DEVICES).toList();
     int[] registers = new int[DEVICES];
     long start = history.now();
     try (ExportReader export = new ExportReader(reader.open("GET", path))) {
@@ -143,6 +150,7 @@ final class Probe {
         switch (export.labels().getOrDefault("__name__", "")) {
           case "entry_n" -> collect(export, from, entries.get(device));
           case "echo_n" -> collect(export, from, echoes.get(device));
+          case "link_n" -> collectOwn(export, from, ownLinks.get(device));
           default -> registers[device] = register(export, registers[device]);
         }
       }
@@ -151,7 +159,12 @@ final class Probe {
     for (int device : devices.toArray()) {
       long[] entryWords = entries.get(device).toLongArray();
       views.put(
-          device, new Event.View(entryWords, echoes.get(device).toLongArray(), registers[device]));
+          device,
+          new Event.View(
+              entryWords,
+              echoes.get(device).toLongArray(),
+              ownLinks.get(device).toLongArray(),
+              registers[device]));
     }
     history.add(new Event.Read(writer, follower, from, start, history.now(), views));
   }
@@ -167,6 +180,19 @@ final class Probe {
         odd(Promise.EXACTLY_ONCE, export.labels() + " shows request " + number + " twice");
       } else {
         seen.set((int) number - from);
+      }
+    }
+  }
+
+  private void collectOwn(ExportReader export, int from, BitSet own) {
+    for (int index = 0; index < export.size(); index++) {
+      long number = export.timestamp(index) - originMillis;
+      if (number >= from && export.value(index) == (double) number) {
+        own.set((int) number - from);
+      } else if (export.value(index) != (double) (number + 1)) {
+        odd(
+            Promise.EXACTLY_ONCE,
+            export.labels() + " has " + export.value(index) + " at " + number);
       }
     }
   }

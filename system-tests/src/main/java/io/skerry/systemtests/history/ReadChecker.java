@@ -122,6 +122,7 @@ final class ReadChecker {
         checkFreshness();
       }
       checkRegister();
+      checkLinks();
     }
 
     private void checkFreshness() {
@@ -150,10 +151,21 @@ final class ReadChecker {
       expect(Promise.WHOLE_BATCHES, whole, "has a register without its entry");
 
       int newest = shown.isEmpty() ? 0 : read.from() + shown.length() - 1;
-      boolean mayHaveLandedLast =
-          newest <= value
-              || (doubted.get(value) && firstShown[value] > writes.get(newest - 1).start());
+      boolean mayHaveLandedLast = newest <= value || mayFollow(value, newest);
       expect(Promise.LAST_WRITE_WINS, mayHaveLandedLast, "shows request " + newest + " over it");
+    }
+
+    private void checkLinks() {
+      BitSet revived = new BitSet();
+      BitSet.valueOf(view.ownLinks()).stream()
+          .filter(bit -> shown.get(bit + 1) && !mayFollow(read.from() + bit, read.from() + bit + 1))
+          .forEach(revived::set);
+      expectNone(Promise.LAST_WRITE_WINS, revived, "has revived the link of");
+    }
+
+    /** Returns whether a request can rightly have taken effect after a later one. */
+    private boolean mayFollow(int earlier, int later) {
+      return doubted.get(earlier) && firstShown[earlier] > writes.get(later - 1).start();
     }
 
     private BitSet upTo(BitSet numbers, int last) {

@@ -57,6 +57,13 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void catchesARevivalThatALaterWriteCovered() {
+    write(204, 204, 204);
+    read(false, new Event.View(bits(1, 2, 3), bits(1, 2, 3), bits(1, 3), 3));
+    assertThat(broken()).containsExactly(Promise.LAST_WRITE_WINS);
+  }
+
+  @Test
   void catchesAWriteThatShowsAndVanishes() {
     write(204, 504);
     follower(2, 1, 2);
@@ -75,7 +82,7 @@ class HistoryCheckerTest {
   @Test
   void catchesHalfABatch() {
     write(204, 504);
-    read(false, new Event.View(bits(1, 2), bits(1), 2));
+    read(false, new Event.View(bits(1, 2), bits(1), bits(), 2));
     assertThat(broken()).containsExactly(Promise.WHOLE_BATCHES);
   }
 
@@ -123,11 +130,11 @@ class HistoryCheckerTest {
   }
 
   private void leader(int register, int... entries) {
-    read(false, new Event.View(bits(entries), bits(entries), register));
+    read(false, new Event.View(bits(entries), bits(entries), bits(), register));
   }
 
   private void follower(int register, int... entries) {
-    read(true, new Event.View(bits(entries), bits(entries), register));
+    read(true, new Event.View(bits(entries), bits(entries), bits(), register));
   }
 
   private void read(boolean follower, Event.View view) {
