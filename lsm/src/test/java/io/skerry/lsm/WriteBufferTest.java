@@ -38,7 +38,7 @@ final class WriteBufferTest {
     assertThat(buffer.memoryBytes()).isBetween(100L, 3000L);
   }
 
-  /** Each batch writes its number over two old points and to two new ones, of a new series too. */
+  /** Each batch writes its number over two old points and to new points, keys and metrics. */
   @Test
   void otherThreadsSeeExactlyTheBatchesBeforeTheirSnapshot() throws Exception {
     WriteBuffer buffer = new WriteBuffer();
@@ -51,6 +51,7 @@ final class WriteBufferTest {
                 .point("m", Map.of("site", "a", "k", "growing"), batch, batch)
                 .point("m", Map.of("site", "a", "k", "new" + batch), 0, batch)
                 .point("m", Map.of("site", "b", "k", "new" + batch), 0, batch)
+.point("m" + batch, Map.of("site", "a", "k", "wide"), 0, batch)
                 .point("m", Map.of("site", "a", "k", "last"), 0, batch)
                 .build());
         if (batch % 10 == 0) {
@@ -71,7 +72,7 @@ final class WriteBufferTest {
   private void checkBatches(BufferSnapshot snapshot, long count) {
     var view = store.view(List.of(), List.of(snapshot), Long.MIN_VALUE, () -> {});
     var series = Model.read(view, Selection.of(Matcher.equal("site", "a")));
-    assertThat(series).hasSize((int) count + 3);
+    assertThat(series).hasSize(2 * (int) count + 3);
     series.forEach(
         (labels, points) -> {
           switch (labels.get("k")) {

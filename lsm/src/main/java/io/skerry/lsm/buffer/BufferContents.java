@@ -1,5 +1,6 @@
 package io.skerry.lsm.buffer;
 
+import java.lang.invoke.VarHandle;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.PackedKeys;
 import io.skerry.lsm.scan.Source;
@@ -24,10 +25,8 @@ public final class BufferContents implements Source {
   final int keyCount;
   final int[] firstStreamOfKey;
 
-  /** A key's list of streams ends at the first number that is not under {@link #streamCount}. */
-  final int[] nextStreamOfKey;
-
-  final long[] records;
+  private final int[] nextStreamOfKey;
+final long[] records;
   final int streamCount;
   final String[][] metricsOfSchema;
   final int schemaCount;
@@ -39,12 +38,7 @@ public final class BufferContents implements Source {
       RowLog rows,
       int rowLimit,
       int rowCount,
-      byte[] keyBytes,
-      int keyCount,
-      int[] firstStreamOfKey,
-      int[] nextStreamOfKey,
-      long[] records,
-      int streamCount,
+      StreamIndex streams,
       String[][] metricsOfSchema,
       int schemaCount,
       LabelIndex labels,
@@ -53,13 +47,13 @@ public final class BufferContents implements Source {
     this.rows = rows;
     this.rowLimit = rowLimit;
     this.rowCount = rowCount;
-    this.keyBytes = keyBytes;
-    this.keyCount = keyCount;
-    this.firstStreamOfKey = firstStreamOfKey;
-    this.nextStreamOfKey = nextStreamOfKey;
-    this.records = records;
-    this.streamCount = streamCount;
-    this.metricsOfSchema = metricsOfSchema;
+    keyBytes = streams.keyBytes();
+    keyCount = streams.firstStreamOfKey().size();
+    firstStreamOfKey = streams.firstStreamOfKey().array();
+    nextStreamOfKey = streams.nextStreamOfKey();
+    records = streams.records();
+    streamCount = streams.streamCount();
+this.metricsOfSchema = metricsOfSchema;
     this.schemaCount = schemaCount;
     this.labels = labels;
     this.minNanos = minNanos;
@@ -113,6 +107,16 @@ public final class BufferContents implements Source {
   /** Sorts and codes the rows. */
   public FileImage toFile() {
     return new BufferFlush(this).write();
+  }
+
+  /** The key's stream after this one, or -1. Streams newer than this moment are passed over. */
+  int nextStream(int stream) {
+    int next = stream;
+    do {
+      next = nextStreamOfKey[next];
+      VarHandle.acquireFence();
+    } while (next >= streamCount);
+    return next == StreamIndex.NO_NEXT ? -1 : next;
   }
 
   int keyStart(int key) {

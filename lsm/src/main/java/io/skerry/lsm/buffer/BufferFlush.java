@@ -51,7 +51,7 @@ final class BufferFlush {
     int place = 0;
     for (int rank = 0; rank < contents.keyCount; rank++) {
       int stream = contents.firstStreamOfKey[file.keyAtRank(rank)];
-      for (; stream < contents.streamCount; stream = contents.nextStreamOfKey[stream]) {
+      for (; stream >= 0; stream = contents.nextStream(stream)) {
         streams[place++] = stream;
       }
       firstPlaceOfRank[rank + 1] = place;

@@ -67,7 +67,7 @@ final class BufferScan implements SourceScan {
     IntList[] streamsOfSchema = new IntList[contents.schemaCount];
     for (int number = 0; number < keys.size(); number++) {
       int stream = contents.firstStreamOfKey[keys.get(number)];
-      for (; stream < contents.streamCount; stream = contents.nextStreamOfKey[stream]) {
+      for (; stream >= 0; stream = contents.nextStream(stream)) {
         int schema = Streams.schema(contents.records, stream);
         if (streamsOfSchema[schema] == null) {
           IntList streams = new IntList();

@@ -45,7 +45,7 @@ final class RowLoader {
   private static RowLoader start(RowTable table, int bytes) {
     RowLoader loader = OF_THREAD.get();
     loader.count = 0;
-    loader.scratch[GROUP_ROWS] = table.warmIndex(bytes);
+    loader.scratch[GROUP_ROWS] = table.streams().warmAll(bytes);
     return loader;
   }
 
@@ -62,7 +62,7 @@ final class RowLoader {
       // The low half: the high bits chose the region, so they are alike for all its keys.
       hashes[count] =
           (int) Partitioner.hash(source, batch.keyOffset(), batch.keyLength())
-              + schema * 0x9e3779b1;
+              ;
       if (++count == GROUP_ROWS) {
         addGroup(table, source);
       }
@@ -70,7 +70,7 @@ final class RowLoader {
   }
 
   private void addGroup(RowTable table, byte[] source) {
-    scratch[GROUP_ROWS] = table.warm(hashes, count, scratch);
+    scratch[GROUP_ROWS] = table.streams().warm(hashes, schemas, count, scratch);
     for (int row = 0; row < count; row++) {
       table.add(source, bodies[row], schemas[row], hashes[row]);
     }

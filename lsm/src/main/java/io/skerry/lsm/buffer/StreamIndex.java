@@ -1,0 +1,210 @@
+package io.skerry.lsm.buffer;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.lsm.coding.IntList;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+
+/**
+ * Finds or makes the {@link Streams stream} of a key and a schema, for the one writer. A key's first
+ * stream stands for the key, and is filed under the key's hash. So a row of line protocol takes one
+ * look-up. Further streams, as remote write has for each field, are filed under key and schema, and
+ * share the first one's bytes.
+ */
+final class StreamIndex {
+  /** Ends a key's list of streams, which starts with its first and so never leads to stream 0. */
+  static final int NO_NEXT = 0;
+
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int STREAM_MASK = RowLog.STREAMS_MAX;
+
+  private final ByteWriter keyBytes = new ByteWriter();
+  private final IntList firstStreamOfKey = new IntList();
+  private final IntList nextStreamOfKey = new IntList();
+
+  /** Open addressing: the top bits of a hash above the stream plus one, or zero when free. */
+  private int[] slots = new int[8];
+
+  private long[] records = new long[2 * Streams.STRIDE];
+  private int streamCount;
+
+  long[] records() {
+    return records;
+  }
+
+  int streamCount() {
+    return streamCount;
+  }
+
+  /** The keys, end to end in order of arrival. */
+  byte[] keyBytes() {
+    return keyBytes.array();
+  }
+
+  IntList firstStreamOfKey() {
+    return firstStreamOfKey;
+  }
+
+  int[] nextStreamOfKey() {
+    return nextStreamOfKey.array();
+  }
+
+  long heapBytes() {
+    return keyBytes.array().length
+        + firstStreamOfKey.heapBytes()
+        + nextStreamOfKey.heapBytes()
+        + (long) Integer.BYTES * slots.length
+        + (long) Long.BYTES * records.length;
+  }
+
+  int stream(byte[] source, int key, int keyLength, int keyHash, int schema) {
+    int index = probe(keyHash, keyHash);
+    for (; slots[index] != 0; index = probe(keyHash, index + 1)) {
+      int first = streamAt(index);
+      int start = Streams.keyStart(records, first);
+      int end = start + Streams.keyLength(records, first);
+      if (Streams.hash(records, first) == keyHash
+          && Arrays.equals(keyBytes.array(), start, end, source, key, key + keyLength)) {
+        return Streams.schema(records, first) == schema
+            ? first
+            : furtherStream(first, furtherHash(keyHash, schema), schema);
+      }
+    }
+    firstStreamOfKey.add(streamCount);
+    nextStreamOfKey.add(NO_NEXT);
+    keyBytes.write(source, key, keyLength);
+    return add(index, keyBytes.size() - keyLength, keyLength, schema, keyHash);
+  }
+
+  private int furtherStream(int first, int hash, int schema) {
+    int keyStart = Streams.keyStart(records, first);
+    int keyLength = Streams.keyLength(records, first);
+    int index = probe(hash, hash);
+    for (; slots[index] != 0; index = probe(hash, index + 1)) {
+      int stream = streamAt(index);
+      if (Streams.schema(records, stream) == schema
+          && Streams.keyStart(records, stream) == keyStart
+          && Streams.keyLength(records, stream) == keyLength) {
+        return stream;
+      }
+    }
+    nextStreamOfKey.add(nextStreamOfKey.get(first));
+    // A reader that meets the new stream must find the rest of the list behind it.
+    VarHandle.releaseFence();
+    nextStreamOfKey.set(first, streamCount);
+    return add(index, keyStart, keyLength, schema, hash);
+  }
+
+  /** Never the key's own hash, so that only a first stream passes for its key. */
+  private static int furtherHash(int keyHash, int schema) {
+    return keyHash + (schema + 1) * 0x9e3779b1;
+  }
+
+  private int add(int slot, int keyStart, int keyLength, int schema, int hash) {
+    Invariant.check(streamCount < STREAM_MASK, "a full write buffer takes no more series");
+    int stream = streamCount++;
+    if (stream * Streams.STRIDE == records.length) {
+      records = Arrays.copyOf(records, 2 * records.length);
+    }
+    Streams.initialize(records, stream, keyStart, keyLength, schema, hash);
+    slots[slot] = slotOf(stream, hash);
+    if (2 * streamCount > slots.length) {
+      growSlots();
+    }
+    return stream;
+  }
+
+  private void growSlots() {
+    slots = new int[2 * slots.length];
+    int mask = slots.length - 1;
+    for (int stream = 0; stream < streamCount; stream++) {
+      int hash = Streams.hash(records, stream);
+      int index = hash & mask;
+      while (slots[index] != 0) {
+        index = (index + 1) & mask;
+      }
+      slots[index] = slotOf(stream, hash);
+    }
+  }
+
+  /** The first slot from {@code start} on that is free or has the top bits of this hash. */
+  private int probe(int hash, int start) {
+    int mask = slots.length - 1;
+    int index = start & mask;
+    while (slots[index] != 0 && ((slots[index] ^ hash) & ~STREAM_MASK) != 0) {
+      index = (index + 1) & mask;
+    }
+    return index;
+  }
+
+  private static int slotOf(int stream, int hash) {
+    return (hash & ~STREAM_MASK) | (stream + 1);
+  }
+
+  private int streamAt(int index) {
+    return (slots[index] & STREAM_MASK) - 1;
+  }
+
+  /**
+   * Pulls into the processor's cache what looking up a group of rows will read. A look-up is three
+   * misses in a chain. Doing one step for all rows at a time lets their misses overlap.
+   *
+   * @return a sum of what was read, which the caller must keep so that the reads are not dropped
+   */
+  int warm(int[] keyHashes, int[] schemas, int count, int[] scratch) {
+    int sum = 0;
+    if (streamCount > 5L * firstStreamOfKey.size() / 4) {
+      for (int row = 0; row < count; row++) {
+        scratch[row] = furtherHash(keyHashes[row], schemas[row]);
+      }
+      sum += warmRecords(scratch, count, scratch);
+    }
+    sum += warmRecords(keyHashes, count, scratch);
+    byte[] bytes = keyBytes.array();
+    for (int row = 0; row < count; row++) {
+      int start = Streams.keyStart(records, scratch[row]);
+      int end = start + Streams.keyLength(records, scratch[row]);
+      sum += bytes[Math.min(start, bytes.length - 1)] + bytes[Math.max(0, end - 1)];
+    }
+    return sum;
+  }
+
+  private int warmRecords(int[] hashes, int count, int[] likelyStreams) {
+    int mask = slots.length - 1;
+    int sum = 0;
+    for (int row = 0; row < count; row++) {
+      sum += slots[hashes[row] & mask];
+    }
+    for (int row = 0; row < count; row++) {
+      likelyStreams[row] = Math.max(0, streamAt(probe(hashes[row], hashes[row])));
+    }
+    for (int row = 0; row < count; row++) {
+      sum += Streams.touch(records, likelyStreams[row]);
+    }
+    return sum;
+  }
+
+  /**
+   * Reads through the whole index if a load of this size would touch much of it anyway, since lines
+   * come far quicker in sequence than at random. Returns a sum, as {@link #warm} does.
+   */
+  int warmAll(int loadBytes) {
+    int recordLongs = streamCount * Streams.STRIDE;
+    if (keyBytes.size() + 4L * slots.length + 8L * recordLongs > 3L * loadBytes) {
+      return 0;
+    }
+    int sum = 0;
+    for (int index = 0; index < recordLongs; index += CACHE_LINE_BYTES / Long.BYTES) {
+      sum += (int) records[index];
+    }
+    for (int index = 0; index < slots.length; index += CACHE_LINE_BYTES / Integer.BYTES) {
+      sum += slots[index];
+    }
+    for (int index = 0; index < keyBytes.size(); index += CACHE_LINE_BYTES) {
+      sum += keyBytes.array()[index];
+    }
+    return sum;
+  }
+  
+}
