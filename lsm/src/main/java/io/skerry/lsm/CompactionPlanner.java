@@ -12,8 +12,11 @@ import java.util.Optional;
 public final class CompactionPlanner {
   private static final int INPUTS_MAX = 32;
 
-  /** Files of different windows are merged up to this fraction of the usual limit. */
-  private static final int ACROSS_WINDOWS_DIVISOR = 16;
+  /** Files of different windows are merged up to this fraction of the heap limit. */
+  private static final int ACROSS_WINDOWS_DIVISOR = 48;
+
+  /** A file whose merge takes this many times its size in heap is mostly keys. */
+  private static final int MOSTLY_KEYS_FACTOR = 8;
 
   private CompactionPlanner() {}
 
@@ -46,6 +49,7 @@ public final class CompactionPlanner {
     long window = window(files.get(first), settings);
     boolean oneWindow = true;
     long bytes = 0;
+    long heapBytes = 0;
     long points = 0;
     long largest = 0;
     int best = 0;
@@ -53,9 +57,11 @@ public final class CompactionPlanner {
       FileInfo file = files.get(first + count - 1);
       oneWindow &= window(file, settings) == window;
       bytes += file.bytes();
+      heapBytes += file.mergeHeapBytes();
       points += file.points();
       largest = Math.max(largest, file.points());
-      if (bytes > settings.mergeBytesMax() / (oneWindow ? 1 : ACROSS_WINDOWS_DIVISOR)) {
+      long limit = settings.mergeHeapBytes();
+      if (heapBytes > limit || (!oneWindow && bytes > limit / ACROSS_WINDOWS_DIVISOR)) {
         break;
       }
       // Each merge multiplies the size of a point's file, so a point is rewritten few times.
@@ -66,7 +72,13 @@ public final class CompactionPlanner {
               && first + count < files.size()
               && window(files.get(first + count), settings) > window
               && 7 * points >= 8 * largest;
-      if (count > 1 && (alike || windowEnded)) {
+      // Files that are mostly keys may never fit in the usual number, but shrink much when merged.
+      boolean allThatFit =
+          first + count < files.size()
+              && heapBytes + files.get(first + count).mergeHeapBytes() > limit
+              && heapBytes > MOSTLY_KEYS_FACTOR * bytes
+              && 2 * points >= 3 * largest;
+      if (count > 1 && (alike || windowEnded || allThatFit)) {
         best = count;
       }
     }

@@ -10,6 +10,8 @@ import java.util.List;
  *
  * @param name the key in the object store, never used for other content
  * @param indexBytes the length of the index, which ends the file
+ * @param mergeHeapBytes about the most heap that the file adds to a merge. Keys take far more room
+ *     there than in the file.
  * @param medianNanos about half of the points are older than this
  * @param spans up to three stretches of time, ascending, that cover all the points
  */
@@ -19,6 +21,7 @@ public record FileInfo(
     int indexBytes,
     int indexChecksum,
     long points,
+    long mergeHeapBytes,
     long medianNanos,
     List<Span> spans) {
 
@@ -34,6 +37,7 @@ public record FileInfo(
         image.indexBytes(),
         image.indexChecksum(),
         image.points(),
+        image.mergeHeapBytes(),
         image.medianNanos(),
         List.of(spans));
   }

@@ -10,14 +10,14 @@ import java.time.Duration;
  * @param window compaction keeps large files of different windows apart, so that retention can drop
  *     them whole
  * @param mergeFiles how many files of like size make a compaction worth its cost
- * @param mergeBytesMax the most that one compaction reads, all of which it holds in memory
+ * @param mergeHeapBytes the heap for one compaction, whose output is at most a quarter of it
  */
 public record LsmSettings(
     long memoryCacheBytes,
     long diskCacheBytes,
     Duration window,
     int mergeFiles,
-    long mergeBytesMax) {
+    long mergeHeapBytes) {
 
   public LsmSettings {
     if (memoryCacheBytes < 0 || diskCacheBytes < 0 || window.toNanos() <= 0 || mergeFiles < 2) {
@@ -27,23 +27,27 @@ public record LsmSettings(
   }
 
   public static LsmSettings defaults() {
-    return new LsmSettings(256L << 20, 4L << 30, Duration.ofDays(1), 8, 64L << 20);
+    return new LsmSettings(256L << 20, 4L << 30, Duration.ofDays(1), 8, 192L << 20);
   }
 
   /** Limits under which a simulation compacts and evicts within seconds. */
   public static LsmSettings tiny() {
-    return new LsmSettings(16 << 10, 16 << 10, Duration.ofSeconds(10), 3, 64 << 10);
+    return new LsmSettings(16 << 10, 16 << 10, Duration.ofSeconds(10), 3, 256 << 10);
   }
 
   public LsmSettings withMemoryCacheBytes(long bytes) {
-    return new LsmSettings(bytes, diskCacheBytes, window, mergeFiles, mergeBytesMax);
+    return new LsmSettings(bytes, diskCacheBytes, window, mergeFiles, mergeHeapBytes);
   }
 
   public LsmSettings withDiskCacheBytes(long bytes) {
-    return new LsmSettings(memoryCacheBytes, bytes, window, mergeFiles, mergeBytesMax);
+    return new LsmSettings(memoryCacheBytes, bytes, window, mergeFiles, mergeHeapBytes);
   }
 
   public LsmSettings withWindow(Duration newWindow) {
-    return new LsmSettings(memoryCacheBytes, diskCacheBytes, newWindow, mergeFiles, mergeBytesMax);
+    return new LsmSettings(memoryCacheBytes, diskCacheBytes, newWindow, mergeFiles, mergeHeapBytes);
+  }
+
+  public LsmSettings withMergeHeapBytes(long bytes) {
+    return new LsmSettings(memoryCacheBytes, diskCacheBytes, window, mergeFiles, bytes);
   }
 }

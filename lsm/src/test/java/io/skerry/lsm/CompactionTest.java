@@ -93,9 +93,25 @@ final class CompactionTest {
       }
       long kept = files.stream().mapToLong(FileInfo::bytes).sum();
       assertThat(kept).isLessThan(16 * 288 * typicalBytes);
-      assertThat((long) files.size()).isLessThan(50 + 4 * kept / SETTINGS.mergeBytesMax());
+      assertThat((long) files.size()).isLessThan(50 + 16 * kept / SETTINGS.mergeHeapBytes());
     }
     assertThat(1 + (double) rewritten / flushed).as("write amplification").isLessThan(5);
+  }
+
+  @Test
+  void filesThatAreMostlyKeysMergeFewAtATimeWithinTheHeapLimit() throws IOException {
+    List<FileInfo> files = new ArrayList<>();
+    for (int time = 0; time < 8; time++) {
+      BatchBuilder batch = new BatchBuilder();
+      for (int device = 0; device < 1000; device++) {
+        batch.point("m", Map.of("device", "x".repeat(500) + device), time, 1);
+      }
+      files.add(flush(batch));
+    }
+    assertThat(files.getFirst().mergeHeapBytes()).isGreaterThan(1_500_000);
+    Compaction plan =
+        CompactionPlanner.plan(files, 0, SETTINGS.withMergeHeapBytes(6_000_000)).orElseThrow();
+    assertThat(plan.inputs()).hasSize(3);
   }
 
   private FileInfo merged(Compaction plan) {
@@ -115,7 +131,14 @@ final class CompactionTest {
 
   private FileInfo file(long bytes, long median, long min, long max) {
     return new FileInfo(
-        "f" + nextName++, bytes, 0, 0, bytes, median, List.of(new FileInfo.Span(min, max)));
+        "f" + nextName++,
+        bytes,
+        0,
+        0,
+        bytes,
+        4 * bytes,
+        median,
+        List.of(new FileInfo.Span(min, max)));
   }
 
   private static Labels named(String metric) {

@@ -101,7 +101,8 @@ public final class StorageOptions implements RoleOptions {
                 DEFAULTS
                     .lsm()
                     .withDiskCacheBytes(cache.bytes())
-                    .withMemoryCacheBytes(spareBytes / 4))
+                    .withMemoryCacheBytes(spareBytes / 4)
+                    .withMergeHeapBytes(spareBytes / 6))
             .withReads(DEFAULTS.reads().withMemoryBytes(scanBytes).withParallelism(scans))
             .withFlushAge(flushAge.duration())
             .withDeletionDelay(deletionDelay.duration());

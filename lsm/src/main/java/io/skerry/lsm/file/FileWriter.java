@@ -94,7 +94,17 @@ public final class FileWriter {
         index.length(),
         FileIndex.checksumOf(index),
         runs.points(),
+        mergeHeapBytes(out.size(), keyTables, runTable),
         runs.medianNanos(),
         runs.spans());
+  }
+
+  /**
+   * The input itself, the output's growing columns and their copy, and the tables of the writer.
+   */
+  private long mergeHeapBytes(
+      int fileBytes, StoredIndex.Keys keyTables, StoredIndex.Runs runTable) {
+    long entries = (long) keys.size() + keyTables.terms().count() + runTable.count();
+    return 4L * fileBytes + 3L * keys.starts()[keys.size()] + 80 * entries + 256L * columns.size();
   }
 }

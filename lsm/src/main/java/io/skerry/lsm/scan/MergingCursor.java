@@ -12,8 +12,10 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 
 /**
@@ -39,7 +41,11 @@ public final class MergingCursor implements SeriesCursor {
         }
       };
 
+  /** Text counts against a query's limit as the points that would take the same heap. */
+  private static final int TEXT_BYTES_PER_POINT = 8;
+
   private final List<SourceScan> scans;
+
   private final Selection.Need need;
   private final ScanGuard guard;
   private final Iterator<String> metrics;
@@ -53,6 +59,10 @@ public final class MergingCursor implements SeriesCursor {
   private final Column column = new Column();
   private final SeriesKey key = new SeriesKey();
   private final Points points = new Points();
+
+  /** A chunk stores a repeated string once, and so must its decoded form. */
+  private final Map<Long, String> strings = new HashMap<>();
+
   private String metric = "";
   private int nextSeries;
 
@@ -152,7 +162,7 @@ public final class MergingCursor implements SeriesCursor {
     for (int index = chain.size() - 1; index >= 0; index--) {
       int piece = chain.get(index);
       scans.get(pieces.source(piece)).read(pieces.handle(piece), column);
-      guard.admitPoints(column.size());
+      guard.admitPoints(column.size() + column.text().size() / TEXT_BYTES_PER_POINT);
       if ((index & 63) == 63) {
         guard.check();
       }
@@ -186,6 +196,7 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   private void emit(int from, int count) {
+    strings.clear();
     points.reserve(count);
     points.setSize(count);
     System.arraycopy(column.times(), from, points.timestamps(), 0, count);
@@ -200,9 +211,7 @@ public final class MergingCursor implements SeriesCursor {
         kinds[index] = Points.FLOAT;
         values[index] = Double.doubleToRawLongBits(Values.toDouble(number, tag));
       } else if (tag == Values.STRING) {
-        byte[] text = column.text().array();
-        points.setString(
-            index, new String(text, Column.textOffset(number), Column.textLength(number), UTF_8));
+        points.setString(index, strings.computeIfAbsent(number, this::string));
       } else {
         kinds[index] =
             tag == Values.INTEGER
@@ -211,6 +220,11 @@ public final class MergingCursor implements SeriesCursor {
         values[index] = number;
       }
     }
+  }
+
+  private String string(long span) {
+    return new String(
+        column.text().array(), Column.textOffset(span), Column.textLength(span), UTF_8);
   }
 
   @Override
