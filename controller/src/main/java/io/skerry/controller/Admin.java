@@ -106,6 +106,7 @@ final class Admin {
       case AdminRequest.Move(int region, String to) -> move(id, region, to);
       case AdminRequest.Drain(String node) -> setDrained(id, node, true);
       case AdminRequest.Undrain(String node) -> setDrained(id, node, false);
+      case AdminRequest.Forget(String node) -> forget(id, node);
       case AdminRequest.FlushAll() -> {
         if (flushes.size() >= MAX_FLUSHES) {
           answer(id, busy(MAX_FLUSHES + " flushes"));
@@ -178,7 +179,7 @@ final class Admin {
 
   private void setDrained(long id, String name, boolean drained) {
     Member node = roster.find(name);
-    if (node == null) {
+    if (node == null || node.forgotten) {
       answer(id, unknown("there is no node " + name));
     } else if (node.role() != Role.STORAGE && node.role() != Role.LOG) {
       answer(id, conflict(name + " is a " + node.role().label() + " and holds nothing to drain"));
@@ -199,6 +200,19 @@ final class Admin {
       } else {
         roster.setDrained(node, true, () -> drains.put(id, node));
       }
+    }
+  }
+
+  private void forget(long id, String name) {
+    Member node = roster.find(name);
+    if (node == null) {
+      answer(id, unknown("there is no node " + name));
+    } else if (!node.down()) {
+      answer(id, conflict(name + " is not down"));
+    } else if (!Views.empty(node, views.topics())) {
+      answer(id, conflict(name + " still has regions or replicas that no other node has taken"));
+    } else {
+      roster.forget(node, () -> answer(id, new AdminReply.Done()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.skerry.controller;
 
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.controller.BalancePlan.Step;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,12 +10,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Evens out load in rounds: watch the nodes' totals, ask only the heavy nodes about their regions,
- * plan, move a few at a time, and let the measurements settle.
+ * plan, move a few at a time, and let the measurements settle. When load is even, a round regroups
+ * topics instead.
  */
 final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -25,6 +28,7 @@ final class Balancer {
   private static final double LIGHT = 0.75;
   private static final int SECONDS_UNEVEN = 3;
   private static final int SETTLE_TICKS = 2 * Ticks.PER_SECOND;
+  private static final int REGROUP_RETRY_TICKS = 10 * Ticks.PER_SECOND;
   private static final int MAX_SOURCES = 128;
   private static final int MAX_STEPS = 1024;
 
@@ -49,6 +53,7 @@ final class Balancer {
   private final Map<Member, Long> hotUntil = new HashMap<>();
 
   private long settledAt;
+  private long nextRegroupAt;
   private int secondsUneven;
   private boolean surveying;
 
@@ -80,16 +85,57 @@ final class Balancer {
     secondsUneven = uneven ? secondsUneven + 1 : 0;
     if (secondsUneven >= SECONDS_UNEVEN) {
       secondsUneven = 0;
-      List<Member> sources =
-          weights.entrySet().stream()
-              .filter(node -> node.getValue() > mean)
-              .sorted(Map.Entry.<Member, Double>comparingByValue().reversed())
-              .limit(MAX_SOURCES)
-              .map(Map.Entry::getKey)
-              .toList();
+      List<Member> heavy = worst(placer, node -> weights.getOrDefault(node, 0.0) - mean);
       surveying = true;
-      surveys.ask(sources, () -> plan(sources, placers.get()));
+      surveys.ask(heavy, () -> balance(heavy, placers));
+    } else if (!uneven) {
+      regroup(placers);
     }
+  }
+
+  /** The nodes that score above zero, highest first. */
+  private static List<Member> worst(Placer placer, ToDoubleFunction<Member> score) {
+    return placer.nodes().stream()
+        .filter(node -> score.applyAsDouble(node) > 0)
+        .sorted(Comparator.comparingDouble(score).reversed())
+        .limit(MAX_SOURCES)
+        .toList();
+  }
+
+  private void balance(List<Member> heavy, Supplier<Placer> placers) {
+    Placer placer = placers.get();
+    BalancePlan plan = new BalancePlan(placer, weigh(placer), movable(heavy), targets(placer));
+    if (!carryOut(plan.steps(MAX_STEPS), "even out load")) {
+      regroup(placers);
+    }
+  }
+
+  private void regroup(Supplier<Placer> placers) {
+    ClusterSpec cluster = around.cluster();
+    List<Member> scattered = worst(placers.get(), node -> RegroupPlan.excess(cluster, node));
+    if (scattered.isEmpty() || around.ticks().now() < nextRegroupAt) {
+      return;
+    }
+    surveying = true;
+    surveys.ask(
+        scattered,
+        () -> {
+          Placer placer = placers.get();
+          RegroupPlan plan = new RegroupPlan(cluster, placer, weigh(placer), targets(placer));
+          if (!carryOut(plan.steps(movable(scattered)), "regroup topics")) {
+            nextRegroupAt = around.ticks().now() + REGROUP_RETRY_TICKS;
+          }
+        });
+  }
+
+  private boolean carryOut(List<Step> steps, String purpose) {
+    surveying = false;
+    if (!steps.isEmpty()) {
+      LOG.info("planning {} moves to {}", steps.size(), purpose);
+      queue.addAll(steps);
+      settledAt = around.ticks().now() + SETTLE_TICKS + Ticks.PER_SECOND;
+    }
+    return !steps.isEmpty();
   }
 
   /**
@@ -129,22 +175,18 @@ final class Balancer {
     return weights;
   }
 
-  private void plan(List<Member> sources, Placer placer) {
-    surveying = false;
-    long now = around.ticks().now();
+  private List<Member> targets(Placer placer) {
+    return placer.nodes().stream().filter(node -> node.avoidUntil <= around.ticks().now()).toList();
+  }
+
+  private Map<Member, List<Region>> movable(List<Member> sources) {
     Map<Member, List<Region>> movable = new LinkedHashMap<>();
     for (Member node : sources) {
       if (node.usable()) {
-        movable.put(node, movableOn(node, now));
+        movable.put(node, movableOn(node, around.ticks().now()));
       }
     }
-    List<Member> targets = placer.nodes().stream().filter(node -> node.avoidUntil <= now).toList();
-    List<Step> steps = new BalancePlan(placer, weigh(placer), movable, targets).steps(MAX_STEPS);
-    if (!steps.isEmpty()) {
-      LOG.info("balancing load with {} moves", steps.size());
-      queue.addAll(steps);
-      settledAt = now + SETTLE_TICKS + Ticks.PER_SECOND;
-    }
+    return movable;
   }
 
   /** A region that holds half of a write buffer would only carry its trouble along. */

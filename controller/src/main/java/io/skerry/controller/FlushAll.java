@@ -99,7 +99,7 @@ final class FlushAll {
     targets.forEach(
         (id, target) -> {
           Member holder = regions.get(id).holder;
-          if (holder != null && target >= 0) {
+          if (holder != null && holder.up() && target >= 0) {
             byLeader.computeIfAbsent(holder, _ -> new TreeMap<>()).put(id, target);
           }
         });

@@ -19,10 +19,15 @@ final class Founding {
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
   private static final int OPEN_TICKS = 120 * Ticks.PER_SECOND;
 
+  /** All at once, a large cluster would keep the loop busy for so long that a standby steps in. */
+  private static final int PLACED_PER_TICK = 2_000;
+
   private final Surroundings around;
   private final Roster roster;
   private final RegionMap regions;
   private final MoveQueue queue;
+  private final List<Member> first = new ArrayList<>();
+  private int next;
   private boolean placed;
   private long openUntil;
   private int founders;
@@ -45,6 +50,10 @@ final class Founding {
   }
 
   void tick() {
+    if (!placed && !first.isEmpty()) {
+      placeSome();
+      return;
+    }
     if (placed && around.ticks().now() >= openUntil) {
       return;
     }
@@ -54,27 +63,28 @@ final class Founding {
       return;
     }
     if (!placed) {
-      place(nodes);
+      first.addAll(nodes);
+      first.sort(
+          Comparator.<Member>comparingInt(node -> node.id().length()).thenComparing(Member::id));
+      LOG.info("placing {} regions on {} storage nodes", regions.all().size(), first.size());
+      placeSome();
     } else if (roster.withRole(Role.STORAGE).size() > founders && queue.isEmpty()) {
       welcome(nodes);
     }
   }
 
   /** Gives each node one run of consecutive regions, which lie in as few topics as can be. */
-  private void place(List<Member> usable) {
-    List<Member> nodes = new ArrayList<>(usable);
-    nodes.sort(
-        Comparator.<Member>comparingInt(node -> node.id().length()).thenComparing(Member::id));
+  private void placeSome() {
     int count = regions.all().size();
-    LOG.info("placing {} regions on {} storage nodes", count, nodes.size());
-    for (Region region : regions.all()) {
+    for (int end = Math.min(count, next + PLACED_PER_TICK); next < end; next++) {
+      Region region = regions.get(next);
       if (region.placement.leader().isEmpty()) {
-        Member node = nodes.get((int) ((long) region.id * nodes.size() / count));
+        Member node = first.get((int) ((long) region.id * first.size() / count));
         regions.place(region, region.placement.ledBy(node.id()));
       }
     }
-    placed = true;
-    founders = nodes.size();
+    placed = next == count;
+    founders = first.size();
     openUntil = around.ticks().now() + OPEN_TICKS;
   }
 

@@ -65,6 +65,7 @@ final class Member {
   NodeRecord record;
 
   Presence presence = Presence.EXPECTED;
+  boolean forgotten;
   long presenceChangedAt;
   @Nullable Incarnation process;
 
@@ -82,6 +83,9 @@ final class Member {
 
   /** How many of {@link #leads} are in each topic. */
   final int[] leadsByTopic;
+
+  /** How many topics those are. */
+  int topicsLed;
 
   int movesIn;
   int movesOut;

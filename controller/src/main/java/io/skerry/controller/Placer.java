@@ -16,7 +16,7 @@ final class Placer {
   private static final double TOPIC_BONUS = 0.2;
 
   /** The share of the mean up to which that holds: short of where the balancer would step in. */
-  private static final double TOPIC_CEILING = 1.07;
+  static final double TOPIC_CEILING = 1.07;
 
   /** Likewise for a follower, which has nothing to replay. */
   private static final double FOLLOWER_BONUS = 0.25;

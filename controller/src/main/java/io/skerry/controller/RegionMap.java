@@ -140,7 +140,9 @@ final class RegionMap {
     }
     Member destination = roster.get(placement.destination());
     toggle(destination.leads, region, sign);
+    int before = destination.leadsByTopic[region.topic];
     destination.leadsByTopic[region.topic] += sign;
+    destination.topicsLed += Integer.signum(before + sign) - Integer.signum(before);
     placement.followers().forEach(id -> toggle(roster.get(id).follows, region, sign));
     if (placement.move().isPresent()) {
       destination.movesIn += sign;

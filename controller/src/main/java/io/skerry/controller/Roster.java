@@ -7,6 +7,7 @@ import io.skerry.control.wire.ControlMessage.Heartbeat;
 import io.skerry.control.wire.Feed;
 import io.skerry.control.wire.Session;
 import io.skerry.controller.Member.Presence;
+import io.skerry.controller.state.Change;
 import io.skerry.controller.state.Change.NodeRecord;
 import io.skerry.controller.state.ControlState;
 import io.skerry.controller.state.StateWriter;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,11 +62,13 @@ final class Roster {
     for (int i = 0; i < Role.values().length; i++) {
       byRole.add(new ArrayList<>());
     }
-    state.nodes().forEach(this::add);
+    state.nodes().forEach(record -> add(record).forgotten = state.forgotten(record.info().id()));
     self = enrol(around.context().self());
     self.presence = Presence.UP;
     for (Member member : members.values()) {
-      if (!isSelf(member)) {
+      if (member.forgotten) {
+        member.presence = Presence.DOWN;
+      } else if (!isSelf(member)) {
         around.liveness().expect(member.record.info());
         around.link().send(member.address(), new ControlMessage.Probe());
       }
@@ -82,6 +86,10 @@ final class Roster {
 
   Collection<Member> all() {
     return members.values();
+  }
+
+  Stream<Member> listed() {
+    return members.values().stream().filter(member -> !member.forgotten);
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -130,6 +138,13 @@ final class Roster {
     member.record = member.record.withDrained(drained);
     writer.write(member.record, onCommitted);
     onChange.accept(member);
+  }
+
+  /** Leaves a node out of listings until it is heard from again. */
+  void forget(Member member, Runnable onCommitted) {
+    member.forgotten = true;
+    member.process = null;
+    writer.write(new Change.Forgotten(member.id()), onCommitted);
   }
 
   /** Brings each node's presence in line with what has been heard. */
@@ -229,9 +244,10 @@ final class Roster {
     Member member = members.get(node.id());
     if (member == null) {
       member = add(new NodeRecord(node, withRole(node.role()).size(), false, 0));
-    } else if (member.record.info().equals(node)) {
+    } else if (member.record.info().equals(node) && !member.forgotten) {
       return member;
     }
+    member.forgotten = false;
     member.record = member.record.withInfo(node);
     writer.write(member.record, () -> {});
     return member;

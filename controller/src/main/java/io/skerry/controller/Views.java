@@ -49,7 +49,7 @@ final class Views {
 
   AdminReply listNodes() {
     Topics topics = topics();
-    return new AdminReply.Nodes(roster.all().stream().map(node -> view(node, topics)).toList());
+    return new AdminReply.Nodes(roster.listed().map(node -> view(node, topics)).toList());
   }
 
   AdminReply listTopics() {
@@ -67,7 +67,7 @@ final class Views {
   void publishMetrics(Topics topics, boolean active) {
     int scale = active ? 1 : 0;
     Map<String, Integer> byState = new HashMap<>();
-    roster.all().forEach(node -> byState.merge(state(node, topics), scale, Integer::sum));
+    roster.listed().forEach(node -> byState.merge(state(node, topics), scale, Integer::sum));
     for (String state : NODE_STATES) {
       around
           .metrics()

@@ -2,6 +2,9 @@ package io.skerry.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.testkit.SimWorld;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +73,36 @@ class BalanceTest {
       cluster.run(1_000);
     }
     assertThat(cluster.epochs()).isEqualTo(epochs);
+  }
+
+  @Test
+  void keepsRegionsWithTheirTopicWhileOperatorsScatterThem() {
+    var cluster =
+        new ModelCluster(12, SimWorld.spec(3_200, 16, 3), ControllerSettings.defaults(), 1);
+    var random = cluster.world.random();
+    cluster.addStorage(40);
+    cluster.awaitServed(10_000);
+    for (int region = 0; region < 3_200; region++) {
+      cluster.setRate(region, 20_000 * Math.exp(random.nextGaussian()));
+    }
+    for (int move = 0; move < 2_400; move++) {
+      cluster.send(new AdminRequest.Move(random.nextInt(3_200), "s" + random.nextInt(1, 41)));
+      cluster.run(375);
+    }
+    System.out.printf(
+        "topics a node: %.1f after %d moves in all%n",
+        topicsPerNode(cluster), cluster.epochs() - 3_200);
+    assertThat(topicsPerNode(cluster)).isLessThan(6);
+    assertSettles(cluster, 1.15);
+  }
+
+  private static double topicsPerNode(ModelCluster cluster) {
+    return IntStream.range(0, cluster.regions())
+            .mapToObj(
+                region -> List.of(cluster.leader(region), cluster.world.cluster().topicOf(region)))
+            .distinct()
+            .count()
+        / (double) cluster.storage.size();
   }
 
   @Test

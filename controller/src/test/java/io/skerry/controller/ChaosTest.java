@@ -93,6 +93,7 @@ class ChaosTest {
       case 7 -> cluster.send(new AdminRequest.Drain(node));
       case 8 -> cluster.send(new AdminRequest.Undrain(node));
       case 9 -> world.host(node).post(cluster.storage.get(node)::write);
+      case 11 -> cluster.send(new AdminRequest.Forget(host.id()));
       case 10 -> cluster.send(new AdminRequest.FlushAll());
       default -> cluster.send(new AdminRequest.Move(world.random().nextInt(10), node));
     }

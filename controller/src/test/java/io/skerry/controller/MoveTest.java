@@ -89,6 +89,22 @@ class MoveTest {
   }
 
   @Test
+  void aForgottenNodeIsUnlistedUntilItReturns() {
+    assertFails(cluster.call(new AdminRequest.Forget("s3")), Failed.Kind.CONFLICT, "not down");
+    cluster.world.host("s3").kill();
+    cluster.awaitServed(1_000);
+    assertThat(cluster.call(new AdminRequest.Forget("s3"))).isEqualTo(new AdminReply.Done());
+    cluster.activeController().kill();
+    assertThat(((AdminReply.Nodes) cluster.call(new AdminRequest.ListNodes())).nodes())
+        .extracting(AdminReply.NodeView::id)
+        .contains("s2")
+        .doesNotContain("s3");
+    cluster.start(cluster.world.host("s3"));
+    cluster.run(2_000);
+    assertThat(cluster.stateOf("s3")).isEqualTo("up");
+  }
+
+  @Test
   void aRollingRestartBringsEveryRegionHome() {
     List<Integer> first = cluster.ledBy("s1");
     for (SimHost host : cluster.world.hosts(Role.STORAGE)) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,33 @@ class MovingAllDayTest {
       load.finish();
     } finally {
       added.forEach(Programs.Running::close);
+    }
+  }
+
+  @Test
+  void neighboursLeaveAHotRegion() throws Exception {
+    try (var cluster = LocalCluster.start(dir, SHAPE + Scale.pick(" --move-cooldown 2s", ""))) {
+      var load = new SteadyLoad(cluster, LOAD + " --hot-percent 60");
+      load.time(
+          "until the hot region has a node to itself",
+          () -> {
+            Await.until(
+                "the hot region is alone",
+                () -> {
+                  JsonNode hottest =
+                      list(cluster, "regions")
+                          .max(
+                              Comparator.comparingLong(
+                                  region -> region.path("bytes_per_second").asLong()))
+                          .orElseThrow();
+                  return cluster
+                          .regionsLedBy(cluster.node(hottest.path("leader").asString()))
+                          .size()
+                      == 1;
+                });
+            return true;
+          });
+      load.finish();
     }
   }
 

@@ -50,6 +50,8 @@ public final class AdminApi {
         action("/admin/nodes/{id}/drain", http -> new AdminRequest.Drain(http.pathVariable("id"))),
         action(
             "/admin/nodes/{id}/undrain", http -> new AdminRequest.Undrain(http.pathVariable("id"))),
+        action(
+            "/admin/nodes/{id}/forget", http -> new AdminRequest.Forget(http.pathVariable("id"))),
         action("/admin/flush", _ -> new AdminRequest.FlushAll()));
   }
 

@@ -33,7 +33,7 @@ public sealed interface AdminReply {
   @Tag(4)
   record Regions(List<RegionView> regions) implements AdminReply {}
 
-  /** Every node that has ever joined. */
+  /** Every node that has joined and has not been forgotten. */
   @Tag(5)
   record Nodes(List<NodeView> nodes) implements AdminReply {}
 

@@ -35,4 +35,8 @@ public sealed interface AdminRequest {
   /** Gets {@link AdminReply.Done} once everything acknowledged so far is in files. */
   @Tag(8)
   record FlushAll() implements AdminRequest {}
+
+  /** Gets {@link AdminReply.Done} once a node that is down and empty is no longer listed. */
+  @Tag(9)
+  record Forget(String node) implements AdminRequest {}
 }

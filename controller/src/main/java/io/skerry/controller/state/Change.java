@@ -61,6 +61,10 @@ public sealed interface Change {
     }
   }
 
+  /** A node that is gone for good, until a later {@link NodeRecord} says otherwise. */
+  @Tag(3)
+  record Forgotten(String node) implements Change {}
+
   /**
    * All that another controller needs to resume a move.
    *

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The committed changes up to some sequence, and never anything more. */
 public final class ControlState {
@@ -19,6 +21,7 @@ public final class ControlState {
 
   private final Map<String, NodeRecord> nodes = new TreeMap<>();
   private final Map<Integer, Placement> placements = new TreeMap<>();
+  private final Set<String> forgotten = new TreeSet<>();
   private long sequence;
 
   public Collection<NodeRecord> nodes() {
@@ -27,6 +30,11 @@ public final class ControlState {
 
   public Collection<Placement> placements() {
     return placements.values();
+  }
+
+  /** A forgotten node keeps its record, so that its number is never given to another. */
+  public boolean forgotten(String node) {
+    return forgotten.contains(node);
   }
 
   public long sequence() {
@@ -40,7 +48,11 @@ public final class ControlState {
     Invariant.check(throughSequence > sequence, "the controller's state only moves forward");
     for (Change change : changes.changes()) {
       switch (change) {
-        case NodeRecord node -> nodes.put(node.info().id(), node);
+        case NodeRecord node -> {
+          nodes.put(node.info().id(), node);
+          forgotten.remove(node.info().id());
+        }
+        case Change.Forgotten(String node) -> forgotten.add(node);
         case Placement placement -> placements.put(placement.region(), placement);
       }
     }
@@ -49,6 +61,7 @@ public final class ControlState {
 
   Changes snapshot() {
     List<Change> all = new ArrayList<>(nodes.values());
+    forgotten.forEach(node -> all.add(new Change.Forgotten(node)));
     all.addAll(placements.values());
     return new Changes(all);
   }
