@@ -41,6 +41,10 @@ record LocalNode(
     command.addAll(List.of("--store", up.storeLocation(), "--listen", listen.toString()));
     command.addAll(List.of("--peer-listen", new HostPort(HostPort.LOOPBACK, peerPort).toString()));
     command.addAll(Settings.asFlags(options, up.common));
+    if (!StandardCharsets.US_ASCII.newEncoder().canEncode(String.join("", command))) {
+      // Whoever runs the command again may be in a locale that cannot name these paths.
+      command.addAll(0, List.of("env", "LC_ALL=C.UTF-8"));
+    }
 
     Path log = Files.createDirectories(up.directory.resolve("logs")).resolve(id + ".log");
     ProcessBuilder builder =

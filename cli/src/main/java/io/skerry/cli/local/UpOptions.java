@@ -97,6 +97,7 @@ final class UpOptions {
                 .formatted(least, MAX_NODES_OF_A_ROLE, options.role().label()));
       }
     }
+    storage.shareMachineAmong(count(Role.STORAGE));
     if (controller.followers() >= count(Role.STORAGE)) {
       throw new StartupException("--followers must be less than --storage");
     }

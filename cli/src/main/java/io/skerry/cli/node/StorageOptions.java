@@ -59,6 +59,17 @@ public final class StorageOptions implements RoleOptions {
           "Long scans that a storage node runs at once (default: half the cores, up to 12).")
   @Nullable Integer queryParallelism;
 
+  /** Divides the default for long scans among the nodes that share this machine's cores. */
+  public void shareMachineAmong(int nodes) {
+    queryParallelism = scansAmong(nodes);
+  }
+
+  private int scansAmong(int nodes) {
+    return queryParallelism != null
+        ? queryParallelism
+        : Math.clamp(Runtime.getRuntime().availableProcessors() / 2 / nodes, 1, 12);
+  }
+
   @Override
   public Role role() {
     return Role.STORAGE;
@@ -90,10 +101,7 @@ public final class StorageOptions implements RoleOptions {
     long heapBytes = Runtime.getRuntime().maxMemory();
     long spareBytes = Math.max(heapBytes - 2 * writeBuffer.bytes(), heapBytes / 4);
     long scanBytes = scanMemory != null ? scanMemory.bytes() : spareBytes / 4;
-    int scans =
-        queryParallelism != null
-            ? queryParallelism
-            : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 12);
+    int scans = scansAmong(1);
     StorageSettings settings =
         DEFAULTS
             .withWriteBufferBytes(writeBuffer.bytes())
