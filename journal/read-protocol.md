@@ -33,3 +33,9 @@ so slices now count the points that windows look at as well.
 
 Chunks were first cut at up to 1 MiB. In a profile of an export, a fifth of a storage node's CPU went to G1
 setting up regions for those arrays. They are now cut at 240 KiB.
+
+## A quadratic that only scale showed
+
+An export asks for 32 regions at a time, and at first looked through all the waiting regions to find the
+next 32. On a cluster of 80,000 regions, ten small exports took 25 to 35 s. Waiting regions are now queued
+by node. That cluster has not been timed again.

@@ -72,7 +72,7 @@ public final class ClusterReader {
    */
   public Read start(ReadRequest request, QueryBudget budget, ReadListener listener) {
     var read = new Read(this, request, budget, listener);
-    read.dispatch();
+    read.start();
     return read;
   }
 

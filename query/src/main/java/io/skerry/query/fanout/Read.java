@@ -6,14 +6,16 @@ import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.ReadMessage;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,7 @@ public final class Read {
   public static final Duration PATIENCE = Duration.ofSeconds(15);
 
   /** A streaming read keeps few snapshots pinned, and each of them briefly. */
-  private static final int STREAMING_SCANS_MAX = 8;
+  private static final int STREAMING_SCANS_MAX = 16;
 
   private static final int STREAMING_SCAN_REGIONS_MAX = 32;
   private static final int OUTSTANDING_PAGES_MAX = 16;
@@ -42,7 +44,10 @@ public final class Read {
   final ReadRequest request;
   final QueryBudget budget;
   private final ReadListener listener;
-  private final BitSet ready = new BitSet();
+
+  /** By the node that is to be asked. Nodes take turns. */
+  private final SequencedMap<Address, Deque<Integer>> ready = new LinkedHashMap<>();
+
   private final List<NodeScan> scans = new ArrayList<>();
   private final Map<Integer, Trouble> troubles = new HashMap<>();
   private int resting;
@@ -54,7 +59,11 @@ public final class Read {
     this.request = request;
     this.budget = budget;
     this.listener = listener;
-    Arrays.stream(request.regions()).forEach(ready::set);
+  }
+
+  void start() {
+    makeReady(Arrays.stream(request.regions()).boxed().toList());
+    dispatch();
   }
 
   /** Says that a chunk for which the listener returned false has been dealt with. */
@@ -84,34 +93,38 @@ public final class Read {
         || outstandingBytes < (long) OUTSTANDING_PAGES_MAX * reader.settings.pageBytes();
   }
 
-  /** Asks for the regions that are ready, with one scan for each node. */
-  void dispatch() {
-    if (over) {
-      return;
-    }
-    int scansMax =
-        !request.streaming()
-            ? Integer.MAX_VALUE
-            : hasRoom() ? STREAMING_SCANS_MAX - scans.size() : 0;
-    int regionsMax = request.streaming() ? STREAMING_SCAN_REGIONS_MAX : Integer.MAX_VALUE;
-    Map<Address, List<Integer>> byNode = new LinkedHashMap<>();
+  private void makeReady(List<Integer> regions) {
     List<Integer> unrouted = new ArrayList<>();
-    for (int region = ready.nextSetBit(0);
-        region >= 0 && scansMax > 0;
-        region = ready.nextSetBit(region + 1)) {
+    for (int region : regions) {
       Address node = choose(region);
-      List<Integer> regions = node == null ? unrouted : byNode.get(node);
-      if (node != null && regions == null && byNode.size() < scansMax) {
-        regions = new ArrayList<>();
-        byNode.put(node, regions);
-      }
-      if (regions != null && (node == null || regions.size() < regionsMax)) {
-        regions.add(region);
-        ready.clear(region);
-      }
+      (node == null ? unrouted : ready.computeIfAbsent(node, _ -> new ArrayDeque<>())).add(region);
     }
-    byNode.forEach((node, regions) -> scans.add(new NodeScan(this, node, regions)));
     retry(unrouted, "it has no leader yet");
+  }
+
+  /** Asks for the regions that are ready, with one scan for each node. */
+  private void dispatch() {
+    int regionsMax = request.streaming() ? STREAMING_SCAN_REGIONS_MAX : Integer.MAX_VALUE;
+    while (!over
+        && !ready.isEmpty()
+        && hasRoom()
+        && (!request.streaming() || scans.size() < STREAMING_SCANS_MAX)) {
+      Map.Entry<Address, Deque<Integer>> next = ready.pollFirstEntry();
+      Deque<Integer> queued = next.getValue();
+      List<Integer> asked = new ArrayList<>();
+      List<Integer> moved = new ArrayList<>();
+      while (!queued.isEmpty() && asked.size() < regionsMax) {
+        int region = queued.remove();
+        (next.getKey().equals(choose(region)) ? asked : moved).add(region);
+      }
+      if (!queued.isEmpty()) {
+        ready.put(next.getKey(), queued);
+      }
+      if (!asked.isEmpty()) {
+        scans.add(new NodeScan(this, next.getKey(), asked));
+      }
+      makeReady(moved);
+    }
     if (!over && scans.isEmpty() && ready.isEmpty() && resting == 0) {
       over = true;
       listener.onComplete();
@@ -168,7 +181,7 @@ public final class Read {
         Duration.ofMillis(restMillis),
         () -> {
           resting--;
-          refusals.forEach(refusal -> ready.set(refusal.region()));
+          makeReady(refusals.stream().map(ReadMessage.Refusal::region).toList());
           dispatch();
         });
   }
