@@ -2,7 +2,9 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.log.raft.PeerMessage;
 import io.skerry.testkit.SimDisk;
+import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -67,6 +69,37 @@ class MembershipTest {
     assertThat(cluster.leaderStatus(0).voters()).containsExactly("l1", "l2", "l3");
     world.store().failPuts(_ -> false);
     cluster.reconfigure(0, List.of("l2", "l3", "l4"));
+  }
+
+  @Test
+  void aReplicaWithGapsTakesNewEntriesButLetsNoCopyGo() {
+    String leader = cluster.leader(0);
+    String lagging = cluster.followers(0).get(0);
+    String other = cluster.followers(0).get(1);
+    world.network().isolate(lagging);
+    client.write(lease, 50, 1000);
+    SimNetwork.Filter noFetches =
+        (_, to, message) ->
+            !to.equals(lagging)
+                || !(message instanceof PeerMessage.Envelope envelope
+                    && envelope.body() instanceof PeerMessage.Fetched);
+    world.network().heal();
+    world.network().addFilter(noFetches);
+    world.network().isolate(other);
+    client.write(lease, 5, 1000);
+
+    cluster.add("l4");
+    List<String> wanted = List.of(leader, lagging, "l4");
+    cluster.want(0, wanted);
+    world.runFor(Duration.ofSeconds(4));
+    assertThat(cluster.node(lagging).ready()).isFalse();
+    assertThat(cluster.leaderStatus(0).inSync()).containsExactly(leader);
+    assertThat(cluster.leaderStatus(0).voters()).contains(other);
+
+    world.network().removeFilter(noFetches);
+    cluster.reconfigure(0, wanted);
+    cluster.host(leader).kill();
+    assertThat(client.takeOver(0).committed).isEqualTo(55);
   }
 
   @Test

@@ -93,18 +93,18 @@ class PinnedLogTest {
       for (long filler :
           Scale.pick(List.of(2_000_000L, 40_000_000L), List.of(100_000_000L, 10_000_000_000L))) {
         int from = firstProbe;
-        int rowsEach =
-            (int)
-                Math.ceilDiv(
-                    filler, (long) rounds * (REGIONS - firstFiller) * RegionWriter.ROW_BYTES);
+        int rows = (int) (filler / rounds / RegionWriter.ROW_BYTES);
+        int fillers = Math.min(rows, REGIONS - firstFiller);
         repeat(
             rounds,
             () -> {
               writer.write(
                   writer.next(from, from + probes, 1)
-                      + writer.next(firstFiller, REGIONS, rowsEach));
+                      + writer.next(
+                          firstFiller, firstFiller + fillers, Math.ceilDiv(rows, fillers)));
               return true;
             });
+        cluster.awaitHealthy();
         for (; firstProbe < from + probes; firstProbe++) {
           catchUp(cluster, firstProbe, writer.bytesOf(firstProbe));
         }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the committed entries that a replica lacks, region by region, from any peer: those that a
- * snapshot implies, before it is installed, and those that were lost or damaged on disk.
+ * snapshot implies, and those that were lost or damaged on disk.
  */
 final class Backfill {
   private static final int MAX_FETCHES = 32;
@@ -68,7 +68,24 @@ final class Backfill {
     return target != null;
   }
 
-  /** Works toward a peer's snapshot, unless it is already working toward an earlier one. */
+  /**
+   * Takes a leader's snapshot first and its entries afterwards, so that the log streams meanwhile:
+   * a busy topic would outrun one fetch after another. The entries skipped are on both other
+   * replicas. It falls back on {@link #reach} if this would discard a tail or add gaps to gaps.
+   */
+  void leapTo(Snapshot snapshot, String leader) {
+    if (complete && target == null && !log.contains(snapshot.position())) {
+      log.learnFrom(snapshot);
+      if (log.committed() == log.lastIndex() && log.committed() < snapshot.position().index()) {
+        complete = false;
+        source = leader;
+        replica.take(snapshot);
+      }
+    }
+    reach(snapshot, leader);
+  }
+
+  /** Fetches a snapshot's entries and then takes it, unless an earlier one is under way. */
   void reach(Snapshot snapshot, String offeredBy) {
     long before = log.committed();
     log.learnFrom(snapshot);

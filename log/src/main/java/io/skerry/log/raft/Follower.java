@@ -95,7 +95,7 @@ final class Follower implements Phase {
   public void onMessage(String from, PeerMessage message) {
     switch (message) {
       case PeerMessage.Replicate replicate -> replicate(from, replicate);
-      case PeerMessage.Offer offer -> replica.backfill().reach(offer.snapshot(), from);
+      case PeerMessage.Offer offer -> replica.backfill().leapTo(offer.snapshot(), from);
       case PeerMessage.TakeOver(long term) when term == log.term() && replica.mayStand() ->
           replica.become(new Candidate(replica, true));
       default -> {}
@@ -184,6 +184,7 @@ final class Follower implements Phase {
             durable(),
             replica.host().store().room(),
             busy(),
+            replica.backfill().complete(),
             replica.stopping()));
   }
 

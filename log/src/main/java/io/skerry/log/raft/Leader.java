@@ -176,7 +176,9 @@ final class Leader implements Phase {
 
   boolean inSync(String member) {
     Progress follower = followers.get(member);
-    return follower == null ? member.equals(replica.id()) : follower.inSync();
+    return follower == null
+        ? member.equals(replica.id()) && replica.backfill().complete()
+        : follower.inSync();
   }
 
   @Override
@@ -218,7 +220,7 @@ final class Leader implements Phase {
   }
 
   private void advance() {
-    long reached = reachedByQuorum(log.durableIndex(), Progress::durable);
+    long reached = durableOnQuorum();
     if (reached > log.committed() && log.positionAt(reached).term() == log.term()) {
       boolean first = !established();
       log.commit(reached, requests);
@@ -230,6 +232,16 @@ final class Leader implements Phase {
     log.forget(settled(), replica.host().store().tailShare());
     requests.answerConfirms();
     inviteSuccessor();
+  }
+
+  /** A removed voter deletes its copy, so only replicas without gaps may commit its removal. */
+  private long durableOnQuorum() {
+    Membership latest = log.membership();
+    if (latest.nominated() && latest.version() > log.state().membership().version()) {
+      return reachedByQuorum(
+          replica.backfill().complete() ? log.durableIndex() : 0, Progress::durableAndComplete);
+    }
+    return reachedByQuorum(log.durableIndex(), Progress::durable);
   }
 
   /** The follower has restarted, so it may have lost what it acknowledged. */

@@ -22,6 +22,10 @@ final class Progress {
 
   private long sent;
   private long durable;
+
+  /** The highest durable index that it has reported while it had no gaps. */
+  private long durableAndComplete;
+
   private long round;
 
   /** Whether entries wait until the follower is known to hold all that counts as sent. */
@@ -50,6 +54,10 @@ final class Progress {
     return durable;
   }
 
+  long durableAndComplete() {
+    return durableAndComplete;
+  }
+
   long round() {
     return round;
   }
@@ -67,6 +75,7 @@ final class Progress {
     return present()
         && !probing
         && durable > 0
+        && durableAndComplete == durable
         && durable >= log.base().index()
         && log.weightBetween(durable, log.committed()) <= replica.host().settings().pageBytes();
   }
@@ -80,6 +89,7 @@ final class Progress {
     session++;
     incarnation = 0;
     durable = 0;
+    durableAndComplete = 0;
     probing = true;
   }
 
@@ -139,6 +149,9 @@ final class Progress {
     room = answer.room();
     stopping = answer.stopping();
     durable = Math.max(durable, answer.durable());
+    if (answer.complete()) {
+      durableAndComplete = Math.max(durableAndComplete, answer.durable());
+    }
     if (!answer.accepted()) {
       stepBack(leader, answer.matched());
     } else if (answer.busy()) {

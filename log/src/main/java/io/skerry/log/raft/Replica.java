@@ -182,7 +182,7 @@ public final class Replica {
     }
   }
 
-  /** Moves to a peer's committed state, all of whose unflushed entries are held here. */
+  /** Moves to a peer's committed state. */
   void take(Snapshot snapshot) {
     log.learnFrom(snapshot);
     if (log.committed() < snapshot.position().index()) {

@@ -89,7 +89,7 @@ public final class LogStore {
     }
   }
 
-  /** Replaces a log by a later snapshot, whose unflushed entries must all be held already. */
+  /** Replaces a log by a later snapshot, whose unflushed entries are fetched apart. */
   public void install(TopicLog log, Snapshot snapshot) {
     journal.roll(catalog.nextSegment(), true);
     log.reset(snapshot, recorder.record(log.standing(), false));
