@@ -51,7 +51,7 @@ final class WriteBufferTest {
                 .point("m", Map.of("site", "a", "k", "growing"), batch, batch)
                 .point("m", Map.of("site", "a", "k", "new" + batch), 0, batch)
                 .point("m", Map.of("site", "b", "k", "new" + batch), 0, batch)
-.point("m" + batch, Map.of("site", "a", "k", "wide"), 0, batch)
+                .point("m" + batch, Map.of("site", "a", "k", "wide"), 0, batch)
                 .point("m", Map.of("site", "a", "k", "last"), 0, batch)
                 .build());
         if (batch % 10 == 0) {

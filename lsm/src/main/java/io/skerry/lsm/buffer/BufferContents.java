@@ -1,6 +1,5 @@
 package io.skerry.lsm.buffer;
 
-import java.lang.invoke.VarHandle;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.PackedKeys;
 import io.skerry.lsm.scan.Source;
@@ -9,6 +8,7 @@ import io.skerry.series.ByteKeyTable;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -26,7 +26,7 @@ public final class BufferContents implements Source {
   final int[] firstStreamOfKey;
 
   private final int[] nextStreamOfKey;
-final long[] records;
+  final long[] records;
   final int streamCount;
   final String[][] metricsOfSchema;
   final int schemaCount;
@@ -53,7 +53,7 @@ final long[] records;
     nextStreamOfKey = streams.nextStreamOfKey();
     records = streams.records();
     streamCount = streams.streamCount();
-this.metricsOfSchema = metricsOfSchema;
+    this.metricsOfSchema = metricsOfSchema;
     this.schemaCount = schemaCount;
     this.labels = labels;
     this.minNanos = minNanos;

@@ -60,9 +60,7 @@ final class RowLoader {
       bodies[count] = batch.bodyOffset();
       schemas[count] = schema;
       // The low half: the high bits chose the region, so they are alike for all its keys.
-      hashes[count] =
-          (int) Partitioner.hash(source, batch.keyOffset(), batch.keyLength())
-              ;
+      hashes[count] = (int) Partitioner.hash(source, batch.keyOffset(), batch.keyLength());
       if (++count == GROUP_ROWS) {
         addGroup(table, source);
       }

@@ -1,8 +1,6 @@
 package io.skerry.lsm.buffer;
 
-import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import io.skerry.series.ByteKeyTable;
@@ -14,22 +12,21 @@ import java.util.Arrays;
  * need only remember the arrays and their counts.
  */
 final class RowTable {
-  
-/** The objects and array headers of an empty table. */
+
+  /** The objects and array headers of an empty table. */
   private static final int FIXED_BYTES = 512;
 
   private static final int STRING_OVERHEAD_BYTES = 48;
-  
-private final RowLog rows = new RowLog();
+
+  private final RowLog rows = new RowLog();
   private final StreamIndex streams = new StreamIndex();
   private final ByteKeyTable schemas = new ByteKeyTable();
-  
-private final LabelIndex labels;
+
+  private final LabelIndex labels;
   private String[][] metricsOfSchema = new String[2][];
   private long metricBytes;
 
-  
-private int rowCount;
+  private int rowCount;
   private long minNanos = Long.MAX_VALUE;
   private long maxNanos = Long.MIN_VALUE;
 
@@ -40,7 +37,7 @@ private int rowCount;
   /** Without the label index, which readers grow. */
   long heapBytes() {
     return FIXED_BYTES + rows.heapBytes() + streams.heapBytes() + schemas.heapBytes() + metricBytes;
-}
+  }
 
   /** What the table holds now, for any thread to read while rows keep coming. */
   BufferContents contents() {
@@ -78,7 +75,8 @@ private int rowCount;
   }
 
   void add(byte[] source, int body, int schema, int keyHash) {
-    int stream = streams.stream(source, Rows.keyOffset(body), Rows.keyLength(source, body), keyHash, schema);
+    int stream =
+        streams.stream(source, Rows.keyOffset(body), Rows.keyLength(source, body), keyHash, schema);
     long[] records = streams.records();
     long nanos = Rows.timestamp(source, body);
     int address =
@@ -95,5 +93,4 @@ private int rowCount;
     minNanos = Math.min(minNanos, nanos);
     maxNanos = Math.max(maxNanos, nanos);
   }
-
-  }
+}

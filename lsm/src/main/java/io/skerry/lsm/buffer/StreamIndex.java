@@ -7,10 +7,10 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
- * Finds or makes the {@link Streams stream} of a key and a schema, for the one writer. A key's first
- * stream stands for the key, and is filed under the key's hash. So a row of line protocol takes one
- * look-up. Further streams, as remote write has for each field, are filed under key and schema, and
- * share the first one's bytes.
+ * Finds or makes the {@link Streams stream} of a key and a schema, for the one writer. A key's
+ * first stream stands for the key, and is filed under the key's hash. So a row of line protocol
+ * takes one look-up. Further streams, as remote write has for each field, are filed under key and
+ * schema, and share the first one's bytes.
  */
 final class StreamIndex {
   /** Ends a key's list of streams, which starts with its first and so never leads to stream 0. */
@@ -206,5 +206,4 @@ final class StreamIndex {
     }
     return sum;
   }
-  
 }
