@@ -50,4 +50,12 @@ public record LsmSettings(
   public LsmSettings withMergeHeapBytes(long bytes) {
     return new LsmSettings(memoryCacheBytes, diskCacheBytes, window, mergeFiles, bytes);
   }
+
+  /**
+   * Shortens the window to a quarter of the retention, so that files go soon after their points.
+   */
+  public LsmSettings forRetention(Duration retention) {
+    Duration quarter = retention.dividedBy(4);
+    return quarter.isPositive() && quarter.compareTo(window) < 0 ? withWindow(quarter) : this;
+  }
 }

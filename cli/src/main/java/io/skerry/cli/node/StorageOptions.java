@@ -115,7 +115,10 @@ public final class StorageOptions implements RoleOptions {
             .withFlushAge(flushAge.duration())
             .withDeletionDelay(deletionDelay.duration());
     if (retention != null) {
-      settings = settings.withRetention(retention.duration());
+      settings =
+          settings
+              .withRetention(retention.duration())
+              .withLsm(settings.lsm().forRetention(retention.duration()));
     }
     return new Built(new StorageNode(CellNetwork.wrap(context), settings), List.of());
   }
