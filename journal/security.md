@@ -1,0 +1,40 @@
+# Security: what is proved, and what it costs
+
+## The problem
+
+Nodes on separate machines must listen beyond loopback. Anyone who reaches a node's port could then
+claim a region or read every point.
+
+## Choices
+
+**A shared secret with a challenge, apart from TLS.** Client certificates would have done both jobs,
+but would make TLS compulsory and tie membership to a certificate authority. So both ends send a
+hello with a random challenge, and then an HMAC over both hellos and which end they are. TLS is
+optional around that, and checks only the server's name. Without TLS the handshake keeps strangers
+out but does not protect a connection from someone on its path; the docs say so.
+
+**No instance roles for S3.** The SDK's default chain asks a metadata address when it finds no key.
+We could not test that, so keys come only from the environment or the profile file.
+
+**Posts from other sites are refused.** Loopback alone does not stop a web page from making a browser
+post to `/admin`. The server refuses a change whose `Sec-Fetch-Site` says it came from elsewhere.
+
+## The cost
+
+Default local cluster, 1M series, shuffled, 15 s after a warm-up; points per CPU-second.
+
+| | Runs | p99 wait, ms |
+| --- | --- | --- |
+| Quiet machine, 5M points/s, open | 2.39M, 3.14M, 3.22M | 132, 35, 28 |
+| The same with the JDK's TLS | 1.95M, 1.91M, 2.10M | 213, 178, 695 |
+| Overloaded machine, 3M points/s, open | 1.76M, 1.91M, 2.06M | 152, 207, 55 |
+| The same with BoringSSL | 1.46M, 1.73M, 1.72M | 281, 210, 88 |
+
+We expected the JDK's TLS to cost a few percent, since it uses the processor's AES instructions. It
+cost up to 39%, and broke the 100 ms bound in every run. We did not profile it. The controllers' CPU
+rose by half too although they carry almost no data, which suggests that compiling the TLS code in
+nine JVMs was a good part of it, and that a longer warm-up would have narrowed the gap.
+
+Netty's BoringSSL binding is one dependency and no code. With it the cost was 10 to 17%. The two
+engines were measured on different machines and at different rates, so the comparison is rough, and
+the overloaded machine says nothing about whether TLS now meets the p99 bound. That is still open.
