@@ -42,7 +42,7 @@ final class Frames {
     if (peer.frame.size() == 0) {
       begun.add(peer);
     }
-    ByteWriter batch = cutter.encode(part);
+    Slice batch = cutter.encode(part);
     PartRecords.write(
         peer.frame,
         part.lane.region,
@@ -51,8 +51,8 @@ final class Frames {
         identity.generation(),
         part.sequence,
         batch.array(),
-        0,
-        batch.size());
+        batch.offset(),
+        batch.length());
     parts++;
     if (peer.frame.size() >= FULL_FRAME_BYTES) {
       sendFrame(peer);

@@ -5,6 +5,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.rows.BatchReader;
+import io.skerry.rows.BatchUnpacker;
 import io.skerry.write.DoneRecords;
 import io.skerry.write.PartEntry;
 import io.skerry.write.PartRecords;
@@ -72,7 +73,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
     if (entry.sequence() > region.mark) {
       region.mark = entry.sequence();
       BatchReader rows = new BatchReader();
-      for (rows.reset(entry.batch()); rows.next(); ) {
+      for (rows.reset(new BatchUnpacker().unpack(entry.batch())); rows.next(); ) {
         region.timestamps.add(rows.timestamp());
       }
     }

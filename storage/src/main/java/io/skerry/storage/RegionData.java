@@ -112,7 +112,7 @@ final class RegionData {
     if (live == null) {
       live = new Buffer(services.memory());
     }
-    if (!live.append(part.batch())) {
+    if (!live.append(services.unpacker().unpack(part.batch()))) {
       freeze();
     }
   }

@@ -4,6 +4,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.Log;
 import io.skerry.lsm.FileStore;
+import io.skerry.rows.BatchUnpacker;
 import io.skerry.write.PartEntry;
 
 /**
@@ -18,7 +19,8 @@ record Services(
     FileStore files,
     MemoryBudget memory,
     StorageMetrics metrics,
-    PartEntry scratchEntry) {
+    PartEntry scratchEntry,
+    BatchUnpacker unpacker) {
   Loop loop() {
     return context.loop();
   }

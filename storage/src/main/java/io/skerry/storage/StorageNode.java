@@ -9,6 +9,7 @@ import io.skerry.logclient.LogClient;
 import io.skerry.lsm.FileStore;
 import io.skerry.query.node.ReadService;
 import io.skerry.query.node.RegionSource;
+import io.skerry.rows.BatchUnpacker;
 import io.skerry.write.PartEntry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,7 +47,8 @@ public final class StorageNode implements Node {
             new FileStore(context.store(), context.disk(), context.metrics(), settings.lsm()),
             new MemoryBudget(settings.writeBufferBytes(), this::reviewSoon),
             new StorageMetrics(context.metrics()),
-            new PartEntry());
+            new PartEntry(),
+            new BatchUnpacker());
     link = new StorageLink(context, new Orders());
     workers =
         new Workers(
