@@ -40,3 +40,29 @@ It passed at once, which said more about it than about the cluster.
 One test was wrong. `DurableIngestTest` demanded that none of its moves fail, and one got the
 documented 409 because the balancer was moving that region. It now turns the balancer off and keeps
 the demand. The fault suite leaves the balancer on.
+
+## Can it fail?
+
+Patches from `sim/bugs` were applied to a scratch copy, one at a time, and the scenarios that ought to
+matter were run once.
+
+| Planted bug | On real processes |
+| --- | --- |
+| `no-fence` | Caught: 13,830 points missing |
+| `old-file-wins` | Caught: stale values in both the bulk load and the history |
+| `refuse-after-sending` | Caught: 403,570 refused points present |
+| `read-before-replay` | Caught: 13 stale reads |
+| `no-fsync` | Caught: after power loss a log node never became ready |
+| `vote-on-empty-disk` | Missed by `lone-copy`, where the patched replica still waits for both peers. Caught by `lone-copy-restart`, added for it: a log node exited by itself |
+| A leader that never asks the log before a read | Caught: 64 stale reads |
+| `no-read-confirmation` (asks, but ignores the epoch) | Missed, twice |
+| `no-resend-mark` | Missed, three times |
+| `trim-one-too-far`, `ack-before-fsync`, `no-directory-sync` | Missed |
+
+Two of the misses led to changes on wrong guesses. For `no-read-confirmation` the guess was that reads
+of all regions never complete behind a partition, so single-region reads were added. That was a real
+gap, but this patch still waits for the log. For `no-resend-mark` the guess was that the next write
+covered the revived value within milliseconds, so each request now also overwrites a point of its
+predecessor, which leaves lasting evidence. But that patch removes only the check made when an entry is
+applied, and most resends are probably stopped earlier. Both changes stayed. The misses are windows of
+milliseconds, or forgiven by ext4, which is why the simulator is needed as well.
