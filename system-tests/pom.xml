@@ -26,5 +26,10 @@
       <artifactId>influxdb-client-java</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.skerry</groupId>
+      <artifactId>skerry-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

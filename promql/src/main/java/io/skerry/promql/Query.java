@@ -40,7 +40,13 @@ public final class Query {
     return new Query(text, times, lookbackMillis, true, budget);
   }
 
-  Query(String text, QueryTimes times, long lookbackMillis, boolean pushDown, QueryBudget budget) {
+  /** Plans a query whose fragments are bare selectors: the reference for testing push-down. */
+  public static Query planWithoutPushDown(String text, QueryTimes times, QueryBudget budget) {
+    return new Query(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, false, budget);
+  }
+
+  private Query(
+      String text, QueryTimes times, long lookbackMillis, boolean pushDown, QueryBudget budget) {
     this.budget = budget;
     var planner = new Planner(times, lookbackMillis, pushDown, budget, notes);
     Expr expr = Parser.parse(text, times);

@@ -55,7 +55,9 @@ final class TestStore {
   }
 
   static Query plan(String text, QueryTimes times, boolean pushDown, QueryBudget budget) {
-    return new Query(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, pushDown, budget);
+    return pushDown
+        ? Query.plan(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, budget)
+        : Query.planWithoutPushDown(text, times, budget);
   }
 
   static QueryBudget budget() {
