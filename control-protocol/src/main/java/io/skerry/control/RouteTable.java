@@ -62,7 +62,7 @@ public final class RouteTable {
   /**
    * Takes a storage node's word that {@code leader} has, or is about to claim, this epoch. Until
    * the controller confirms an epoch, a later hint for it replaces an earlier one, since a leader
-   * that stepped down may claim the region back. Returns whether the route changed.
+   * that was fenced may claim the region back. Returns whether the route changed.
    */
   public boolean hint(int region, long epoch, Address leader) {
     return epoch > confirmedEpochs[region] && epoch >= epochs[region] && set(region, epoch, leader);

@@ -145,10 +145,7 @@ final class ActiveController implements ControllerNode.Duty {
       return;
     }
     switch (heartbeat.status()) {
-      case NodeStatus.Storage storage -> {
-        node.storage = storage;
-        node.bytesPerSecond = storage.bytesPerSecond();
-      }
+      case NodeStatus.Storage storage -> node.onStatus(storage);
       case NodeStatus.Topics(List<TopicStatus> replicas) -> process.replicas = replicas;
       case NodeStatus.Gateway(boolean needsIdentity) when needsIdentity ->
           identities.give(node, process, () -> acknowledge(node, process));

@@ -94,6 +94,9 @@ final class Member {
   /** As last reported, and then adjusted by each placement until the next report. */
   long bytesPerSecond;
 
+  /** How many more reports come too soon to show the traffic of regions that have just arrived. */
+  private int reportsTooEarly;
+
   NodeStatus.Storage storage = NodeStatus.Storage.NOTHING;
 
   /** For how many seconds it has said that the log is silent, while every topic had a leader. */
@@ -139,6 +142,20 @@ final class Member {
         && !evacuating()
         && process != null
         && (role() != Role.STORAGE || process.reported());
+  }
+
+  void expectTraffic(long regionBytesPerSecond) {
+    bytesPerSecond += regionBytesPerSecond;
+    if (reportsTooEarly == 0) {
+      reportsTooEarly = 2;
+    }
+  }
+
+  void onStatus(NodeStatus.Storage status) {
+    storage = status;
+    long reported = status.bytesPerSecond();
+    bytesPerSecond = reportsTooEarly > 0 ? Math.max(bytesPerSecond, reported) : reported;
+    reportsTooEarly = Math.max(0, reportsTooEarly - 1);
   }
 
   @Nullable RegionReport report(int region) {

@@ -120,7 +120,7 @@ final class RegionMap {
       Member from = roster.get(before.destination());
       long rate = rateOf(region, from);
       from.bytesPerSecond = Math.max(0, from.bytesPerSecond - rate);
-      roster.get(placement.destination()).bytesPerSecond += rate;
+      roster.get(placement.destination()).expectTraffic(rate);
     }
     index(region, before, -1);
     index(region, placement, 1);

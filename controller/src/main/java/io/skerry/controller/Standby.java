@@ -107,9 +107,9 @@ final class Standby implements ControllerNode.Duty {
     }
     long patience =
         around.liveness().patience() * (heardEpoch >= current.epoch() ? 1 : unheardFactor);
-    String owner = current.owner().node();
-    if (owner.isEmpty()
-        || owner.equals(around.context().self().id())
+    // An owner with this process's address is its predecessor.
+    if (current.epoch() == 0
+        || current.owner().address().equals(around.context().self().address())
         || breaks >= Liveness.BREAKS_WHEN_DEAD
         || around.ticks().since(heardAt) > patience) {
       LOG.info("no controller answers for epoch {}; claiming the next", current.epoch());

@@ -21,7 +21,7 @@ public sealed interface RegionOrder extends Fact {
    * RegionReport.Phase#DEPOSED} and waits for another order. So an order that comes late, or to a
    * node that was paused, cannot depose a newer leader.
    *
-   * @param from in a move, the leader to catch up with and ask to step down; empty to claim at once
+   * @param from in a move, the leader to catch up with first; empty to claim at once
    */
   @Tag(1)
   record Lead(int region, long epoch, Optional<Address> from) implements RegionOrder {}

@@ -6,8 +6,7 @@ import io.skerry.base.codec.Tag;
  * Where a storage node stands with one region.
  *
  * @param epoch as each {@link Phase} says; otherwise 0
- * @param pauseMicros when leading after a move, the time from asking the old leader to step down
- *     until taking writes
+ * @param pauseMicros when leading after a move, the time from the claim until taking writes
  * @param cause why an order was declined
  */
 @Tag(10)
@@ -24,7 +23,7 @@ public record RegionReport(int region, Phase phase, long epoch, long pauseMicros
     FOLLOWING,
     /** Has won {@code epoch}, and is replaying up to its claim. */
     OPENING,
-    /** Takes writes at {@code epoch}, or has stepped down and may yet claim the region back. */
+    /** Takes writes at {@code epoch}. */
     LEADING,
     /** Lost a claim or was fenced; {@code epoch} is the one that the log showed. */
     DEPOSED,

@@ -1,0 +1,36 @@
+# Balancing without ping-pong, and without looking at every region
+
+## The problem
+
+The busiest node should come within 15% of the mean in two minutes, on traffic where a few regions are a hundred
+times hotter than the rest, and then everything should stand still. The controller must not do work for each of
+80,000 regions each second.
+
+## Decisions
+
+Only the chosen side of each was built.
+
+- **Totals are pushed, and regions are pulled.** A heartbeat carries a node's total. Only when totals are uneven
+  for 3 s does the controller ask the heavy nodes for their regions. Reporting each region when it changes by a
+  quarter was the alternative, but meters that report on the clock would all change at once. A calm second at
+  1,000 nodes costs no look at any region.
+- **Rates are smoothed on the node, with bytes and seconds decaying alike.** A plain moving average starts from
+  zero, so a region that has just arrived would look cold for 15 s and its node would be given more.
+- **A move must narrow its two nodes' gap by a fifth.** That lowers the sum of squared loads, so under steady load
+  no placement can recur. It also settles the hot region with no rule of its own: it fits nowhere, so its
+  neighbours leave.
+- **Start at 110%, and stop near 103%.** With each region's rate drawn anew every second between nothing and twice
+  its mean, five simulated minutes caused no move.
+- **The cooldown is 30 s, and applies to operators' moves too.** Five minutes would respect an operator more, but
+  a skew made by hand would then outlast the two minutes.
+- **Buffer pressure is a weight of its own.** A region that is being slowed writes less, so by rate alone its node
+  looks lighter just when it should lose neighbours.
+
+On real processes, 480 regions that all began on one of six nodes were within 15% after 38 s, and a later minute
+saw no move.
+
+## A wrong first version
+
+Log replicas were evened out by first picking the voter to leave, the one on the fullest node, and then its
+successor. With three equally full nodes in three zones and a new node in zone *b*, it picked the voter in zone
+*a*, found that the swap would cost a zone, and did nothing for ever. It now tries each voter in turn.
