@@ -62,6 +62,12 @@ We expected the cost to follow the bytes. It mostly follows the calls. The best 
 percent of the cluster's CPU, and would need aligned writes and a way to tell a recycled file's old
 records from new ones in recovery. Syncing less often gives more, for less risk.
 
+## What is left
+
+With one line a request, half of the gateway's CPU is the kernel sending the answers, and our HTTP
+code hardly shows. On S3 with many small flushes (80 regions in 64 MiB), the AWS client took 15% of a
+storage node's CPU. Both are single profiles on the busy machine, and neither was tuned.
+
 ## Start-up
 
 A small gateway answered after 0.53 s with 55 MB of private memory. An ahead-of-time cache made that

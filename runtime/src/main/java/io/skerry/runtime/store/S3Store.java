@@ -2,6 +2,7 @@ package io.skerry.runtime.store;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.runtime.StartupException;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -72,12 +73,16 @@ public final class S3Store implements ObjectStore {
 
   /** Takes keys from the AWS environment variables or profile file, and from nowhere else. */
   public static S3Store withLocalKeys(String location, @Nullable URI endpoint, String region) {
-    return new S3Store(
-        location,
-        endpoint,
-        region,
+    AwsCredentialsProvider keys =
         AwsCredentialsProviderChain.of(
-            EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create()));
+            EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create());
+    try {
+      keys.resolveCredentials();
+    } catch (SdkException none) {
+      throw new StartupException(
+          location + " needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or an AWS profile", none);
+    }
+    return new S3Store(location, endpoint, region, keys);
   }
 
   @Override
