@@ -59,17 +59,20 @@ final class StreamIndex {
   }
 
   int stream(byte[] source, int key, int keyLength, int keyHash, int schema) {
-    int index = probe(keyHash, keyHash);
-    for (; slots[index] != 0; index = probe(keyHash, index + 1)) {
-      int first = streamAt(index);
-      int start = Streams.keyStart(records, first);
-      int end = start + Streams.keyLength(records, first);
-      if (Streams.hash(records, first) == keyHash
-          && Arrays.equals(keyBytes.array(), start, end, source, key, key + keyLength)) {
-        return Streams.schema(records, first) == schema
-            ? first
-            : furtherStream(first, furtherHash(keyHash, schema), schema);
+    int furtherHash = furtherHash(keyHash, schema);
+    if (streamCount > firstStreamOfKey.size()) {
+      // With one key, equal hashes mean equal schemas.
+      int known = streamAt(find(source, key, keyLength, furtherHash));
+      if (known >= 0) {
+        return known;
       }
+    }
+    int index = find(source, key, keyLength, keyHash);
+    int first = streamAt(index);
+    if (first >= 0) {
+      return Streams.schema(records, first) == schema
+          ? first
+          : addFurther(find(source, key, keyLength, furtherHash), first, schema, furtherHash);
     }
     firstStreamOfKey.add(streamCount);
     nextStreamOfKey.add(NO_NEXT);
@@ -77,26 +80,31 @@ final class StreamIndex {
     return add(index, keyBytes.size() - keyLength, keyLength, schema, keyHash);
   }
 
-  private int furtherStream(int first, int hash, int schema) {
-    int keyStart = Streams.keyStart(records, first);
-    int keyLength = Streams.keyLength(records, first);
+  /** The slot of the stream with this key and hash, or the free one where it belongs. */
+  private int find(byte[] source, int key, int keyLength, int hash) {
     int index = probe(hash, hash);
     for (; slots[index] != 0; index = probe(hash, index + 1)) {
       int stream = streamAt(index);
-      if (Streams.schema(records, stream) == schema
-          && Streams.keyStart(records, stream) == keyStart
-          && Streams.keyLength(records, stream) == keyLength) {
-        return stream;
+      int start = Streams.keyStart(records, stream);
+      int end = start + Streams.keyLength(records, stream);
+      if (Streams.hash(records, stream) == hash
+          && Arrays.equals(keyBytes.array(), start, end, source, key, key + keyLength)) {
+        break;
       }
     }
+    return index;
+  }
+
+  private int addFurther(int slot, int first, int schema, int hash) {
     nextStreamOfKey.add(nextStreamOfKey.get(first));
     // A reader that meets the new stream must find the rest of the list behind it.
     VarHandle.releaseFence();
     nextStreamOfKey.set(first, streamCount);
-    return add(index, keyStart, keyLength, schema, hash);
+    return add(
+        slot, Streams.keyStart(records, first), Streams.keyLength(records, first), schema, hash);
   }
 
-  /** Never the key's own hash, so that only a first stream passes for its key. */
+  /** The factor is odd, so each schema's differs from every other's and from the key's own. */
   private static int furtherHash(int keyHash, int schema) {
     return keyHash + (schema + 1) * 0x9e3779b1;
   }
@@ -154,13 +162,17 @@ final class StreamIndex {
    */
   int warm(int[] keyHashes, int[] schemas, int count, int[] scratch) {
     int sum = 0;
-    if (streamCount > 5L * firstStreamOfKey.size() / 4) {
+    System.arraycopy(keyHashes, 0, scratch, 0, count);
+    if (streamCount > firstStreamOfKey.size()) {
       for (int row = 0; row < count; row++) {
-        scratch[row] = furtherHash(keyHashes[row], schemas[row]);
+        sum += slots[furtherHash(keyHashes[row], schemas[row]) & (slots.length - 1)];
       }
-      sum += warmRecords(scratch, count, scratch);
+      for (int row = 0; row < count; row++) {
+        int hash = furtherHash(keyHashes[row], schemas[row]);
+        scratch[row] = slots[probe(hash, hash)] == 0 ? keyHashes[row] : hash;
+      }
     }
-    sum += warmRecords(keyHashes, count, scratch);
+    sum += warmRecords(scratch, count);
     byte[] bytes = keyBytes.array();
     for (int row = 0; row < count; row++) {
       int start = Streams.keyStart(records, scratch[row]);
@@ -170,17 +182,18 @@ final class StreamIndex {
     return sum;
   }
 
-  private int warmRecords(int[] hashes, int count, int[] likelyStreams) {
+  /** Replaces each hash with the stream that it most likely leads to. */
+  private int warmRecords(int[] hashes, int count) {
     int mask = slots.length - 1;
     int sum = 0;
     for (int row = 0; row < count; row++) {
       sum += slots[hashes[row] & mask];
     }
     for (int row = 0; row < count; row++) {
-      likelyStreams[row] = Math.max(0, streamAt(probe(hashes[row], hashes[row])));
+      hashes[row] = Math.max(0, streamAt(probe(hashes[row], hashes[row])));
     }
     for (int row = 0; row < count; row++) {
-      sum += Streams.touch(records, likelyStreams[row]);
+      sum += Streams.touch(records, hashes[row]);
     }
     return sum;
   }
