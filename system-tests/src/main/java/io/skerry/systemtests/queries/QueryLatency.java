@@ -3,6 +3,7 @@ package io.skerry.systemtests.queries;
 import static io.skerry.systemtests.queries.Timed.get;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.bench.store.StoreClient;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.harness.LocalCluster;
@@ -32,6 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
     showDefaultValues = true)
 public final class QueryLatency implements Callable<Integer> {
   private static final int SAMPLES_MIN = 3;
+  private static final int EXPORTS = 9;
 
   @Option(names = "--devices", description = "Devices, each with ten series.")
   private int devices = 200_000;
@@ -89,6 +91,7 @@ public final class QueryLatency implements Callable<Integer> {
       cluster.client().post("/admin/flush");
       Question.warmUp(day, cluster.url());
       compare("files", day, cluster, peer);
+      compareExports(day, cluster.url(), peer);
     }
   }
 
@@ -146,15 +149,40 @@ public final class QueryLatency implements Callable<Integer> {
         ours.add(our.millis());
         theirs.add(their.millis());
       }
-      System.out.printf(
-          "%-27s%7.2f%7.2f%8.2f%8.2f%6.2f%n",
-          question.name(),
-          quantile(ours, 0.5),
-          quantile(ours, 0.9),
-          quantile(theirs, 0.5),
-          quantile(theirs, 0.9),
-          quantile(ours, 0.5) / quantile(theirs, 0.5));
+      report(question.name(), ours, theirs);
     }
+  }
+
+  /** Both stores write the same lines in different orders, so the sorted lines must be equal. */
+  private static void compareExports(GridDay day, URI skerry, URI peer) throws IOException {
+    List<Double> ours = new ArrayList<>();
+    List<Double> theirs = new ArrayList<>();
+    for (int zone = 0; zone < Math.min(EXPORTS, day.devices() / GridDay.DEVICES_PER_ZONE); zone++) {
+      String path = "/api/v1/export?match%5B%5D=" + StoreClient.escape("{zone=\"z" + zone + "\"}");
+      Timed our = get(skerry, path);
+      Timed their = get(peer, path);
+      if (!sortedLines(our).equals(sortedLines(their))) {
+        throw new IOException(path + " differs from the peer's");
+      }
+      ours.add(our.millis());
+      theirs.add(their.millis());
+    }
+    report("export of a zone, day", ours, theirs);
+  }
+
+  private static List<String> sortedLines(Timed answer) {
+    return new String(answer.body(), UTF_8).lines().sorted().toList();
+  }
+
+  private static void report(String name, List<Double> ours, List<Double> theirs) {
+    System.out.printf(
+        "%-27s%7.2f%7.2f%8.2f%8.2f%6.2f%n",
+        name,
+        quantile(ours, 0.5),
+        quantile(ours, 0.9),
+        quantile(theirs, 0.5),
+        quantile(theirs, 0.9),
+        quantile(ours, 0.5) / quantile(theirs, 0.5));
   }
 
   private static double quantile(List<Double> values, double fraction) {
