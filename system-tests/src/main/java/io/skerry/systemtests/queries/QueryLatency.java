@@ -34,6 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class QueryLatency implements Callable<Integer> {
   private static final int SAMPLES_MIN = 3;
   private static final int EXPORTS = 9;
+  private static final int WARM_UP_CLIENTS = 5;
 
   @Option(names = "--devices", description = "Devices, each with ten series.")
   private int devices = 200_000;
@@ -83,7 +84,18 @@ public final class QueryLatency implements Callable<Integer> {
                 return 0;
               });
       day.writeTo(cluster.url());
-      Question.warmUp(day, cluster.url());
+      List<Future<?>> warming = new ArrayList<>();
+      for (int client = 0; client < WARM_UP_CLIENTS; client++) {
+        warming.add(
+            Background.call(
+                () -> {
+                  Question.warmUp(day, cluster.url());
+                  return 0;
+                }));
+      }
+      for (Future<?> client : warming) {
+        client.get();
+      }
       loadingPeer.get();
       get(peer, "/internal/force_flush");
       awaitMerges(peer);
