@@ -30,6 +30,20 @@ A replica that is behind the leader's 32 MiB in memory takes a snapshot, which s
 | | Building the index on first read | With a move a second, every segment is read |
 | What is checksummed? | The frame alone | Checking one row would read a frame of hundreds. The slot's own checksum costs a second pass over hot bytes |
 
+## Catching up: three tries
+
+1. Fetch every missing entry, a file for each region, and only then take the snapshot. It worked at
+   5M points/s on one topic, but the last round took 0.45 to 0.5 s and the leader's tail lasted 0.6 s.
+2. Let regions share files and syncs. The last round fell to 0.25 s at 8M points/s. Then the pinned
+   log scenario wrote about 300 MB/s, a follower fell behind once, and it jumped from snapshot to
+   snapshot for as long as the load lasted: any fixed round loses to some rate.
+3. Take the snapshot first, follow the log, and fill the gaps behind. One jump for each stall.
+
+I had rejected the third at the start, because dropping the old tail could drop the last sound copy
+of a committed entry. By then snapshots carried the ends of recent terms, so a follower first applies
+all of its tail, and falls back on the second way if it cannot. A replica with gaps is not in sync,
+and cannot commit the removal of a voter. A recovery still fetches first.
+
 ## Where this departs from the starting design
 
 The design asks that the index not grow in memory with the retained log. Slots do not: they leave memory

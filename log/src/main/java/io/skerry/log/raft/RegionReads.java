@@ -9,6 +9,7 @@ import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.RegionState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 
 /** A leader's replay of single regions, for readers that catch up and readers that tail. */
@@ -74,7 +75,6 @@ final class RegionReads {
   private void answerOrWait(Waiting reader) {
     LogMessage.Read read = reader.read;
     RegionState state = log.state().region(read.region());
-    RegionIndex region = log.region(read.region());
     boolean flushed = read.fromSequence() <= state.checkpoint().sequence();
     boolean news =
         flushed
@@ -83,13 +83,10 @@ final class RegionReads {
             || state.checkpoint().version() != read.knownCheckpointVersion();
     if (!leader.established() || reader.awaitsRepair || (!news && reader.ticksLeft > 0)) {
       waiting.add(reader);
-    } else if (region == null
-        || flushed
-        || read.maxBytes() <= 0
-        || read.fromSequence() >= state.nextSequence()) {
+    } else if (flushed || read.maxBytes() <= 0 || read.fromSequence() >= state.nextSequence()) {
       answer(reader, state, Slice.EMPTY);
     } else {
-      replay(reader, region, state);
+      replay(reader, Objects.requireNonNull(log.region(read.region())), state);
     }
   }
 

@@ -31,7 +31,7 @@ final class FloorFiles {
 
   /** The most that the floors of these topics can take. */
   static int bytesFor(Collection<TopicLog> topics) {
-    return 64 + topics.stream().mapToInt(log -> 32 + 10 * log.regions().size()).sum();
+    return 64 + topics.stream().mapToInt(log -> 32 + 10 * log.regionCount()).sum();
   }
 
   List<Floors> load() throws IOException {

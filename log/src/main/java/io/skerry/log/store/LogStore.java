@@ -156,6 +156,7 @@ public final class LogStore {
   public void tick() {
     if (ticks++ % TICKS_PER_SPACE_CHECK == 0 && !checkingSpace) {
       checkSpace();
+      topics.values().forEach(TopicLog::sortOutIndex);
       if (catalog.imageOutdated(settings.segmentBytes())) {
         roll(false);
       }

@@ -13,11 +13,24 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Indexes a topic's records by region as they are applied. */
+/**
+ * Indexes a topic's records by region. They are noted in one array as they are applied, and sorted
+ * out to their regions in bulk when someone looks, since reaching a region's slots for each record
+ * costs four cache misses.
+ */
 final class TopicIndex implements TopicState.Effects {
+  private static final int MAX_NOTES = 1 << 14;
+
   private final TopicRegions regions;
   private final RegionIndex[] byPlace;
-  private final Slots slots = new Slots();
+  private final Slots checksums = new Slots();
+
+  /** For each record not yet sorted out, all of which lie in {@link #segment}: its slot. */
+  private final ByteWriter notedSlots = new ByteWriter();
+
+  private int[] notedPlaces = new int[16];
+  private long[] notedSequences = new long[16];
+  private int notes;
 
   /** The extents whose slots no index file has been given yet. */
   private List<Extent> unwritten = new ArrayList<>();
@@ -32,10 +45,12 @@ final class TopicIndex implements TopicState.Effects {
   }
 
   List<RegionIndex> all() {
+    sortOut();
     return Arrays.asList(byPlace);
   }
 
   @Nullable RegionIndex of(int region) {
+    sortOut();
     int place = regions.placeOf(region);
     return place < 0 ? null : byPlace[place];
   }
@@ -49,30 +64,58 @@ final class TopicIndex implements TopicState.Effects {
   /** Says where the records that are applied next lie. */
   void locate(Tail.Item item) {
     if (item.entry().command() instanceof Command.Records(Slice records)) {
-      segment = item.segment();
+      if (item.segment() != segment) {
+        sortOut();
+        segment = item.segment();
+      }
       arrayToSegment = item.end() - records.end();
     }
   }
 
   @Override
   public void onStored(int place, AppendRecords record) {
-    RegionIndex region = byPlace[place];
-    long sequence = record.sequence();
-    if (sequence <= region.floor()) {
-      return;
+    if (notes == MAX_NOTES) {
+      sortOut();
+    } else if (notes == notedPlaces.length) {
+      notedPlaces = Arrays.copyOf(notedPlaces, 2 * notes);
+      notedSequences = Arrays.copyOf(notedSequences, 2 * notes);
     }
+    notedPlaces[notes] = place;
+    notedSequences[notes++] = record.sequence();
+    int offset = record.entryOffset();
+    checksums.add(
+        notedSlots,
+        offset + arrayToSegment,
+        record.sequence(),
+        record.array(),
+        offset,
+        record.entryLength());
+  }
+
+  void sortOut() {
+    for (int note = 0; note < notes; note++) {
+      RegionIndex region = byPlace[notedPlaces[note]];
+      long sequence = notedSequences[note];
+      if (sequence > region.floor()) {
+        Extent extent = extentFor(region, sequence);
+        Objects.requireNonNull(extent.slots)
+            .write(notedSlots.array(), note * Slots.BYTES, Slots.BYTES);
+        extent.count++;
+        extent.bytes += Slots.length(notedSlots.array(), note);
+      }
+    }
+    notes = 0;
+    notedSlots.reset();
+  }
+
+  private Extent extentFor(RegionIndex region, long sequence) {
     StoredFile file = Objects.requireNonNull(segment);
     Extent extent = region.continuing(file, sequence);
     if (extent == null) {
       extent = region.begin(file, sequence);
       unwritten.add(extent);
     }
-    int offset = record.entryOffset();
-    int length = record.entryLength();
-    ByteWriter into = Objects.requireNonNull(extent.slots);
-    slots.add(into, offset + arrayToSegment, sequence, record.array(), offset, length);
-    extent.count++;
-    extent.bytes += length;
+    return extent;
   }
 
   @Override
@@ -82,6 +125,7 @@ final class TopicIndex implements TopicState.Effects {
 
   /** Closes and returns the live extents that belong in the next index file. */
   List<Extent> takeUnwritten() {
+    sortOut();
     List<Extent> taken = unwritten;
     unwritten = new ArrayList<>();
     taken.forEach(extent -> extent.region.close());

@@ -281,6 +281,15 @@ public final class TopicLog {
         .anyMatch(at -> tail.at(at).segment() == segment);
   }
 
+  int regionCount() {
+    return regions.count();
+  }
+
+  /** Brings the files' extents up to date with what has been applied. */
+  void sortOutIndex() {
+    index.sortOut();
+  }
+
   long since() {
     return since;
   }
