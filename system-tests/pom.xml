@@ -32,4 +32,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Each test starts a cluster. Run one for every eight cores, and at least one. -->
+          <forkCount>0.125C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -15,6 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Finds and runs programs. None that it started outlives this JVM's orderly exit. */
 public final class Programs {
+  /** On this few cores, ten JVMs' optimizing compilers cost a short test more than they save. */
+  private static final int FEW_CORES = 4;
+
   private static final Set<ProcessHandle> OWNED = ConcurrentHashMap.newKeySet();
 
   static {
@@ -59,11 +62,14 @@ public final class Programs {
 
   /** Starts a program, appending all its output to {@code log}. */
   public static Running start(Path log, List<String> command) throws IOException {
-    Process process =
+    ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
-            .start();
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    if (Runtime.getRuntime().availableProcessors() <= FEW_CORES) {
+      builder.environment().putIfAbsent("SKERRY_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
+    }
+    Process process = builder.start();
     own(process.toHandle());
     return new Running(process);
   }
