@@ -23,15 +23,12 @@ final class Pacer {
 
   private static final int VERY_MANY_NODES = 72;
 
-  private static final boolean ALIGN = !Boolean.getBoolean("skerry.trial.unaligned");
-  private static final boolean ADAPT = !Boolean.getBoolean("skerry.trial.fixed");
-
   private final Loop loop;
   private final long basePeriodNanos;
   private final Runnable tick;
   private long periodNanos;
   private long busyUntilNanos;
-  private long lastTickNanos;
+
   private boolean armed;
 
   Pacer(Loop loop, Duration period, Runnable tick) {
@@ -51,19 +48,16 @@ final class Pacer {
       loop.atTurnEnd(this::run);
     } else {
       long wallNanos = TimeUnit.MILLISECONDS.toNanos(loop.wallMillis());
-      long waitNanos =
-          ALIGN
-              ? periodNanos - Math.floorMod(wallNanos, periodNanos)
-              : Math.max(0, lastTickNanos + periodNanos - loop.nowNanos());
+      long waitNanos = periodNanos - Math.floorMod(wallNanos, periodNanos);
       loop.after(Duration.ofNanos(waitNanos), this::run);
     }
   }
 
   void ticked(long nowNanos, long openWrites, int nodesReached) {
     int doublings = nodesReached > VERY_MANY_NODES ? 2 : nodesReached > MANY_NODES ? 1 : 0;
-    periodNanos = basePeriodNanos << (ADAPT ? doublings : 0);
-    lastTickNanos = nowNanos;
-    if (openWrites > 1 || (ADAPT && doublings > 0)) {
+    periodNanos = basePeriodNanos << doublings;
+
+    if (openWrites > 1 || doublings > 0) {
       busyUntilNanos = nowNanos + BUSY_PERIODS * periodNanos;
     }
   }

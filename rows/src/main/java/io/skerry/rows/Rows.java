@@ -7,7 +7,7 @@ import io.skerry.base.bytes.Bytes;
  * can be copied as it is and read later from its offset.
  */
 public final class Rows {
-  /** The first byte of every batch. */
+  /** The first byte of a batch that is not packed. */
   public static final int BATCH_VERSION = 1;
 
   /** The bytes before the key. */

@@ -1,5 +1,6 @@
 /**
- * The bytes that travel unchanged from a gateway through the log into a write buffer.
+ * Rows as a gateway parses them and a write buffer takes them. In between, on the network and in
+ * the log, a batch is {@link io.skerry.rows.BatchPacker packed}.
  *
  * <pre>
  * batch  = version:u8 row*

@@ -73,8 +73,7 @@ public final class GatewayOptions implements RoleOptions {
   }
 
   @Override
-  public Built build(NodeContext plain) {
-    NodeContext context = CellNetwork.wrap(plain);
+  public Built build(NodeContext context) {
     GatewayNode gateway =
         new GatewayNode(
             context, DEFAULTS.withMemoryBytes(buffer.bytes()).withCoalesce(coalesce.duration()));

@@ -120,6 +120,6 @@ public final class StorageOptions implements RoleOptions {
               .withRetention(retention.duration())
               .withLsm(settings.lsm().forRetention(retention.duration()));
     }
-    return new Built(new StorageNode(CellNetwork.wrap(context), settings), List.of());
+    return new Built(new StorageNode(context, settings), List.of());
   }
 }
