@@ -198,7 +198,10 @@ public abstract class ControlLink {
     }
     if (!connected()) {
       release();
-      if (controllers.isEmpty() || beats % (2 * BEATS_PER_STATUS) == 0) {
+      // When a cluster starts, the first controller found may not be the one that becomes active.
+      if (controllers.isEmpty()
+          || beats < BEATS_UNTIL_LOST
+          || beats % (2 * BEATS_PER_STATUS) == 0) {
         search();
       }
     }
