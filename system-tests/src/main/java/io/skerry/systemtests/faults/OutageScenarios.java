@@ -88,7 +88,7 @@ final class OutageScenarios {
 
   /** Takes the object store away, so that nothing can be flushed, and writes until refused. */
   private void fillMemory() throws Exception {
-    Path store = cluster.dataDir().resolve("store");
+    Path store = cluster.dataDir().resolve("store").toRealPath();
     Path away = store.resolveSibling("store-away");
     Bench flood = cluster.bench("--series 50k --shuffled --no-retry --no-flush --duration 1h");
     Files.move(store, away);
