@@ -49,6 +49,15 @@ finish recovering without them, and without the peers nothing could be committed
 
 After that 30,000 seeds passed.
 
+## What the seeds did not find
+
+Ten rules were then removed one at a time, against 2,000 seeds and the scenario tests. Only three
+removals were caught: adopting no log (269 seeds), acknowledging before the sync (111) and not
+recording floors (3). The other seven need a rare order of messages: the vote floor (two ways), old
+acknowledgements, committing an earlier term's entry, the stored position in votes, removal with gaps,
+and the confirmation round. `ReplicaRulesTest` now scripts each against one real replica, and catches
+all seven.
+
 ## The price
 
 One dead replica and one restart stop a topic until the dead one returns, even empty. A log node cannot

@@ -1,0 +1,215 @@
+package io.skerry.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
+import io.skerry.log.raft.PeerMessage;
+import io.skerry.log.raft.StoredMembership;
+import io.skerry.log.state.Command;
+import io.skerry.log.state.Entry;
+import io.skerry.log.state.Membership;
+import io.skerry.log.state.Position;
+import io.skerry.log.store.Room;
+import io.skerry.logclient.LogMessage;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** One real replica between two scripted peers, for the rules that random faults seldom reach. */
+class ReplicaRulesTest {
+  private static final long PEERS_TERM = 5;
+  private static final Duration MOMENT = Duration.ofMillis(30);
+
+  private final SimWorld world = new SimWorld(6, SimWorld.spec(1, 1, 3));
+  private final SimHost host = world.addHost(Role.LOG, "l1");
+  private final Peer second = new Peer("l2");
+  private final Peer third = new Peer("l3");
+  private LogNode node = host.start(context -> new LogNode(context, LogSettings.tiny()));
+
+  /** Answers recoveries as a replica with an empty log, and otherwise says only what it is told. */
+  private final class Peer {
+    final SimHost self;
+    final Network.Channel<PeerMessage.Envelope> channel;
+    final List<PeerMessage> heard = new ArrayList<>();
+
+    /** Whether it acknowledges all that it is sent. */
+    boolean following;
+
+    /** Whether it reports gaps from the moment it is sent a voter's removal. */
+    boolean leapsAtRemoval;
+
+    boolean hasGaps;
+
+    Peer(String id) {
+      self = world.addHost(Role.LOG, id);
+      channel = self.start(context -> context.network().open(PeerMessage.PROTOCOL, this::hear));
+    }
+
+    private void hear(Address from, PeerMessage.Envelope envelope) {
+      heard.add(envelope.body());
+      if (envelope.body() instanceof PeerMessage.Recover(long nonce)) {
+        send(from, new PeerMessage.Standing(nonce, 1, PEERS_TERM, Position.START, true, 0));
+      } else if (following && envelope.body() instanceof PeerMessage.Replicate asked) {
+        hasGaps |=
+            leapsAtRemoval
+                && asked.entries().stream()
+                    .anyMatch(
+                        entry ->
+                            entry.command() instanceof Command.Configure(Membership next)
+                                && next.nominated());
+        send(from, acknowledgement(asked, asked.previous().index() + asked.entries().size()));
+      }
+    }
+
+    private void send(Address to, PeerMessage message) {
+      channel.send(to, new PeerMessage.Envelope(self.id(), "l1", 0, message));
+    }
+
+    void say(PeerMessage message) {
+      self.post(() -> send(host.info().address(), message));
+      world.runFor(MOMENT);
+    }
+
+    <M extends PeerMessage> M next(Class<M> type) {
+      heard.clear();
+      world.await(
+          type.getName(), LogCluster.PATIENCE, () -> heard.stream().anyMatch(type::isInstance));
+      return type.cast(heard.stream().filter(type::isInstance).findFirst().orElseThrow());
+    }
+
+    boolean getsVote(long term, Position last) {
+      heard.clear();
+      say(new PeerMessage.AskVote(1, term, last));
+      return heard.stream()
+          .anyMatch(message -> message instanceof PeerMessage.Vote vote && vote.granted());
+    }
+
+    PeerMessage.Replicate elect() {
+      PeerMessage.AskTrialVote trial = next(PeerMessage.AskTrialVote.class);
+      send(host.info().address(), new PeerMessage.Vote(trial.nonce(), 0, true));
+      PeerMessage.AskVote request = next(PeerMessage.AskVote.class);
+      say(new PeerMessage.Vote(request.nonce(), request.term(), true));
+      return next(PeerMessage.Replicate.class);
+    }
+
+    void acknowledge(PeerMessage.Replicate asked, long index) {
+      say(acknowledgement(asked, index));
+    }
+
+    private PeerMessage acknowledgement(PeerMessage.Replicate asked, long index) {
+      return new PeerMessage.Replicated(
+          asked.term(),
+          asked.session(),
+          asked.round(),
+          1,
+          true,
+          index,
+          index,
+          Room.PLENTY,
+          false,
+          !hasGaps,
+          false);
+    }
+
+    long committedAtLeader() {
+      return next(PeerMessage.Replicate.class).committed();
+    }
+  }
+
+  @Test
+  void aRecoveredReplicaAbstainsInEveryTermThatItsPeersReported() {
+    third.next(PeerMessage.AskTrialVote.class);
+    assertThat(second.getsVote(PEERS_TERM, Position.START)).isFalse();
+    assertThat(second.getsVote(PEERS_TERM + 1, Position.START)).isTrue();
+    assertThat(third.getsVote(PEERS_TERM + 1, Position.START)).isFalse();
+
+    host.losePower();
+    node = host.start(context -> new LogNode(context, LogSettings.tiny()));
+    third.next(PeerMessage.AskTrialVote.class);
+    assertThat(third.getsVote(PEERS_TERM + 1, Position.START)).isFalse();
+  }
+
+  @Test
+  void aLateAcknowledgementFromBeforeAPeersRestartCommitsNothing() {
+    PeerMessage.Replicate before = second.elect();
+    second.say(new PeerMessage.Recover(1));
+    second.acknowledge(before, 1);
+    assertThat(second.committedAtLeader()).isZero();
+    assertThat(node.ready()).isFalse();
+
+    second.acknowledge(second.next(PeerMessage.Replicate.class), 1);
+    assertThat(second.committedAtLeader()).isEqualTo(1);
+  }
+
+  @Test
+  void anEarlierTermsEntryIsCommittedOnlyByOneOfTheLeadersOwn() {
+    third.next(PeerMessage.AskTrialVote.class);
+    List<Entry> earlier = List.of(new Entry(PEERS_TERM, new Command.Begin()));
+    third.say(new PeerMessage.Replicate(PEERS_TERM, 1, 0, Position.START, 0, 0, true, earlier));
+    PeerMessage.Replicate asked = second.elect();
+    second.acknowledge(asked, 1);
+    assertThat(second.committedAtLeader()).isZero();
+    second.acknowledge(asked, 2);
+    assertThat(second.committedAtLeader()).isEqualTo(2);
+  }
+
+  @Test
+  void aReplicaWithGapsDoesNotCommitAVotersRemoval() {
+    Peer learner = new Peer("l4");
+    learner.following = true;
+    second.following = true;
+    second.leapsAtRemoval = true;
+    second.elect();
+    List<NodeInfo> wanted = List.of(host.info(), second.self.info(), learner.self.info());
+    host.post(() -> node.reconfigure(0, wanted));
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(second.hasGaps).isTrue();
+    assertThat(node.topics().getFirst().voters()).containsExactly("l1", "l2", "l3");
+
+    second.hasGaps = false;
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(node.topics().getFirst().voters()).containsExactly("l1", "l2", "l4");
+  }
+
+  @Test
+  void anEpochIsConfirmedOnlyByARoundThatBeganAfterTheQuestion() {
+    PeerMessage.Replicate before = second.elect();
+    second.acknowledge(before, 1);
+    List<LogMessage> answers = new ArrayList<>();
+    Network.Channel<LogMessage> client =
+        world
+            .addHost(Role.STORAGE, "s1")
+            .start(
+                context ->
+                    context
+                        .network()
+                        .open(LogMessage.PROTOCOL, (_, answer) -> answers.add(answer)));
+    client.send(host.info().address(), new LogMessage.Confirm(0, 1, new int[] {0}));
+    world.runFor(MOMENT);
+    second.acknowledge(before, 1);
+    assertThat(answers).isEmpty();
+
+    second.acknowledge(second.next(PeerMessage.Replicate.class), 1);
+    assertThat(answers).singleElement().isInstanceOf(LogMessage.Confirmed.class);
+  }
+
+  @Test
+  void anEmptyLearnerElectsNobodyFromBeforeTheStoredMembership() throws IOException {
+    host.kill();
+    Position committed = new Position(PEERS_TERM, 9);
+    Membership members = new Membership(7, List.of("l3", "l4", "l5"), Optional.of("l1"), false);
+    new StoredMembership(members, PEERS_TERM, committed, 0, List.of()).store(world.store(), 0);
+    node = host.start(context -> new LogNode(context, LogSettings.tiny()));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(second.getsVote(PEERS_TERM + 1, new Position(PEERS_TERM, 8))).isFalse();
+    assertThat(third.getsVote(PEERS_TERM + 1, committed)).isTrue();
+  }
+}
