@@ -62,6 +62,13 @@ We expected the cost to follow the bytes. It mostly follows the calls. The best 
 percent of the cluster's CPU, and would need aligned writes and a way to tell a recycled file's old
 records from new ones in recovery. Syncing less often gives more, for less risk.
 
+## Request bodies under a flood
+
+Slow bodies were first shed only by age, through tasks posted to their loops. With the tests pinned
+to two busy cores, 2,000 trickling clients still cost prompt senders nine 503s. Our reading is that
+after a stall one turn read enough to fill the budget before any of those tasks ran. Now a body that
+finds no room also evicts, on the spot, bodies on its own thread that have more still to come.
+
 ## What is left
 
 With one line a request, half of the gateway's CPU is the kernel sending the answers, and our HTTP

@@ -91,6 +91,11 @@ public abstract class NodeCommand implements Callable<Integer> {
     checkId(id);
     roleOptions().validate();
     if (printJvmOptions) {
+      // Touching fresh heap pages stalls collections, and so writes. A local cluster's nodes share
+      // one machine's memory, so only a node that is started alone takes its heap up front.
+      if (!common.jvm.small) {
+        System.out.println("-XX:+AlwaysPreTouch");
+      }
       common.jvm.forNode(roleOptions()).forEach(System.out::println);
       return 0;
     }

@@ -29,12 +29,23 @@ final class BodyBudget {
     if (used > limits.bodyBudgetBytes() / 4 * 3) {
       shedSlowBodies(used > limits.bodyBudgetBytes() / 8 * 7 ? URGENCY : 1);
     }
-    if (used > limits.bodyBudgetBytes()) {
+    if (used > limits.bodyBudgetBytes() && !makeRoomFor(holder)) {
       usedBytes.addAndGet(-bytes);
       return false;
     }
     holders.add(holder);
     return true;
+  }
+
+  /** A burst can fill the budget within one turn of a loop, before any shedding has run. */
+  private boolean makeRoomFor(BodyBuffer asker) {
+    for (BodyBuffer holder : holders) {
+      holder.yieldTo(asker);
+      if (usedBytes.get() <= limits.bodyBudgetBytes()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void release(BodyBuffer holder, int bytes) {

@@ -2,6 +2,7 @@ package io.skerry.runtime.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ final class BodyBuffer {
 
   private final BodyBudget budget;
   private final int limitBytes;
+  private final EventLoop loop;
   private final Runnable shed;
   private final long startedNanos = System.nanoTime();
   private @Nullable ByteBuf bytes;
@@ -22,9 +24,10 @@ final class BodyBuffer {
    * Starts empty.
    *
    * @param limitBytes the announced length, or else the route's limit
-   * @param shed refuses the request; called from any thread
+   * @param shed refuses the request and releases this body; run on the connection's loop
    */
-  BodyBuffer(BodyBudget budget, int limitBytes, Runnable shed) {
+  BodyBuffer(BodyBudget budget, int limitBytes, EventLoop loop, Runnable shed) {
+    this.loop = loop;
     this.budget = budget;
     this.limitBytes = limitBytes;
     this.shed = shed;
@@ -65,8 +68,22 @@ final class BodyBuffer {
 
   void shedIfStartedBefore(long nanos) {
     if (startedNanos - nanos < 0) {
+      loop.execute(shed);
+    }
+  }
+
+  /**
+   * Gives up its memory at once, if it is on the caller's thread and further from its end than the
+   * other. The body nearest its end never yields, so some request always completes.
+   */
+  void yieldTo(BodyBuffer other) {
+    if (loop.inEventLoop() && missingBytes() > other.missingBytes()) {
       shed.run();
     }
+  }
+
+  private int missingBytes() {
+    return limitBytes - (bytes == null ? 0 : bytes.readableBytes());
   }
 
   void release() {

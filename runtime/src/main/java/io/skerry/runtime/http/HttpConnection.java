@@ -196,7 +196,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         new BodyBuffer(
             server.bodyBudget(),
             announced < 0 ? route.maxBodyBytes() : (int) announced,
-            () -> channel.eventLoop().execute(() -> shed(current)));
+            channel.eventLoop(),
+            () -> shed(current));
     if (waitsForLeave) {
       var _ =
           channel.writeAndFlush(

@@ -193,6 +193,25 @@ class HttpServerTest {
   }
 
   @Test
+  void aFullBudgetMakesRoomForABodyThatIsNearerItsEnd() throws Exception {
+    Duration never = Duration.ofHours(1);
+    HttpLimits limits = new HttpLimits(100, 100_000, never, never, never);
+    var options =
+        new HttpServer.Options(HttpServer.Options.local().address(), 1, limits, Tokens.NONE, null);
+    try (HttpServer full =
+            new HttpServer(
+                options, List.of(Route.post("/echo", Access.WRITE, HttpServerTest::echo)));
+        Socket slow = send(full, post("/echo", 100_000) + CLOSE + "x".repeat(90_000))) {
+      while (full.bodyBytes() < 100_000) {
+        Thread.sleep(1);
+      }
+      assertThat(ask(full, post("/echo", 2000) + CLOSE + "y".repeat(2000)))
+          .startsWith("HTTP/1.1 200");
+      assertThat(new String(slow.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 503");
+    }
+  }
+
+  @Test
   void onlyOurOwnPagesMayPostChanges() throws IOException {
     assertThat(ask(server, post("/echo", 0) + "Sec-Fetch-Site: cross-site\r\n" + CLOSE))
         .startsWith("HTTP/1.1 403");
