@@ -1,0 +1,43 @@
+# Compaction merges only neighbours
+
+## The problem
+
+An old value is in file A and its correction in B. If A is merged with a later C and the result takes
+C's place, the old value wins. Time-window compaction invites this, because it picks files by time and
+not by age. Late data makes it worse: nearly every flush holds a few points that are hours old, and one
+meter with a wrong clock puts a point from years ahead in each.
+
+## Options
+
+None but the last was built.
+
+| Option | Why not |
+| --- | --- |
+| A version for each point or chunk | Bytes for each series, where they hurt most, for a rare event |
+| Split each flush by window, and merge within windows | A back-fill or a bad clock makes thousands of files from one flush. Capping that needs files that span windows, and then the ordering problem is back |
+| **Merge only files that are adjacent in the manifest** | Chosen. Order is kept by construction, and the code refuses anything else |
+
+A file belongs to the window of its median time. Two things keep stragglers from spoiling that. The
+manifest holds up to three time spans a file, so a far-off point does not make every query open it. And
+a file whose bulk has expired while stragglers would keep it for long is rewritten without the bulk.
+
+The cost is that late points stay in the file that they arrived in, so a read of yesterday may open some
+of today's files.
+
+## Like sizes are measured in points
+
+Merging eight files of the same keys gives far less than eight times the bytes. By bytes, the result would
+look like its next inputs and be rewritten again at once.
+
+## The limit is heap, not bytes
+
+The first limit was 64 MiB of input. Working through the memory bound showed the hole: a key takes about
+10 bytes in a file and about 300 in a merge, so the files of a flood of new series could need 1.5 GB. It
+was found by arithmetic, not by a crash. Each file now records an estimate of its share (`0893aa4`).
+
+The estimate adds up over inputs although they usually hold the same keys, so regions with very many keys
+merge two or three files at a time, or none.
+
+Matching the inputs' keys through a hash table was a third of compaction in one profile of a real cluster.
+Merging the sorted key lists instead changed compaction by +3%, −2% and −7% in three paired runs of
+`bench/buffers-and-files`, so it was dropped, uncommitted.
