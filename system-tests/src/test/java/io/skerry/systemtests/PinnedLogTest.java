@@ -68,6 +68,7 @@ class PinnedLogTest {
           writer.bytesOf(STUCK),
           retained,
           peak.get());
+      assertThat(total(cluster, "skerry_log_written_bytes") / 3).isGreaterThan(20.0 * budget);
       assertThat(Math.max(retained, largestLogDirectory(cluster)))
           .isLessThan(2 * budget + writer.bytesOf(STUCK));
 
@@ -105,6 +106,9 @@ class PinnedLogTest {
               return true;
             });
         cluster.awaitHealthy();
+        Await.until(
+            "the log holds the filler",
+            () -> topic(cluster).path("retained_bytes").asLong() >= filler);
         for (; firstProbe < from + probes; firstProbe++) {
           catchUp(cluster, firstProbe, writer.bytesOf(firstProbe));
         }

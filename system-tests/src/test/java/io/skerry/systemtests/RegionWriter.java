@@ -8,6 +8,7 @@ import io.skerry.systemtests.harness.LocalCluster;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,7 +22,10 @@ final class RegionWriter {
   /** A row takes a little more than this in the log. */
   static final int ROW_BYTES = 1000;
 
-  private static final String PADDING = "x".repeat(ROW_BYTES);
+  /** Rows take these in turn, since what repeats the row before is left out of the log. */
+  private static final List<String> PADDINGS =
+      List.of("x".repeat(ROW_BYTES), "y".repeat(ROW_BYTES));
+
   private static final long START_MILLIS = 1_700_000_000_000L;
 
   private final LocalCluster cluster;
@@ -46,7 +50,11 @@ final class RegionWriter {
     for (int region = firstRegion; region < endRegion; region++) {
       long first = rows.getAndAdd(region, rowsEach);
       for (long row = first; row < first + rowsEach; row++) {
-        lines.append("load,pad=").append(PADDING).append(",shard=").append(shards.get(region));
+        lines
+            .append("load,pad=")
+            .append(PADDINGS.get((int) (row % 2)))
+            .append(",shard=")
+            .append(shards.get(region));
         lines.append(" n=").append(row).append("i ").append(START_MILLIS + row).append("000000\n");
       }
     }
@@ -66,17 +74,21 @@ final class RegionWriter {
   /** Checks that every row that {@link #next} has given out reads back once, and no other. */
   void checkAll() throws IOException {
     for (int region = 0; region < shards.size(); region++) {
-      long count = 0;
+      BitSet seen = new BitSet();
       try (ExportReader export = cluster.export("{shard=\"" + shards.get(region) + "\"}")) {
         while (export.next()) {
-          for (int i = 0; i < export.size(); i++, count++) {
-            if (export.timestamp(i) != START_MILLIS + count || export.value(i) != (double) count) {
-              throw new AssertionError("row " + count + " of region " + region + " is wrong");
+          for (int i = 0; i < export.size(); i++) {
+            int row = Math.toIntExact(export.timestamp(i) - START_MILLIS);
+            if (seen.get(row) || row >= rows.get(region) || export.value(i) != (double) row) {
+              throw new AssertionError("row " + row + " of region " + region + " is wrong");
             }
+            seen.set(row);
           }
         }
       }
-      assertThat(count).as("rows of region " + region).isEqualTo(rows.get(region));
+      assertThat((long) seen.cardinality())
+          .as("rows of region " + region)
+          .isEqualTo(rows.get(region));
     }
   }
 }
