@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes frozen buffers to files, a few at a time. Regions share the bandwidth by start-time fair
- * queuing, and none takes more than half of the slots, so a hot one delays the others little.
+ * queuing, and none takes a second slot while others wait, so a hot one delays the others little.
  */
 final class Flusher {
   private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
@@ -74,7 +74,7 @@ final class Flusher {
     for (Checkpointer region : queue) {
       Turn turn = region.turn();
       if (!turn.resting
-          && turn.running.size() < SLOTS_PER_REGION
+          && turn.running.size() < (queue.size() > 1 ? 1 : SLOTS_PER_REGION)
           && (best == null || startOf(turn) < startOf(best.turn()))) {
         best = region;
       }

@@ -146,10 +146,8 @@ final class Governor {
     long closeAbove = Long.MAX_VALUE;
     if (memory.bufferBytes() > memory.slowLevel()) {
       long[] sizes = led.stream().mapToLong(region -> region.data().bytes()).toArray();
-      long typical = typicalBytes(sizes);
-      long held = Math.min(followerBytes, memory.followerAskLevel());
-      slowAbove = Math.max(typical, FairShares.level(sizes, memory.slowLevel() - held));
-      closeAbove = Math.max(typical, FairShares.level(sizes, memory.closeLevel() - held));
+      slowAbove = shareAt(memory.slowLevel(), sizes);
+      closeAbove = shareAt(memory.closeLevel(), sizes);
     }
     List<Room.Limit> limits = new ArrayList<>();
     long now = services.loop().nowNanos();
@@ -170,6 +168,17 @@ final class Governor {
       }
     }
     return limits;
+  }
+
+  /**
+   * The most that a region may hold if all are to fit under a level. Regions smaller than a chunk
+   * are held to a higher level, or a lag in flushing would limit them along with a hot one.
+   */
+  private long shareAt(long level, long[] sizes) {
+    long capacity = level - Math.min(followerBytes, memory.followerAskLevel());
+    long ofLarge = Math.max(memory.chunkBytes(), FairShares.level(sizes, capacity));
+    long ofSmall = FairShares.level(sizes, capacity + memory.smallRegionGraceBytes());
+    return Math.max(typicalBytes(sizes), Math.min(ofLarge, ofSmall));
   }
 
   /** The size up to which a region is like the others, so that only the node's credit limits it. */

@@ -89,6 +89,11 @@ final class MemoryBudget {
     return limit * 7 / 10;
   }
 
+  /** How much later than the large regions the small ones are slowed and closed. */
+  long smallRegionGraceBytes() {
+    return limit / 5;
+  }
+
   long creditLevel() {
     return limit * 9 / 10;
   }

@@ -106,6 +106,26 @@ class MemoryTest {
   }
 
   @Test
+  void aLagInFlushingDoesNotLimitTheLargerColdRegionsAlongWithAHotOne() {
+    Rig rig = new Rig(8, 40, SETTINGS);
+    rig.world.store().failPuts(_ -> true);
+    rig.write(0, 14, 10_000);
+    while (rig.node("s1").regions().get(1).data().bytes() < BUDGET / 10) {
+      rig.write(1, 1, 1_000);
+    }
+    for (int i = 0; rig.memory("s1").used() < BUDGET * 3 / 4; i++) {
+      rig.write(2 + i % 38, 1, 1_000);
+    }
+    assertThat(rig.node("s1").regions().get(1).data().bytes()).isLessThan(BUDGET / 8);
+    rig.runMillis(200);
+    List<Boolean> admitted = new ArrayList<>();
+    rig.host("g1").post(() -> admitted.add(rig.sender.offer(0, 9_000)));
+    rig.host("g1").post(() -> admitted.add(rig.sender.offer(1, 9_000)));
+    rig.stopWriting();
+    assertThat(admitted).containsExactly(false, true);
+  }
+
+  @Test
   void slowReadersNeverStallWritersAndTheOldestAreEnded() {
     Rig rig = new Rig(4, 1, SETTINGS);
     int[] refused = {0};

@@ -158,6 +158,7 @@ class HotRegionTest {
     System.out.printf(
         "%-15s %,.0f points/s for %.0f s, %s, %s%n",
         what, report.pointsPerSecond(), report.seconds(), report.statuses(), report.waits().text());
+    report.firstErrors().values().forEach(System.out::println);
     return report;
   }
 }

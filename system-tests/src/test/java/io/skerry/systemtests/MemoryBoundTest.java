@@ -26,7 +26,8 @@ class MemoryBoundTest {
   private static final long OUTSIDE_HEAP_MIB = 768;
   private static final String CLUSTER =
       Scale.pick("--small --regions 8", "--regions 80")
-          + " --storage 1 --controllers 1 --topic-budget 3GiB --write-buffer "
+          + " --storage 1 --controllers 1 --partition-by grid,zone --topic-budget 3GiB"
+          + " --write-buffer "
           + BUFFER_MIB
           + "MiB";
   private static final Duration OUTAGE = Duration.ofSeconds(Scale.pick(6, 600));
