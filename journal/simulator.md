@@ -1,0 +1,50 @@
+# The simulator, and how we know that it can fail
+
+## The problem
+
+Last-write-wins forgives almost everything: a write applied twice looks like a write applied once. And
+the faults that matter sit between two steps of a protocol that are a fraction of a millisecond apart,
+where a test on real processes cannot aim.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| What is checked? | A general linearizability search; rules over unique values | Rules. Each batch has one point of its own, which shows whether it is present, and overwrites contested points with its id. Every rule is then a loop over one region's reads, so all reads are checked |
+| How are steps aimed at? | Hooks in production code; a list of message types; rarity | Rarity. A message triggers a fault with a chance that falls with how often its type has been seen. It needs no hook, and covers a new message type without being told |
+| All faults in every run? | Yes; a random subset | A subset. With everything on, the cluster is mostly down and little is written |
+| Blocking calls | An asynchronous disk and store; blocking calls inside jobs | Blocking, which keeps production code plain. The price: a job runs whole, so races between a job and its loop are not simulated. A power loss can still strike between two calls of a job |
+
+## What it found
+
+The first 4,000 seeds had 50 failures, of five kinds.
+
+| Seeds | Finding | Fix |
+| --- | --- | --- |
+| 6 | A follower showed a write, and a later leader read lacked it: the log had committed it, but the leader had not heard. No promise covers an unacknowledged write, so the checker was stricter than the promises | We fixed the system all the same. A confirmation now carries the next sequence, and the read waits for it. Over TCP the commit's notice comes first, so it should not wait in practice |
+| 3 | After an empty disk, two replicas copied from the third for ever. A restarted replica had forgotten that it had trimmed entries under a checkpoint still in its tail | Trim floors are durable before any file is deleted |
+| 2 | With no traffic, a flushed topic stayed over twice its budget | A segment that only an old image held is freed |
+| 23 | With no fault at all, a write waited a second. One burst made the log signal pressure, and clients believed it for a second | The notice lapses after half a second |
+| 16 | A node sent to the empty address of the owner of a region never claimed | It no longer does |
+
+A later run of 5,000 had 108 failures, all in the scenarios that limit pauses. Those we traced were
+the log's pressure signal again; they went once it signalled only a backlog that lasts. Our first reading
+was that the test's tiny tail was to blame, and that the scenario should get a larger one. Leaving
+the test alone was right: the signal really was too eager.
+
+## Planted bugs
+
+`sim/bugs/` has 18. The first attempt, at 300 seeds each, showed where the simulator was blind.
+
+| Bug | First attempt | After |
+| --- | --- | --- |
+| A log leader confirms without a quorum | Missed | 8 of 500 |
+| A region's leader ignores the confirmation | 1 of 300 | 14 of 1,000 |
+| Marks are not in the manifest | 1 of 300 | 32 of 1,000 |
+| No resend mark | 1 of 300 | 5 of 1,000 |
+
+Random splits almost never leave a stale log leader, a stale region leader and a gateway together, and
+a cut-off log leader resigns before a failover is done. So we added a fault in which the three sleep
+through the split, and one that loses only acknowledgements. We guessed that this would catch the first
+bug, and it was still missed in 1,000 seeds. It took reads at the moment of waking, and a check of each
+confirmation on the wire.
