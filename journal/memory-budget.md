@@ -1,0 +1,60 @@
+# One memory budget, and a hot region that suffers alone
+
+## Problem
+
+A refusal must be decided in the gateway before any part is sent, so a storage node has to say ahead
+of time what it will take, over a network that loses messages. And one region that outruns its flushes
+must not close the node to the rest.
+
+## Credit is a window, repeated in every reply
+
+Counting grants and their use would need both ends to agree after every loss and restart. Instead each
+reply carries the node's whole room: how many unacknowledged bytes the gateway may have, and which
+regions are limited. A lost reply costs nothing. A stale window can overshoot, which is harmless
+because the log is the reserve ([writes-before-replay](writes-before-replay.md)).
+
+That reserve had a hole at first. Writes that are logged but not applied take no memory, so a node that
+could not replay went on granting credit, and its regions stayed unreadable for longer and longer.
+They now count against the credit.
+
+## Slowed means small batches only
+
+A slowed region takes at most 8 KiB from a request. That refuses the heaviest senders first and lets
+shuffled requests pass, with no rate to keep in the gateway. When it opens again it is paced for 5 s,
+since 5,000 stalled requests arriving at once would queue ahead of the neighbours' writes. The pacing
+was reasoned, not measured by itself.
+
+## What the full-size runs showed
+
+One node, 80 regions, a 2 GiB buffer, 3M points/s to cold regions and 1.3M to the hot one, on a busy
+machine. The scaled-down scenario and the seeded tests passed throughout.
+
+| Run | Store | Result |
+| --- | --- | --- |
+| 1 | 3 MiB/s | No cold refusal, but the hot region averaged its whole rate: the throttle hardly bit. Lowered to 2 MiB/s, and compactions made to yield to flushes |
+| 2 | 2 MiB/s | **75 cold requests refused**, cold p90 3.6 s |
+| 3 | 2 MiB/s | No cold refusal; cold p99 126 ms, against 191 ms when calm |
+
+In run 2 no region was closed when sampled, and small mixed requests all passed, which points to a cold
+region being slowed. The cold regions alone need about four fifths of the store's bandwidth. While a
+256 MB buffer of the hot region uploads they fall behind, and with flushing from 50% and slowing from
+60% that was enough to bring the max-min level down to the larger cold regions. The wrong guess was
+that "four times the mean of the others" sets hot apart from cold: cold regions are uneven too, and
+half of them were empty.
+
+Now a region under an eighth of the budget is slowed only at 80%, and no region takes a second flush
+slot while another waits. The price shows in run 3: the cold regions hold more, so the hot one reaches
+the closing level, and mixed requests were refused (192 of 5,061) where in run 2 none was. Closing
+later would spare them, at the cost of the cold regions' margin. That was not tried.
+
+## Slow readers
+
+Counting the buffers that readers keep alive against the budget lets a slow export stall writers. Not
+counting them leaves memory unbounded. So they have an allowance of their own, one more budget, which
+no single reader can pass; beyond it the oldest reads are ended.
+
+## The flood of new series
+
+The first run took 100M series within the bound, and then could not be checked: its exports ran at two
+a second, and there were 50,000. It passed after the files' index was paged, but the scenario was also
+changed to partition by zone so that an export reads one region, so it does not show which helped.
