@@ -17,10 +17,5 @@
       <groupId>io.skerry</groupId>
       <artifactId>skerry-base</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.skerry</groupId>
-      <artifactId>skerry-testkit</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -32,8 +32,6 @@ public final class SimDisk {
   private final List<TreeMap<String, SimFile>> directories = new ArrayList<>();
 
   private long capacityBytes = 1L << 40;
-  private long bytesRead;
-  private long syncs;
 
   SimDisk(RandomGenerator random) {
     this.random = random;
@@ -50,14 +48,6 @@ public final class SimDisk {
       used += file.size();
     }
     return used;
-  }
-
-  public long bytesRead() {
-    return bytesRead;
-  }
-
-  public long syncs() {
-    return syncs;
   }
 
   public List<String> fileNames() {
@@ -205,7 +195,6 @@ public final class SimDisk {
       if (position + length > file.size()) {
         throw new EOFException();
       }
-      bytesRead += length;
       System.arraycopy(file.content(), (int) position, into, offset, length);
     }
 
@@ -231,7 +220,6 @@ public final class SimDisk {
     @Override
     public void sync() throws IOException {
       enter();
-      syncs++;
       file.sync();
     }
 

@@ -47,7 +47,6 @@ public final class SimNetwork {
   private final List<Filter> filters = new ArrayList<>();
   private Faults faults = Faults.NONE;
   private long messages;
-  private long bytes;
 
   SimNetwork(SimWorld world) {
     this.world = world;
@@ -87,10 +86,6 @@ public final class SimNetwork {
 
   public long messagesSent() {
     return messages;
-  }
-
-  public long bytesSent() {
-    return bytes;
   }
 
   Network attach(SimProcess process) {
@@ -158,7 +153,6 @@ public final class SimNetwork {
         return;
       }
       messages++;
-      bytes += packet.content.length;
       for (int i = 0; i < filters.size(); i++) {
         if (!filters.get(i).allow(id, to.host(), message)) {
           return;

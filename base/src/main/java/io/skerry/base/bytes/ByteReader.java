@@ -57,10 +57,6 @@ public final class ByteReader {
     return array[skip(1)] & 0xFF;
   }
 
-  public int readInt() {
-    return Bytes.getInt(array, skip(Integer.BYTES));
-  }
-
   public long readLong() {
     return Bytes.getLong(array, skip(Long.BYTES));
   }
