@@ -19,7 +19,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Locale;
@@ -66,7 +65,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final HttpServer server;
   private final SocketChannel channel;
-  private final InetSocketAddress client;
   private final ArrayDeque<HttpObject> pipelined = new ArrayDeque<>(0);
   private @Nullable Call call;
   private @Nullable Future<?> deadlineCheck;
@@ -76,11 +74,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   HttpConnection(HttpServer server, SocketChannel channel) {
     this.server = server;
     this.channel = channel;
-    this.client = channel.remoteAddress();
-  }
-
-  InetSocketAddress client() {
-    return client;
   }
 
   @Override
@@ -121,7 +114,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOG.debug("closing the connection from {}", client, cause);
+    LOG.debug("closing the connection from {}", channel.remoteAddress(), cause);
     close();
   }
 

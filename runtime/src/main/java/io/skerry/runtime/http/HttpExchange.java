@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,11 +85,6 @@ public final class HttpExchange {
   /** The first value of a request header, whatever the case of its name. */
   public @Nullable String header(String name) {
     return request.headers().get(name);
-  }
-
-  /** The client's end of the connection. */
-  public InetSocketAddress client() {
-    return connection.client();
   }
 
   /** The body as sent, still compressed if it was. */
