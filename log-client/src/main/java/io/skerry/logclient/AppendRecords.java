@@ -7,7 +7,6 @@ import io.skerry.base.bytes.Slice;
 /** A cursor over packed appends: region, epoch, sequence and length as varints, then the entry. */
 public final class AppendRecords {
   private final ByteReader in = new ByteReader(Slice.EMPTY);
-  private int recordOffset;
   private int region;
   private long epoch;
   private long sequence;
@@ -28,7 +27,6 @@ public final class AppendRecords {
     if (!in.hasRemaining()) {
       return false;
     }
-    recordOffset = in.position();
     region = in.readVarInt();
     epoch = in.readVarLong();
     sequence = in.readVarLong();
@@ -51,14 +49,6 @@ public final class AppendRecords {
   /** The array that the offsets point into. */
   public byte[] array() {
     return in.array();
-  }
-
-  public int recordOffset() {
-    return recordOffset;
-  }
-
-  public int recordLength() {
-    return in.position() - recordOffset;
   }
 
   public int entryOffset() {
