@@ -49,5 +49,5 @@ closes a string only if a value may end there, so one unclosed string costs one 
 
 ## Checks
 
-Jazzer ran each of three targets for two minutes (1.1M, 1.9M and 4.2M inputs) and found nothing. That was
-before the last two steps in the table. Each input goes to a new parser and to one that has seen all earlier inputs, and they must agree.
+Jazzer ran each of three targets for two minutes (1.1M, 1.9M and 4.2M inputs) and found nothing, and did so
+again after the last step in the table (1.0M, 1.3M and 1.4M). Each input goes to a new parser and to one that has seen all earlier inputs, and they must agree.

@@ -1,4 +1,4 @@
-# One row format from the parser to the write buffer
+# One row format for the parser and the write buffer
 
 ## The problem
 
@@ -23,9 +23,25 @@ ten-field row was about 2 µs over all of them, so no hop could afford to decode
 
 On the benchmark's data a 250-byte line becomes a 100-byte row.
 
-## What was left undone
+## Packing, which halved the bytes and saved no CPU
 
-Over half of those 100 bytes are the key, and about half of the key is label names. For a lone remote write
-sample the row is 72 bytes. Moving names into the schema would cut network and log bytes by about a
-third. From profiles, we estimated the saving at 7% of the cluster's CPU once the storage node has paid to rebuild each
-key, and did not build it. It is the first thing to try where bandwidth, not CPU, is short.
+Over half of those 100 bytes are the key, and most of a key repeats the row before. Adding up the copies, checksums
+and socket calls in a profile put about 790 ns of a row's 2,250 on its bytes. So `1112489` codes each label text and
+timestamp against the previous row, from the gateway's frame to the moment a storage node applies it. That gives up
+"no re-encoding" for an expected gain of 11%. In a loop of its own, packing took 69 ns a row and unpacking 40.
+
+The commit before and this one then ran side by side, three times, on a machine with a load of about 70 on 32 cores
+(3M series, shuffled, 15 s after 20 s of warm-up, every point checked). Thousands of points per CPU-second:
+
+| Load | Plain | Packed | Bytes a row |
+| --- | --- | --- | --- |
+| Line protocol, 5M points/s | 2,315; 2,031; 1,923 | 2,329; 2,060; 1,907 | 102 to 59 |
+| Remote write, 1M samples/s | 365; 320; 335 | 360; 306; 334 | 74 to 30 |
+
+The guess was wrong. Log nodes used 3 to 20% less CPU, and gateways and storage nodes spent all of it, or for remote
+write a little more. The p99 wait was no better, and in the line protocol runs worse (150, 57 and 118 ms against 67,
+51 and 82), on a machine too busy to say why. It was not measured on a quiet machine or at full speed.
+
+It stays for the bytes alone: three disks and every link carry 43 to 60% less, and a topic's budget holds about twice the
+rows before it forces flushes. Anyone who wants the code gone loses no speed by removing the packer; the unpacker must stay for
+as long as a log may hold such entries.

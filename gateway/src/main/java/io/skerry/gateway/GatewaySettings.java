@@ -45,8 +45,4 @@ public record GatewaySettings(
     return new GatewaySettings(
         memoryBytes, smallWriteBytes, longest, admissionDeadline, resendAfter, doubtAfter);
   }
-
-  public GatewaySettings withDeadlines(Duration admission, Duration resend, Duration doubt) {
-    return new GatewaySettings(memoryBytes, smallWriteBytes, coalesce, admission, resend, doubt);
-  }
 }

@@ -103,10 +103,6 @@ public final class BatchReader {
     return Rows.valuesOffset(array(), body);
   }
 
-  public int valuesLength() {
-    return Rows.valuesLength(array(), body);
-  }
-
   private void readSchema() {
     if (schemaNumber != schemaCount) {
       throw new MalformedException("schema " + schemaNumber + " is not defined");
