@@ -39,10 +39,6 @@ public record LogSettings(
     return new LogSettings(topicBudgetBytes, bytes, tailBytes, syncInterval);
   }
 
-  public LogSettings withTailBytes(int bytes) {
-    return new LogSettings(topicBudgetBytes, diskReserveBytes, bytes, syncInterval);
-  }
-
   public LogSettings withSyncInterval(Duration interval) {
     return new LogSettings(topicBudgetBytes, diskReserveBytes, tailBytes, interval);
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /**
  * Writes numbered rows of a known size to chosen regions of a cluster that is partitioned by the
@@ -24,7 +25,9 @@ final class RegionWriter {
 
   /** Rows take these in turn, since what repeats the row before is left out of the log. */
   private static final List<String> PADDINGS =
-      List.of("x".repeat(ROW_BYTES), "y".repeat(ROW_BYTES));
+      IntStream.rangeClosed('a', 'z')
+          .mapToObj(letter -> Character.toString(letter).repeat(ROW_BYTES))
+          .toList();
 
   private static final long START_MILLIS = 1_700_000_000_000L;
 
@@ -52,7 +55,7 @@ final class RegionWriter {
       for (long row = first; row < first + rowsEach; row++) {
         lines
             .append("load,pad=")
-            .append(PADDINGS.get((int) (row % 2)))
+            .append(PADDINGS.get((int) (row % PADDINGS.size())))
             .append(",shard=")
             .append(shards.get(region));
         lines.append(" n=").append(row).append("i ").append(START_MILLIS + row).append("000000\n");
