@@ -33,11 +33,6 @@ public record ReadRequest(Slice task, int[] regions, boolean streaming, boolean 
         fromFollowers);
   }
 
-  /** The same read of one region only. */
-  public ReadRequest onlyRegion(int region) {
-    return new ReadRequest(task, new int[] {region}, streaming, fromFollowers);
-  }
-
   /** Prunes to the regions of the values that the filter allows for the partition labels. */
   private static void addRegions(ReadTask.Filter filter, ClusterSpec cluster, BitSet regions) {
     List<Map<String, String>> combinations = List.of(Map.of());
