@@ -52,7 +52,7 @@ more than the noise.
 
 ## Half of VictoriaMetrics
 
-The target is met for short series and missed for long ones; [the manual](../docs/files.md#size) has
+The aim was half of VictoriaMetrics' bytes a point. It is met for short series and missed for long ones; [the manual](../docs/files.md#size) has
 the table. The generator's noise alone is about 0.47 bytes a point, by adding up the logarithms of its
 ranges. VictoriaMetrics reaches 0.96 on long series after a forced merge, so half of that is all but
 the floor. Skerry's 0.63 loses mainly to whole-bit widths and to lines that do not follow a turning
