@@ -76,10 +76,6 @@ final class RegionData {
     return live == null ? 0 : live.bytes();
   }
 
-  long frozenBytes() {
-    return frozenBytes;
-  }
-
   long bytes() {
     return liveBytes() + frozenBytes;
   }

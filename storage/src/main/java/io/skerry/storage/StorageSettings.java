@@ -51,10 +51,6 @@ public record StorageSettings(
     return new StorageSettings(bytes, lsm, reads, retention, flushAge, deletionDelay);
   }
 
-  public StorageSettings withCacheBytes(long bytes) {
-    return withLsm(lsm.withDiskCacheBytes(bytes));
-  }
-
   public StorageSettings withReads(ReadSettings newReads) {
     return new StorageSettings(writeBufferBytes, lsm, newReads, retention, flushAge, deletionDelay);
   }
