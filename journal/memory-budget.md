@@ -58,3 +58,10 @@ no single reader can pass; beyond it the oldest reads are ended.
 The first run took 100M series within the bound, and then could not be checked: its exports ran at two
 a second, and there were 50,000. It passed after the files' index was paged, but the scenario was also
 changed to partition by zone so that an export reads one region, so it does not show which helped.
+
+## Two soaks
+
+The first, at 4a8fe1d with the serial collector and the first file format, levelled off at 5.9 to 6.0 GB
+from minute 18 on, had a write amplification of 1.91, and read back all 1.32 billion points. The second,
+at 9982181, wrote as smoothly, but its resident size crept from 4.8 to 5.3 GB, and its read-back broke
+off at the 128 MiB limit of a query. The cause of neither was looked into.
