@@ -20,4 +20,4 @@ smallest stack that a node uses.
 Jazzer ran 1.37M inputs through the parser, planner and evaluator in three minutes after these fixes, and
 found nothing. To repeat it:
 
-    JAZZER_FUZZ=1 mvn -Dquick -pl promql -am test -Dtest='QueryFuzzTest#anyBytes' -Dsurefire.failIfNoSpecifiedTests=false
+    JAZZER_FUZZ=1 mvn -Dquick -pl promql -am test -Dtest='QueryFuzzTest#anyBytes'

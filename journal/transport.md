@@ -47,20 +47,21 @@ within the spread, because storage nodes hear from few peers and do not nap. The
 log's share grows with the cluster, and a small cluster never reaches the threshold. These runs did
 not read the points back; the system tests do.
 
-## A faster kind of sync: measured, not built
+## A faster kind of sync
 
 CPU for one write and sync on ext4, from a C loop on the busy machine, one run of 200 each:
 
 | | 16 KB | 256 KB |
 | --- | --: | --: |
-| Append, `fdatasync` (what we do) | 166 µs | 200 µs |
+| Append, `fdatasync` (what we did then) | 166 µs | 200 µs |
 | After `fallocate` | 130 µs | 189 µs |
 | Overwriting a recycled file | 113 µs | 136 µs |
 | The same with `O_DIRECT` | 90 µs | 116 µs |
 
 We expected the cost to follow the bytes. It mostly follows the calls. The best row would save a few
 percent of the cluster's CPU, and would need aligned writes and a way to tell a recycled file's old
-records from new ones in recovery. Syncing less often gives more, for less risk.
+records from new ones in recovery. Syncing less often gives more, for less risk. The log
+[later did both](log-journal.md): it syncs less often and reuses files, without direct I/O.
 
 ## Request bodies under a flood
 
