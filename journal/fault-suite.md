@@ -66,3 +66,8 @@ covered the revived value within milliseconds, so each request now also overwrit
 predecessor, which leaves lasting evidence. But that patch removes only the check made when an entry is
 applied, and most resends are probably stopped earlier. Both changes stayed. The misses are windows of
 milliseconds, or forgiven by ext4, which is why the simulator is needed as well.
+
+The rule on pauses was wrong once too. On two busy cores acknowledgements took 0.6 to 1.3 s, so a writer
+that hangs up after 600 ms went 11 s without one while the patient writers were served throughout. Leaving
+impatient writers out of the rule would have left their regions unwatched. Instead the rule and its limits
+stay, and such a writer waits for its answer after eight hang-ups in a row.

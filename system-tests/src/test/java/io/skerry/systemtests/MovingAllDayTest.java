@@ -90,7 +90,9 @@ class MovingAllDayTest {
   @Test
   void neighboursLeaveAHotRegion() throws Exception {
     try (var cluster = LocalCluster.start(dir, SHAPE + Scale.pick(" --move-cooldown 2s", ""))) {
-      var load = new SteadyLoad(cluster, LOAD + " --hot-percent 60");
+      // Load is counted in log bytes. In small requests each cold line is a batch of its own, and
+      // outweighs several hot ones, so the hot region needs more lines to exceed one node's share.
+      var load = new SteadyLoad(cluster, LOAD + " --hot-percent " + Scale.pick(95, 60));
       load.time(
           "until the hot region has a node to itself",
           () -> {

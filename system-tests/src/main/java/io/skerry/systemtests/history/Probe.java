@@ -28,6 +28,11 @@ final class Probe {
   /** Every other writer hangs up early, which leaves requests in doubt to race with later ones. */
   private static final Duration IMPATIENT = Duration.ofMillis(600);
 
+  /**
+   * Then it waits once, or a cluster that is merely slower than its patience would look stalled.
+   */
+  private static final int MOST_HANG_UPS_IN_A_ROW = 8;
+
   private static final Duration GLANCE = Duration.ofMillis(200);
 
   /** Entries are a millisecond apart, from this long ago. The register lies after them all. */
@@ -45,6 +50,7 @@ final class Probe {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private volatile int sent;
+  private int hangUps;
 
   Probe(List<URI> urls, @Nullable String token, History history, String run, int writer) {
     this.client = new StoreClient(urls, token);
@@ -63,7 +69,7 @@ final class Probe {
   Event.Write write(URI gateway) throws InterruptedException {
     int number = sent + 1;
     sent = number;
-    boolean patient = writer % 2 == 0;
+    boolean patient = writer % 2 == 0 || hangUps == MOST_HANG_UPS_IN_A_ROW;
     HttpRequest.Builder request =
         HttpRequest.newBuilder(gateway.resolve("/write?precision=ms"))
             .timeout(patient ? PATIENT : IMPATIENT)
@@ -87,6 +93,7 @@ final class Probe {
     } catch (IOException e) {
       status = Event.Write.NO_ANSWER;
     }
+    hangUps = status == Event.Write.GAVE_UP ? hangUps + 1 : 0;
     Event.Write write = new Event.Write(writer, number, start, history.now(), status);
     history.add(write);
     return write;
