@@ -92,7 +92,7 @@ class MovingAllDayTest {
     try (var cluster = LocalCluster.start(dir, SHAPE + Scale.pick(" --move-cooldown 2s", ""))) {
       // Load is counted in log bytes. In small requests each cold line is a batch of its own, and
       // outweighs several hot ones, so the hot region needs more lines to exceed one node's share.
-      var load = new SteadyLoad(cluster, LOAD + " --hot-percent " + Scale.pick(95, 60));
+      var load = new SteadyLoad(cluster, LOAD + " --hot-percent " + Scale.pick(82, 60));
       load.time(
           "until the hot region has a node to itself",
           () -> {
