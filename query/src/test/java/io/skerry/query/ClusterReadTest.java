@@ -124,6 +124,31 @@ class ClusterReadTest {
   }
 
   @Test
+  void anExportHoldsOneLongSeriesAtATime() {
+    var test = new ReadWorld(1);
+    for (int region = 0; region < ReadWorld.REGIONS; region++) {
+      test.move(region, test.nodes.getFirst(), Duration.ZERO);
+    }
+    test.world.runFor(Duration.ofMillis(1));
+    // Each fits the scan's memory alone, but no two fit together.
+    for (int region : List.of(8, 9, 10, 11)) {
+      Labels labels =
+          test.series.keySet().stream()
+              .filter(candidate -> test.regionOf(candidate) == region)
+              .findFirst()
+              .orElseThrow();
+      Points points = test.series.get(labels);
+      for (long i = 1; i <= 400_000; i++) {
+        points.addFloat(100_000_000_000L + i, 1);
+      }
+    }
+    ReadWorld.Outcome export = test.read(EXPORT_ALL);
+    test.await(export);
+    assertThat(export.failure).isNull();
+    assertExported(test, export);
+  }
+
+  @Test
   void aQueryCostsOneRequestAndOneReplyForEachNode() {
     var test = new ReadWorld(1);
     assertThat(messagesFor(test, "sum(m{id='1'}) / count(m{id='2'})"))

@@ -53,6 +53,18 @@ final class ScanJob {
     return decoded;
   }
 
+  /**
+   * How many workers may share the scan. Each holds a whole series, and an export holds its encoded
+   * copy too, so an export of points gets one: then long series take turns in the memory.
+   */
+  int workersMax() {
+    Decoded known = decoded();
+    boolean exportsPoints =
+        known.task() instanceof ReadTask.Export
+            && known.selections().stream().anyMatch(one -> one.need() == Selection.Need.ALL_POINTS);
+    return exportsPoints ? 1 : settings.parallelism();
+  }
+
   /** Takes over a worker's aggregates. Those that merging would not shrink go to its sink. */
   synchronized void absorb(FragmentRunner runner, Partial.Sink sink) {
     List<Pipeline> pipelines = ((ReadTask.Evaluate) decoded().task()).pipelines();

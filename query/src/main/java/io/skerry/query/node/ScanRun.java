@@ -165,7 +165,7 @@ final class ScanRun {
     } else if (pages.full()) {
       paused.add(worker);
     } else {
-      int helpers = first ? Math.min(shared.settings.parallelism(), snapshots.size()) - 1 : 0;
+      int helpers = first ? Math.min(job.workersMax(), snapshots.size()) - 1 : 0;
       schedule(worker, false);
       for (int i = 0; i < helpers; i++) {
         schedule(newWorker(), false);
