@@ -25,6 +25,9 @@ public final class SimDisk {
   /** What a disk durably held at one moment. */
   public record Image(Map<String, byte[]> files) {}
 
+  /** A cache never syncs its directory, and each state keeps the files deleted since alive. */
+  private static final int MOST_DIRECTORY_STATES = 64;
+
   private final RandomGenerator random;
   private TreeMap<String, SimFile> files = new TreeMap<>();
 
@@ -104,6 +107,9 @@ public final class SimDisk {
   }
 
   private void noteDirectory() {
+    if (directories.size() == MOST_DIRECTORY_STATES) {
+      directories.remove(random.nextInt(1, directories.size()));
+    }
     directories.add(new TreeMap<>(files));
   }
 
