@@ -51,3 +51,14 @@ design. The first guess was that late data hurt it. It was not the main cause. S
 
 Idle workers spin, so the script uses the best row. Leaving the defaults would have nearly doubled
 Skerry's lead over sync mode for no good reason.
+
+## Fitting the table into half an hour
+
+A fresh store for each cell spent most of its time warming up, and compilers were still a sixth of
+Skerry's CPU after 30 s. So a store now runs all its workloads in a row, each with new series on a day
+of its own. On the one disk, QuestDB without sync spent longer finishing than writing, so it was given
+memory for its data; its figure for grouped batches rose from 1.73M to 1.97M. Skerry is driven at a
+fixed rate, because its figure counts only while the p99 wait is under 100 ms.
+
+The first attempt lost every VictoriaMetrics figure. It took up to 30 s to go idle after each phase,
+overran the time allowed, and the script prints its summary only at the end.

@@ -71,3 +71,10 @@ The rule on pauses was wrong once too. On two busy cores acknowledgements took 0
 that hangs up after 600 ms went 11 s without one while the patient writers were served throughout. Leaving
 impatient writers out of the rule would have left their regions unwatched. Instead the rule and its limits
 stay, and such a writer waits for its answer after eight hang-ups in a row.
+
+## A false alarm
+
+On two overloaded cores the suite reported a pause of 11 s during moves. The history showed that the
+four patient writers had all 163 of their requests acknowledged, within 1.3 s each. The impatient ones
+had kept hanging up at 600 ms, and such a streak counted as one pause. Commit 3f45f34 changed how
+they hang up, and left the rule and its limits alone.
