@@ -46,6 +46,12 @@ final class RunTest {
     assertThat(tally.inDoubt()).isZero();
   }
 
+  /** In this run every node's memory fills with buffers that only another node's flush can free. */
+  @Test
+  void fullNodesDoNotWaitForEachOthersFlushes() {
+    assertThat(Run.of(1_136_457).acknowledged()).isPositive();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     for (long seed = 0; seed < 10; seed++) {

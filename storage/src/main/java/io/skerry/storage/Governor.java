@@ -60,6 +60,7 @@ final class Governor {
       }
     }
     memory.setDeferredBytes(deferredBytes);
+    evictFollowersForLeaders();
     flushLargeAndOld();
     flushForRoom();
     askLeadersToFlush();
@@ -69,6 +70,24 @@ final class Governor {
     measure(limits);
     led.clear();
     followed.clear();
+  }
+
+  /**
+   * A follower's buffer is freed only by its leader's flush, which needs memory on that node. So
+   * that full nodes never wait for each other in a ring, followers give way and read the log again
+   * later.
+   */
+  private void evictFollowersForLeaders() {
+    if (memory.mayApply()
+        || led.stream().allMatch(region -> region.data().applied() >= region.wantedSequence())) {
+      return;
+    }
+    for (Region region : largestFirst(followed)) {
+      if (followerBytes > memory.followerStopLevel() && region.role() instanceof Role.Following) {
+        followerBytes -= region.data().bytes();
+        region.data().dropBuffers();
+      }
+    }
   }
 
   private void flushLargeAndOld() {
