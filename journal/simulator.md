@@ -32,6 +32,16 @@ the log's pressure signal again; they went once it signalled only a backlog that
 was that the test's tiny tail was to blame, and that the scenario should get a larger one. Leaving
 the test alone was right: the signal really was too eager.
 
+The first long run, of 105,400 seeds on what we took for the final code, found two more things.
+
+- **One process ran out of heap.** We suspected a scan that never ended. It was the simulated disk: a
+  cache never syncs its directory, so every state of it was remembered, with every deleted file.
+- **Seed 1136457 deadlocked.** Three nodes' memory was full of followers' buffers. Only a leader's
+  flush frees those, and each leader was waiting for memory to replay before it could flush. No answer
+  was wrong, but writes were refused for good. Followers now drop their buffers when a leader on their
+  node has no room. It had passed over 130,000 earlier seeds, and showed only because the fix to the
+  disk changed the random draws.
+
 ## Planted bugs
 
 `sim/bugs/` has 18. The first attempt, at 300 seeds each, showed where the simulator was blind.
@@ -48,3 +58,20 @@ a cut-off log leader resigns before a failover is done. So we added a fault in w
 through the split, and one that loses only acknowledgements. We guessed that this would catch the first
 bug, and it was still missed in 1,000 seeds. It took reads at the moment of waking, and a check of each
 confirmation on the wire.
+
+At commit `199e84f`, `sim/plant-bugs 1500` caught all 18:
+
+| Bug | Seeds that failed | Bug | Seeds that failed |
+| --- | --: | --- | --: |
+| `ack-before-commit` | 1,448 | `no-resend-mark` | 12 |
+| `ack-before-fsync` | 36 | `old-file-wins` | 1,436 |
+| `commit-without-quorum` | 78 | `parts-out-of-order` | 599 |
+| `confirm-without-quorum` | 16 | `read-before-replay` | 115 |
+| `marks-not-in-manifest` | 61 | `refuse-after-sending` | 20 |
+| `no-directory-sync` | 315 | `sweep-ignores-epoch` | 55 |
+| `no-fence` | 1,073 | `trim-one-too-far` | 817 |
+| `no-fsync` | 1,410 | `unfenced-checkpoint` | 446 |
+| `no-read-confirmation` | 29 | `vote-on-empty-disk` | 7 |
+
+The rarest fail about one seed in 200, so the 300 seeds of `mvn verify` can miss such a bug. Run a few
+thousand after changing deciding code.
