@@ -62,3 +62,5 @@ fixed rate, because its figure counts only while the p99 wait is under 100 ms.
 
 The first attempt lost every VictoriaMetrics figure. It took up to 30 s to go idle after each phase,
 overran the time allowed, and the script prints its summary only at the end.
+Two of its rows were measured again afterwards, with its data in memory; the grouped row is from an
+earlier sitting, on disk. The one run of the whole peak also overran its time, after the moves.
