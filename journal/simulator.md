@@ -75,3 +75,6 @@ At commit `199e84f`, `sim/plant-bugs 1500` caught all 18:
 
 The rarest fail about one seed in 200, so the 300 seeds of `mvn verify` can miss such a bug. Run a few
 thousand after changing deciding code.
+
+After the deadlock's fix (`52828b1`), `sim/simulate 2000000 100000` passed every seed: 394 simulated
+hours, 34M acknowledged writes, 11M reads and 2.3M moves.
