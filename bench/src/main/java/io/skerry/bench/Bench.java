@@ -9,6 +9,7 @@ import io.skerry.bench.load.Pacer;
 import io.skerry.bench.load.Querier;
 import io.skerry.bench.load.Schedule;
 import io.skerry.bench.load.Tally;
+import io.skerry.bench.load.Trace;
 import io.skerry.bench.load.Writer;
 import io.skerry.bench.store.ClusterFile;
 import io.skerry.bench.store.ProcessMeter;
@@ -118,6 +119,7 @@ public final class Bench {
   private Report runPhase(Duration duration, long maxPoints)
       throws IOException, InterruptedException {
     tally = new Tally();
+    Trace trace = options.trace == null ? null : tally.trace();
     Mover mover = new Mover(client, tally, options.seed + options.shard);
     Querier querier = new Querier(client, grid);
     meter.reset();
@@ -138,6 +140,9 @@ public final class Bench {
       schedule.stop();
     }
     double generatorCpu = ownCpuSeconds() - generatorCpuBefore;
+    if (trace != null) {
+      trace.save(options.trace);
+    }
     if (!options.noFlush) {
       options.kind.flush(client);
       meter.awaitIdle();

@@ -162,6 +162,12 @@ final class BenchOptions {
   @Option(names = "--check-threads", description = "Exports read at once (default: up to 8).")
   int checkThreads = Math.min(8, Runtime.getRuntime().availableProcessors());
 
+  @Option(
+      names = "--trace",
+      paramLabel = "FILE",
+      description = "Save each request's end (Unix ms) and wait (µs), a line each.")
+  @Nullable Path trace;
+
   @Option(names = "--progress", description = "Print a line to standard error every 5 s.")
   boolean progress;
 

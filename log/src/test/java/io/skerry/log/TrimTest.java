@@ -45,6 +45,23 @@ class TrimTest {
   }
 
   @Test
+  void regionsThatBeganTogetherFlushInTurnsAndNoMoreOften() {
+    List<Client.Lease> leases = IntStream.range(0, 4).mapToObj(client::claim).toList();
+    int rounds = 400;
+    int asked = 0;
+    for (int round = 0; round < rounds; round++) {
+      client.run(() -> leases.forEach(lease -> lease.append(100)));
+      world.runFor(Duration.ofMillis(200));
+      int before = asked;
+      asked = leases.stream().mapToInt(lease -> lease.flushRequests).sum();
+      assertThat(asked - before).as("regions asked in round %d", round).isLessThanOrEqualTo(2);
+      assertThat(cluster.leaderStatus(0).pinnedBy()).isEmpty();
+    }
+    long budgetsFilled = rounds * 4 * 100 / BUDGET;
+    assertThat((long) asked / 4).isBetween(budgetsFilled, 3 * budgetsFilled);
+  }
+
+  @Test
   void idleRegionsMoveAndNodesRestartWhileTrimmingRuns() {
     Client.Lease busy = client.claim(2);
     for (int round = 1; round <= 20; round++) {

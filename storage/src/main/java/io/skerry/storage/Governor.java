@@ -25,6 +25,9 @@ final class Governor {
 
   private static final long ASK_PERIOD_NANOS = 200_000_000;
 
+  /** Its multiples' fractions are evenly spread, however many are taken. */
+  private static final double GOLDEN_RATIO = 1.618033988749895;
+
   private final Services services;
   private final Workers workers;
   private final Regions regions;
@@ -91,16 +94,22 @@ final class Governor {
   }
 
   private void flushLargeAndOld() {
-    long oldNanos = services.loop().nowNanos() - services.settings().flushAge().toNanos();
+    long now = services.loop().nowNanos();
     for (Region region : led) {
       RegionData data = region.data();
-      boolean old = data.hasLiveEntries() && data.liveSinceNanos() - oldNanos <= 0;
+      boolean old = data.hasLiveEntries() && now - data.liveSinceNanos() >= flushAgeOf(region);
       if (data.liveBytes() >= memory.chunkBytes() || (old && data.frozen().isEmpty())) {
         flush(region);
       } else if (!data.frozen().isEmpty() && region.role() instanceof Leader leader) {
         workers.flusher().offer(leader.checkpointer());
       }
     }
+  }
+
+  /** From three quarters of the flush age to all of it, so that regions drift apart. */
+  private long flushAgeOf(Region region) {
+    double share = region.id() * GOLDEN_RATIO % 1;
+    return (long) (services.settings().flushAge().toNanos() * (1 - share / 4));
   }
 
   /**

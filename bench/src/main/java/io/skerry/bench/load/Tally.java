@@ -8,6 +8,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** What the writers of one phase got back. Any thread may add to it. */
 public final class Tally {
@@ -17,6 +18,14 @@ public final class Tally {
   private final Map<String, LongAdder> statuses = new ConcurrentHashMap<>();
   private final Map<String, String> firstErrors = new ConcurrentHashMap<>();
   private final List<LongAccumulator> watchers = new CopyOnWriteArrayList<>();
+  private volatile @Nullable Trace trace;
+
+  /** Starts to keep every request's wait. */
+  public Trace trace() {
+    Trace started = new Trace();
+    trace = started;
+    return started;
+  }
 
   void attempt(String status, String error) {
     statuses.computeIfAbsent(status, _ -> new LongAdder()).increment();
@@ -31,6 +40,10 @@ public final class Tally {
     bytes.add(bodyBytes);
     waits.recordValue(waitMicros);
     watchers.forEach(watcher -> watcher.accumulate(waitMicros));
+    Trace current = trace;
+    if (current != null) {
+      current.add(waitMicros);
+    }
   }
 
   /** Starts to track the longest wait, in microseconds, of the requests that end from now on. */

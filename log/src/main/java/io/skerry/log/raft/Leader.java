@@ -197,6 +197,9 @@ final class Leader implements Phase {
     if (replica.stopping() || store.failing() || store.backlogged()) {
       handOverToAny();
     }
+    if (established()) {
+      replica.askToFlush(store.takeFlushTurns(log));
+    }
     requests.tick();
     reconfiguration.proceed();
     inviteSuccessor();

@@ -209,18 +209,22 @@ public final class Replica {
     ticksSinceFlushRequest = 0;
     flushHorizon = horizon;
     if (phase.waiting().isEmpty()) {
-      Map<Address, List<Integer>> byOwner = new LinkedHashMap<>();
-      for (int region : host.store().pinnedBy(log.topic())) {
-        Address owner = log.state().region(region).owner().address();
-        byOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(region);
-      }
-      byOwner.remove(Owner.NONE.address());
-      byOwner.forEach(
-          (owner, regions) -> {
-            int[] ids = regions.stream().mapToInt(Integer::intValue).toArray();
-            host.clients().send(owner, new LogMessage.FlushWanted(log.topic(), ids));
-          });
+      askToFlush(host.store().pinnedBy(log.topic()));
     }
+  }
+
+  void askToFlush(List<Integer> regions) {
+    Map<Address, List<Integer>> byOwner = new LinkedHashMap<>();
+    for (int region : regions) {
+      Address owner = log.state().region(region).owner().address();
+      byOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(region);
+    }
+    byOwner.remove(Owner.NONE.address());
+    byOwner.forEach(
+        (owner, owned) -> {
+          int[] ids = owned.stream().mapToInt(Integer::intValue).toArray();
+          host.clients().send(owner, new LogMessage.FlushWanted(log.topic(), ids));
+        });
   }
 
   public void reconfigure(List<String> voters) {

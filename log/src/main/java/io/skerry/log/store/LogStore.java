@@ -147,6 +147,11 @@ public final class LogStore {
     return trimmer.pinnedBy(topic);
   }
 
+  /** The regions that should flush now, so that they do not come to pin a topic all at once. */
+  public List<Integer> takeFlushTurns(TopicLog log) {
+    return trimmer.rota().takeTurns(log);
+  }
+
   /** A number that rises whenever more regions may have come to pin a topic. */
   public long horizon() {
     return trimmer.horizon();

@@ -19,6 +19,7 @@ public final class RegionIndex {
   private @Nullable Extent open;
   private long floor;
   private long damaged;
+  private long floorAtTurn = -1;
 
   RegionIndex(int topic, int region) {
     this.topic = topic;
@@ -46,6 +47,20 @@ public final class RegionIndex {
       floor = sequence;
       drop(extent -> extent.last() <= sequence);
     }
+  }
+
+  /** The file with the region's earliest live entries, if it has any. */
+  @Nullable StoredFile oldestFile() {
+    return extents.isEmpty() ? null : extents.getFirst().data;
+  }
+
+  /** Whether the {@link FlushRota} has given it a turn since its last flush. */
+  boolean hadTurn() {
+    return floorAtTurn == floor;
+  }
+
+  void takeTurn() {
+    floorAtTurn = floor;
   }
 
   /** The first sequence above the floor that is absent or was found damaged. */

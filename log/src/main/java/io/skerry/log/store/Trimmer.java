@@ -22,6 +22,7 @@ final class Trimmer {
   private final Catalog catalog;
   private final CopyWriter copies;
   private final LogSettings settings;
+  private final FlushRota rota;
   private final Metrics.Counter movedBytes;
   private final Set<RegionIndex> moving = new LinkedHashSet<>();
 
@@ -37,6 +38,7 @@ final class Trimmer {
     this.store = store;
     this.catalog = catalog;
     this.settings = settings;
+    rota = new FlushRota(settings.topicBudgetBytes());
     movedBytes = metrics.counter("skerry_log_side_bytes_total", "Bytes moved to side files");
   }
 
@@ -51,6 +53,11 @@ final class Trimmer {
     failed.clear();
     catalog.tick();
     trim();
+    rota.measure(catalog.files().stream().filter(file -> !overdue(file)).toList(), store.topics());
+  }
+
+  FlushRota rota() {
+    return rota;
   }
 
   void trim() {

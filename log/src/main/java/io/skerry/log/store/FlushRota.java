@@ -1,0 +1,80 @@
+package io.skerry.log.store;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Spreads flushes out over the filling of a topic's budget. Regions that began together would
+ * otherwise all reach the {@link Trimmer}'s horizon together, time after time, and flush at once on
+ * every storage node.
+ *
+ * <p>Each region is due shortly before its oldest entry would pass the horizon, and takes its turn
+ * as late as a steady pace allows. So only a first round flushes early; later ones are already
+ * spread. A turn is given once, and the horizon catches any that comes to nothing.
+ */
+final class FlushRota {
+  /** The share of the budget at which a region is due. The rest is time for its flush. */
+  private static final double DUE = 0.92;
+
+  /** The share of the budget that fills while all of a topic's regions take their turns. */
+  private static final double ROUND = 0.7;
+
+  private record Waiting(RegionIndex region, long ageBytes) {}
+
+  private final long budgetBytes;
+
+  /** For each segment ahead of the horizon, the fullest topic's bytes from there on. */
+  private final Map<StoredFile, Long> ageBytes = new HashMap<>();
+
+  private long oldestBytes;
+
+  FlushRota(long budgetBytes) {
+    this.budgetBytes = budgetBytes;
+  }
+
+  /** Takes the files that are ahead of the horizon, oldest first. */
+  void measure(List<StoredFile> files, Collection<TopicLog> topics) {
+    ageBytes.clear();
+    oldestBytes = 0;
+    for (TopicLog log : topics) {
+      long bytes = 0;
+      for (StoredFile file : files.reversed()) {
+        bytes += file.bytesOf(log.topic());
+        ageBytes.merge(file, bytes, Math::max);
+      }
+      oldestBytes = Math.max(oldestBytes, bytes);
+    }
+  }
+
+  /** The topic's regions whose turn has come. */
+  List<Integer> takeTurns(TopicLog log) {
+    if (oldestBytes < (DUE - ROUND) * budgetBytes) {
+      return List.of();
+    }
+    List<Waiting> queue = new ArrayList<>();
+    int unflushed = 0;
+    for (RegionIndex region : log.regions()) {
+      StoredFile oldest = region.oldestFile();
+      unflushed += oldest == null ? 0 : 1;
+      Long age = oldest == null || region.hadTurn() ? null : ageBytes.get(oldest);
+      if (age != null) {
+        queue.add(new Waiting(region, age));
+      }
+    }
+    queue.sort(Comparator.comparingLong(Waiting::ageBytes).reversed());
+    double turnBytes = ROUND * budgetBytes / unflushed;
+    int turns = 0;
+    for (int ahead = 0; ahead < queue.size(); ahead++) {
+      double bytesLeft = DUE * budgetBytes - queue.get(ahead).ageBytes;
+      int laterTurns = (int) Math.max(0, Math.ceil(bytesLeft / turnBytes));
+      turns = Math.max(turns, ahead + 1 - laterTurns);
+    }
+    List<RegionIndex> chosen = queue.stream().limit(turns).map(Waiting::region).toList();
+    chosen.forEach(RegionIndex::takeTurn);
+    return chosen.stream().map(RegionIndex::region).toList();
+  }
+}
