@@ -3,6 +3,7 @@ package io.skerry.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.control.wire.RegionOrder;
 import io.skerry.series.SeriesSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,6 +78,35 @@ class MemoryTest {
     rig.runMillis(10_000);
     assertThat(rig.memory("s2").creditBytes()).isPositive();
     rig.assertWhole(15);
+  }
+
+  /**
+   * Two full nodes swap their regions, and each follows the one that it led. Each then holds a
+   * buffer that only the other's flush frees, and has no room to replay what it is to flush.
+   */
+  @Test
+  void fullNodesDoNotWaitForEachOthersFlushes() {
+    Rig rig = new Rig(9, 2, SETTINGS);
+    rig.move(1, "s2");
+    rig.world.store().failPuts(_ -> true);
+    rig.write(0, 120, 10_000);
+    rig.write(1, 120, 10_000);
+    rig.order("s1", new RegionOrder.Follow(0));
+    rig.order("s2", new RegionOrder.Follow(1));
+    rig.runMillis(1_000);
+    assertThat(rig.memory("s1").mayApply()).isFalse();
+    assertThat(rig.memory("s2").mayApply()).isFalse();
+
+    rig.lead("s2", 0);
+    rig.lead("s1", 1);
+    rig.world.store().failPuts(_ -> false);
+    rig.await(
+        "credit on both nodes",
+        () -> rig.memory("s1").creditBytes() > 0 && rig.memory("s2").creditBytes() > 0);
+    rig.runMillis(5_000);
+    rig.assertWhole(0);
+    rig.assertWhole(1);
+    assertThat(rig.read("s1", 0, true)).as("the follower has caught up again").contains(120L);
   }
 
   @Test
