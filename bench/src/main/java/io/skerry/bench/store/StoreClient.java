@@ -32,21 +32,6 @@ public final class StoreClient {
           .connectTimeout(Duration.ofSeconds(5))
           .build();
 
-  /** The store answered, with a status other than 2xx. */
-  public static final class StatusException extends IOException {
-    private static final long serialVersionUID = 1;
-    private final int status;
-
-    StatusException(String call, int status, String text) {
-      super(call + " answered " + status + ": " + text.strip());
-      this.status = status;
-    }
-
-    public int status() {
-      return status;
-    }
-  }
-
   public StoreClient(List<URI> urls, @Nullable String token) {
     this(urls, token, TIMEOUT);
   }
@@ -103,7 +88,9 @@ public final class StoreClient {
     }
     try (InputStream body = response.body()) {
       String text = new String(body.readNBytes(500), UTF_8);
-      throw new StatusException(method + " " + url.getPath(), response.statusCode(), text);
+      throw new IOException(
+          "%s %s answered %d: %s"
+              .formatted(method, url.getPath(), response.statusCode(), text.strip()));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.skerry.cli.admin;
 
 import io.skerry.cli.options.S3Options;
+import io.skerry.cli.options.StoreLocation;
 import io.skerry.log.ForcedRecovery;
 import io.skerry.runtime.StartupException;
 import java.io.IOException;
@@ -15,12 +16,7 @@ import picocli.CommandLine.Option;
     name = "force-recovery",
     description = "Let a topic go on without log nodes that are lost for good. May lose writes.")
 public final class ForceRecoveryCommand implements Callable<Integer> {
-  @Option(
-      names = "--store",
-      required = true,
-      paramLabel = "STORE",
-      description = "The cluster's object store.")
-  String store;
+  @Mixin StoreLocation store = new StoreLocation();
 
   @Option(
       names = "--topic",
@@ -51,7 +47,7 @@ public final class ForceRecoveryCommand implements Callable<Integer> {
           "this can lose acknowledged writes; confirm with --accept-data-loss");
     }
     try {
-      ForcedRecovery.force(s3.open(store), topic, survivors);
+      ForcedRecovery.force(s3.open(store.location), topic, survivors);
     } catch (IllegalArgumentException mistake) {
       throw new StartupException(String.valueOf(mistake.getMessage()), mistake);
     }

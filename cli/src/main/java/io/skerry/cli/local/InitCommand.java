@@ -4,6 +4,7 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.node.NodeCommand;
 import io.skerry.cli.options.S3Options;
+import io.skerry.cli.options.StoreLocation;
 import io.skerry.runtime.StartupException;
 import java.io.IOException;
 import java.util.List;
@@ -17,12 +18,7 @@ import picocli.CommandLine.Option;
 /** {@code skerry init}. Running it again with the same options changes nothing. */
 @Command(name = "init", description = "Format a new cluster, once, before its nodes start.")
 public final class InitCommand implements Callable<Integer> {
-  @Option(
-      names = "--store",
-      required = true,
-      paramLabel = "STORE",
-      description = "The cluster's object store: a shared directory, or s3://bucket/prefix.")
-  String store;
+  @Mixin StoreLocation store = new StoreLocation();
 
   @Option(
       names = "--log-nodes",
@@ -45,12 +41,13 @@ public final class InitCommand implements Callable<Integer> {
         throw new StartupException("--log-nodes names " + parts[0] + " twice");
       }
     }
-    ObjectStore objects = s3.create(store);
+    ObjectStore objects = s3.create(store.location);
     boolean existed = ClusterSpec.load(objects).isPresent();
     ClusterSpec cluster = format.loadOrFormat(objects, zones);
     for (List<String> founders : cluster.founders()) {
       if (!zones.keySet().containsAll(founders)) {
-        throw new StartupException(store + " already holds a cluster, founded by " + founders);
+        throw new StartupException(
+            store.location + " already holds a cluster, founded by " + founders);
       }
     }
     System.out.printf(

@@ -8,6 +8,7 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.options.HostPort;
+import io.skerry.cli.options.StoreLocation;
 import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.PrometheusMetrics;
 import io.skerry.runtime.StartupException;
@@ -33,12 +34,7 @@ public abstract class NodeCommand implements Callable<Integer> {
       description = "This node's name: unique in the cluster, and the same at every start.")
   String id;
 
-  @Option(
-      names = "--store",
-      required = true,
-      paramLabel = "STORE",
-      description = "The cluster's object store: a shared directory, or s3://bucket/prefix.")
-  String store;
+  @Mixin StoreLocation store = new StoreLocation();
 
   @Option(
       names = "--dir",
@@ -124,10 +120,11 @@ public abstract class NodeCommand implements Callable<Integer> {
             tls == null ? null : tls.server());
     PrometheusMetrics metrics = new PrometheusMetrics();
     ObjectStore objects =
-        new MeteredStore(common.s3.open(store), common.uploadBytesPerSecond(), metrics);
+        new MeteredStore(common.s3.open(store.location), common.uploadBytesPerSecond(), metrics);
     ClusterSpec cluster =
         ClusterSpec.load(objects)
-            .orElseThrow(() -> new StartupException(store + " holds no cluster; run skerry init"));
+            .orElseThrow(
+                () -> new StartupException(store.location + " holds no cluster; run skerry init"));
     Disk disk = folder.claim(cluster.id(), self.role(), id);
 
     SecureRandom entropy = new SecureRandom();
