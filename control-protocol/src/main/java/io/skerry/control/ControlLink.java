@@ -119,6 +119,11 @@ public abstract class ControlLink {
     return session;
   }
 
+  /** The controller of the current session. */
+  protected final @Nullable Address active() {
+    return active;
+  }
+
   public final void send(Address to, ControlMessage message) {
     channel.send(to, message);
   }

@@ -36,7 +36,9 @@ public final class GatewayLink extends ControlLink {
   private final RouteTable routes;
   private final Consumer<GatewayIdentity> onIdentity;
   private final Map<Long, PendingCall> calls = new LinkedHashMap<>();
+  private final RollCaller rollCaller;
   private boolean identified;
+  private boolean complaining;
 
   /**
    * Starts to look for the controller.
@@ -47,6 +49,7 @@ public final class GatewayLink extends ControlLink {
     super(context);
     this.onIdentity = onIdentity;
     routes = new RouteTable(context.cluster().regions());
+    rollCaller = new RollCaller(context);
   }
 
   public RouteTable routes() {
@@ -63,6 +66,11 @@ public final class GatewayLink extends ControlLink {
     var message = new ControlMessage.Call(context.loop().random().nextLong(), request);
     calls.put(message.id(), new PendingCall(message, onReply));
     sendToActive(message);
+  }
+
+  /** Says that writes wait for a storage node that is silent. Repeat it while that lasts. */
+  public void complainOfSilence() {
+    complaining = true;
   }
 
   @Override
@@ -105,6 +113,11 @@ public final class GatewayLink extends ControlLink {
 
   @Override
   protected void beforeBeat(boolean withStatus) {
+    Address controller = active();
+    if (complaining && controller != null) {
+      complaining = false;
+      rollCaller.complain(controller);
+    }
     for (PendingCall call : List.copyOf(calls.values())) {
       if (++call.silentBeats >= BEATS_UNTIL_UNAVAILABLE) {
         calls.remove(call.message.id());

@@ -2,6 +2,7 @@ package io.skerry.control;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.Delta;
 import io.skerry.control.wire.Fact;
@@ -10,6 +11,7 @@ import io.skerry.control.wire.FeedCursor;
 import io.skerry.control.wire.NodeStatus;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.control.wire.RegionReport;
+import io.skerry.control.wire.RollCallMessage;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +22,7 @@ public final class StorageLink extends ControlLink {
   private final Map<Integer, RegionOrder> orders = new TreeMap<>();
   private final Feed reports = new Feed();
   private final LoadMeter meter = new LoadMeter();
+  private final Network.Channel<RollCallMessage> rollCall;
   private FeedCursor cursor = new FeedCursor(reports);
   private boolean sendScheduled;
   private boolean hasOrders;
@@ -61,6 +64,7 @@ public final class StorageLink extends ControlLink {
   public StorageLink(NodeContext context, Listener listener) {
     super(context);
     this.listener = listener;
+    rollCall = context.network().open(RollCallMessage.PROTOCOL, this::answerRollCall);
   }
 
   /** Tells the controller of a region's new phase. A drop needs no report. */
@@ -141,6 +145,12 @@ public final class StorageLink extends ControlLink {
     }
     cursor.beat();
     sendReports();
+  }
+
+  private void answerRollCall(Address from, RollCallMessage message) {
+    if (message instanceof RollCallMessage.Ping) {
+      rollCall.send(from, new RollCallMessage.Present());
+    }
   }
 
   private void sendReports() {

@@ -25,6 +25,7 @@ final class ActiveController implements ControllerNode.Duty {
   private final Surroundings around;
   private final StateWriter writer;
   private final Roster roster;
+  private final RollCall rollCall;
   private final Dispatcher dispatcher;
   private final RegionMap regions;
   private final Moves moves;
@@ -51,6 +52,7 @@ final class ActiveController implements ControllerNode.Duty {
     Feed routes = new Feed();
     writer = new StateWriter(around.context(), state, claim, around.settings().snapshotEvery());
     roster = new Roster(around, state, writer, routes, this::onChange);
+    rollCall = new RollCall(around, roster);
     dispatcher = new Dispatcher(around, roster, routes);
     regions = new RegionMap(around.cluster(), state, roster, writer, dispatcher, this::actSoon);
     moves = new Moves(around, roster, regions);
@@ -78,6 +80,10 @@ final class ActiveController implements ControllerNode.Duty {
 
   StateWriter writer() {
     return writer;
+  }
+
+  RollCall rollCall() {
+    return rollCall;
   }
 
   void onMessage(Address from, ControlMessage.ToController message) {
@@ -117,6 +123,7 @@ final class ActiveController implements ControllerNode.Duty {
       views.publishMetrics(topics, true);
       topicKeeper.review(topics);
       roster.reviewLogContact(topics.allLed());
+      rollCall.everySecond();
     }
     act();
   }

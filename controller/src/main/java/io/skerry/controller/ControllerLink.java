@@ -2,9 +2,11 @@ package io.skerry.controller;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
 import io.skerry.control.ControlLink;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.NodeStatus;
+import io.skerry.control.wire.RollCallMessage;
 
 /** A controller's end of the protocol. As a standby, it is a node like any other. */
 final class ControllerLink extends ControlLink {
@@ -15,14 +17,22 @@ final class ControllerLink extends ControlLink {
     /** The controller with this epoch is active and has answered. */
     void onActiveHeard(long epoch);
 
+    void onRollCall(Address from, RollCallMessage message);
+
     void onDisconnect(Address peer);
   }
 
   private final Listener listener;
+  private final Network.Channel<RollCallMessage> rollCall;
 
   ControllerLink(NodeContext context, Listener listener) {
     super(context);
     this.listener = listener;
+    rollCall = context.network().open(RollCallMessage.PROTOCOL, listener::onRollCall);
+  }
+
+  void sendRollCall(Address gateway, RollCallMessage.Call call) {
+    rollCall.send(gateway, call);
   }
 
   void watch(Address active) {

@@ -5,6 +5,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.RollCallMessage;
 import io.skerry.controller.state.ControlState;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.LogClient;
@@ -130,6 +131,13 @@ public final class ControllerNode implements Node {
       }
       if (duty instanceof ActiveController controller) {
         controller.onMessage(from, message);
+      }
+    }
+
+    @Override
+    public void onRollCall(Address from, RollCallMessage message) {
+      if (duty instanceof ActiveController controller) {
+        controller.rollCall().onMessage(from, message);
       }
     }
 

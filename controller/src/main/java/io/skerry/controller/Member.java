@@ -102,6 +102,12 @@ final class Member {
   /** For how many seconds it has said that the log is silent, while every topic had a leader. */
   int secondsCutOff;
 
+  /** Whether the {@link RollCall} holds that the gateways cannot reach it. */
+  boolean unreachable;
+
+  /** How many rounds running have said otherwise than {@link #unreachable}. */
+  int roundsToTheContrary;
+
   Member(NodeRecord record, int topics) {
     this.record = record;
     leadsByTopic = new int[record.info().role() == Role.STORAGE ? topics : 0];

@@ -175,6 +175,8 @@ final class Roster {
         markDown(member, "it does not hear the controller");
       } else if (cutOff(member)) {
         markDown(member, "it cannot reach the log");
+      } else if (member.unreachable) {
+        markDown(member, "the gateways cannot reach it");
       }
     }
   }
@@ -217,7 +219,7 @@ final class Roster {
       process.leaving = true;
       onChange.accept(member);
     }
-    if (!member.up() && !deaf(member) && !cutOff(member)) {
+    if (!member.up() && !deaf(member) && !cutOff(member) && !member.unreachable) {
       LOG.info("{} node {} is up at {}", member.role().label(), member.id(), member.address());
       setPresence(member, Presence.UP);
     }

@@ -28,6 +28,7 @@ final class ModelCluster {
   final long[] buffers;
   final Map<String, ModelStorage> storage = new TreeMap<>();
   final Map<String, ControllerNode> controllers = new TreeMap<>();
+  final Map<String, GatewayLink> gateways = new TreeMap<>();
   final List<GatewayIdentity> identities = new ArrayList<>();
   Duration catchUp = Duration.ofMillis(50);
   GatewayLink gateway;
@@ -73,7 +74,10 @@ final class ModelCluster {
       case STORAGE -> storage.put(host.id(), host.start(node -> new ModelStorage(this, node)));
       case CONTROLLER ->
           controllers.put(host.id(), host.start(node -> new ControllerNode(node, settings)));
-      case GATEWAY -> gateway = host.start(node -> new GatewayLink(node, identities::add));
+      case GATEWAY -> {
+        gateways.put(host.id(), host.start(node -> new GatewayLink(node, identities::add)));
+        gateway = gateways.get("g1");
+      }
       case LOG -> throw new IllegalArgumentException("the model log runs throughout");
     }
   }

@@ -28,6 +28,8 @@ public final class GatewayNode implements Node {
   /** How often deadlines are checked and nodes probed, while any write is unanswered. */
   private static final Duration SWEEP = Duration.ofMillis(100);
 
+  private static final int SWEEPS_UNTIL_COMPLAINT = 10;
+
   private static final String SUPERSEDED = "a newer process has taken this gateway's id";
   private static final WriteResult STORED = new WriteResult.Stored();
 
@@ -170,6 +172,9 @@ public final class GatewayNode implements Node {
     if (current != null) {
       current.courier.sweep(loop.nowNanos());
       for (Peer peer : lanes.peers()) {
+        if ((peer.wanted || peer.heldBytes > 0) && ++peer.silentSweeps >= SWEEPS_UNTIL_COMPLAINT) {
+          link.complainOfSilence();
+        }
         if (peer.wanted || (!peer.reachable && peer.heldBytes > 0)) {
           peer.wanted = false;
           current.frames.probe(peer);

@@ -23,6 +23,9 @@ final class Peer {
   /** Whether a write waits for news from this node. */
   boolean wanted;
 
+  /** How many sweeps have found writes waiting for it since it last replied. */
+  int silentSweeps;
+
   private Room room = Room.INITIAL;
   private int[] limitedRegions = {};
   private List<Room.Limit> limits = List.of();
@@ -45,6 +48,7 @@ final class Peer {
 
   void heard(Room latest) {
     reachable = true;
+    silentSweeps = 0;
     if (latest.replaces(room)) {
       setRoom(latest);
     }

@@ -72,6 +72,7 @@ public final class Run {
         case FROZEN_LEADER -> frozenLeader();
         case DEATH_MID_MOVE -> deathMidMove();
         case STORE_OUTAGE -> storeOutage();
+        case CUT_FROM_GATEWAYS -> cutFromGateways();
       }
       converge();
       restartEverything();
@@ -169,6 +170,24 @@ public final class Run {
     world.store().failPuts(_ -> true);
     world.runFor(Duration.ofSeconds(45));
     world.store().failPuts(_ -> false);
+  }
+
+  /** Writes may be refused until the failover, and none after it. */
+  private void cutFromGateways() {
+    SimHost leader = startMoveAndStopAtAnyStep().to();
+    long resumedNanos = world.nowNanos() + Duration.ofSeconds(10).toNanos();
+    promises.add(new WritesPauseBriefly(Duration.ofSeconds(1), resumedNanos));
+    int ways = world.random().nextInt(3);
+    for (SimHost gateway : world.hosts(Role.GATEWAY)) {
+      if (ways != 0) {
+        world.network().cut(gateway.id(), leader.id());
+      }
+      if (ways != 1) {
+        world.network().cut(leader.id(), gateway.id());
+      }
+    }
+    world.runFor(Duration.ofSeconds(25));
+    world.network().heal();
   }
 
   private void converge() {

@@ -11,9 +11,11 @@ public enum Scenario {
   /** A move's target, the controller or a log node dies at a random step: 10 s at most. */
   DEATH_MID_MOVE,
   /** The object store fails for longer than any deadline: refusals, but no write in doubt. */
-  STORE_OUTAGE;
+  STORE_OUTAGE,
+  /** A leader loses only the gateways, one way or both: writes resume within 10 s. */
+  CUT_FROM_GATEWAYS;
 
-  /** Sixteen seeds in twenty are chaos. */
+  /** Fifteen seeds in twenty are chaos. */
   static Scenario of(long seed) {
     int slot = Math.floorMod(seed, 20);
     return slot < values().length ? values()[slot] : CHAOS;

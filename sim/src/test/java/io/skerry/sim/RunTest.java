@@ -46,10 +46,11 @@ final class RunTest {
     assertThat(tally.inDoubt()).isZero();
   }
 
-  /** In this run every node's memory fills with buffers that only another node's flush can free. */
   @Test
-  void fullNodesDoNotWaitForEachOthersFlushes() {
-    assertThat(Run.of(1_136_457).acknowledged()).isPositive();
+  void writesResumeWhenALeaderIsCutOffFromTheGateways() {
+    Tally tally = run(Scenario.CUT_FROM_GATEWAYS, 20);
+    assertThat(tally.acknowledged()).isPositive();
+    assertThat(tally.inDoubt()).isZero();
   }
 
   @Test

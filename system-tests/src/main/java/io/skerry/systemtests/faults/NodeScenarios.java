@@ -91,6 +91,13 @@ final class NodeScenarios {
             node -> network.cut(cluster.nodes("log"), List.of(node))));
     all.add(
         cutting(
+            "cut-from-gateways",
+            "storage",
+            RESUMES_IN_10_S,
+            network,
+            node -> network.cut(cluster.nodes("gateway"), List.of(node))));
+    all.add(
+        cutting(
             "minority-with",
             "storage",
             OUTAGE,

@@ -1,0 +1,47 @@
+package io.skerry.control;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Network;
+import io.skerry.control.wire.RollCallMessage;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A gateway's part in a roll call. */
+final class RollCaller {
+  /** Short of the second between calls, so that the answer is in before the next. */
+  private static final Duration TIME_TO_ANSWER = Duration.ofMillis(700);
+
+  private final Loop loop;
+  private final Network.Channel<RollCallMessage> channel;
+
+  /** An answer that is late for its own round counts for the next: slow is not absent. */
+  private final Set<Address> present = new HashSet<>();
+
+  RollCaller(NodeContext context) {
+    loop = context.loop();
+    channel = context.network().open(RollCallMessage.PROTOCOL, this::receive);
+  }
+
+  void complain(Address controller) {
+    channel.send(controller, new RollCallMessage.Complaint());
+  }
+
+  private void receive(Address from, RollCallMessage message) {
+    if (message instanceof RollCallMessage.Call call) {
+      call.nodes().forEach(node -> channel.send(node, new RollCallMessage.Ping()));
+      loop.after(TIME_TO_ANSWER, () -> answer(from, call));
+    } else if (message instanceof RollCallMessage.Present) {
+      present.add(from);
+    }
+  }
+
+  private void answer(Address controller, RollCallMessage.Call call) {
+    List<Address> absent = call.nodes().stream().filter(node -> !present.contains(node)).toList();
+    present.clear();
+    channel.send(controller, new RollCallMessage.Absent(call.round(), absent));
+  }
+}
