@@ -4,10 +4,9 @@ import io.skerry.base.Invariant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 
 /**
- * A plan to replace files with one.
+ * A plan to replace files with their merge.
  *
  * @param inputs neighbours in a region's list of files, oldest first. Merging across a file that is
  *     left out could lift an old value over that file's correction of it.
@@ -18,12 +17,14 @@ public record Compaction(List<FileInfo> inputs, long retainFromNanos) {
     inputs = List.copyOf(inputs);
   }
 
-  /** The region's files with the output in its inputs' place. Flushes may have added to the end. */
-  public List<FileInfo> applyTo(List<FileInfo> files, Optional<FileInfo> output) {
+  /**
+   * The region's files with the outputs in the inputs' place. Flushes may have added to the end.
+   */
+  public List<FileInfo> applyTo(List<FileInfo> files, List<FileInfo> outputs) {
     int first = Collections.indexOfSubList(files, inputs);
     Invariant.check(first >= 0, "a compaction's inputs are neighbours in the manifest");
     List<FileInfo> result = new ArrayList<>(files.subList(0, first));
-    output.ifPresent(result::add);
+    result.addAll(outputs);
     result.addAll(files.subList(first + inputs.size(), files.size()));
     return List.copyOf(result);
   }

@@ -1,5 +1,8 @@
 package io.skerry.lsm;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,13 +13,45 @@ import java.util.Optional;
  * neighbours are merged, which keeps corrections on top whatever their timestamps.
  */
 public final class CompactionPlanner {
-  private static final int INPUTS_MAX = 32;
+  private static final int GROUPS_MAX = 32;
+
+  /** A merge makes one file of up to this fraction of the heap limit. */
+  private static final int ONE_FILE_DIVISOR = 4;
 
   /** Files of different windows are merged up to this fraction of the heap limit. */
   private static final int ACROSS_WINDOWS_DIVISOR = 48;
 
-  /** A file whose merge takes this many times its size in heap is mostly keys. */
-  private static final int MOSTLY_KEYS_FACTOR = 8;
+  /** With fewer points than this a series in each file, keys and headers are much of its size. */
+  private static final int SHORT_SERIES_POINTS = 64;
+
+  /** Short series are merged up to this multiple of the heap limit, which bounds a merge's time. */
+  private static final int SHORT_SERIES_FACTOR = 12;
+
+  /** A decoded index takes about six times its stored size, and those open get half the heap. */
+  private static final int INDEXES_DIVISOR = 12;
+
+  /**
+   * The files that one flush or merge wrote, which are merged again together or not at all.
+   *
+   * @param indexBytes the largest index, since a merge has the files open in turn
+   * @param window that of the file with the most points
+   */
+  private record Group(
+      int first, int end, long bytes, long indexBytes, long points, long series, long window) {
+
+    static Group of(List<FileInfo> files, int first, int end, LsmSettings settings) {
+      List<FileInfo> parts = files.subList(first, end);
+      FileInfo largest = Collections.max(parts, Comparator.comparingLong(FileInfo::points));
+      return new Group(
+          first,
+          end,
+          parts.stream().mapToLong(FileInfo::bytes).sum(),
+          parts.stream().mapToLong(FileInfo::indexBytes).max().orElseThrow(),
+          parts.stream().mapToLong(FileInfo::points).sum(),
+          parts.stream().mapToLong(FileInfo::series).sum(),
+          Math.floorDiv(largest.medianNanos(), settings.window().toNanos()));
+    }
+  }
 
   private CompactionPlanner() {}
 
@@ -25,18 +60,20 @@ public final class CompactionPlanner {
     return files.stream().filter(file -> file.maxNanos() < retainFromNanos).toList();
   }
 
-  /** The worthwhile merge that removes the most files, or else a file to rid of expired points. */
+  /** The worthwhile merge of the most groups, or else a file to rid of expired points. */
   public static Optional<Compaction> plan(
       List<FileInfo> files, long retainFromNanos, LsmSettings settings) {
-    List<FileInfo> best = List.of();
-    for (int first = 0; first < files.size(); first++) {
-      int count = worthwhileCount(files, first, settings);
+    List<Group> groups = groups(files, settings);
+    List<Group> best = List.of();
+    for (int first = 0; first < groups.size(); first++) {
+      int count = worthwhileCount(groups, first, settings);
       if (count > best.size()) {
-        best = files.subList(first, first + count);
+        best = groups.subList(first, first + count);
       }
     }
     if (!best.isEmpty()) {
-      return Optional.of(new Compaction(best, retainFromNanos));
+      List<FileInfo> inputs = files.subList(best.getFirst().first, best.getLast().end);
+      return Optional.of(new Compaction(inputs, retainFromNanos));
     }
     return files.stream()
         .filter(file -> isPinnedByOutliers(file, retainFromNanos, settings))
@@ -44,45 +81,63 @@ public final class CompactionPlanner {
         .map(file -> new Compaction(List.of(file), retainFromNanos));
   }
 
-  /** The most files from {@code first} on that are worth merging, or zero. */
-  private static int worthwhileCount(List<FileInfo> files, int first, LsmSettings settings) {
-    long window = window(files.get(first), settings);
+  private static List<Group> groups(List<FileInfo> files, LsmSettings settings) {
+    List<Group> groups = new ArrayList<>();
+    for (int first = 0, end = 1; end <= files.size(); end++) {
+      if (end == files.size() || files.get(end).part() <= files.get(end - 1).part()) {
+        groups.add(Group.of(files, first, end, settings));
+        first = end;
+      }
+    }
+    return groups;
+  }
+
+  /** The most groups from {@code first} on that are worth merging, or zero. */
+  private static int worthwhileCount(List<Group> groups, int first, LsmSettings settings) {
+    long heap = settings.mergeHeapBytes();
+    long window = groups.get(first).window;
     boolean oneWindow = true;
     long bytes = 0;
-    long heapBytes = 0;
+    long indexBytes = 0;
     long points = 0;
+    long series = 0;
     long largest = 0;
     int best = 0;
-    for (int count = 1; count <= Math.min(INPUTS_MAX, files.size() - first); count++) {
-      FileInfo file = files.get(first + count - 1);
-      oneWindow &= window(file, settings) == window;
-      bytes += file.bytes();
-      heapBytes += file.mergeHeapBytes();
-      points += file.points();
-      largest = Math.max(largest, file.points());
-      long limit = settings.mergeHeapBytes();
-      if (heapBytes > limit || (!oneWindow && bytes > limit / ACROSS_WINDOWS_DIVISOR)) {
+    for (int count = 1; count <= Math.min(GROUPS_MAX, groups.size() - first); count++) {
+      Group group = groups.get(first + count - 1);
+      oneWindow &= group.window == window;
+      bytes += group.bytes;
+      indexBytes += group.indexBytes;
+      points += group.points;
+      series += group.series;
+      largest = Math.max(largest, group.points);
+      if (!fits(bytes, indexBytes, heap) || (!oneWindow && bytes > heap / ACROSS_WINDOWS_DIVISOR)) {
         break;
       }
-      // Each merge multiplies the size of a point's file, so a point is rewritten few times.
+      Group next = first + count < groups.size() ? groups.get(first + count) : null;
+      // Long series hardly shrink, so their merge is worth its cost only if it makes one file.
+      boolean shrinks = points < SHORT_SERIES_POINTS * series;
+      // Each merge multiplies the size of a point's group, so a point is rewritten few times.
       boolean alike =
           count >= settings.mergeFiles() && 4 * points >= 3 * largest * settings.mergeFiles();
       boolean windowEnded =
-          oneWindow
-              && first + count < files.size()
-              && window(files.get(first + count), settings) > window
-              && 7 * points >= 8 * largest;
-      // Files that are mostly keys may never fit in the usual number, but shrink much when merged.
+          oneWindow && next != null && next.window > window && 7 * points >= 8 * largest;
       boolean allThatFit =
-          first + count < files.size()
-              && heapBytes + files.get(first + count).mergeHeapBytes() > limit
-              && heapBytes > MOSTLY_KEYS_FACTOR * bytes
+          shrinks
+              && next != null
+              && !fits(bytes + next.bytes, indexBytes + next.indexBytes, heap)
               && 2 * points >= 3 * largest;
-      if (count > 1 && (alike || windowEnded || allThatFit)) {
+      if (count > 1
+          && (shrinks || bytes <= heap / ONE_FILE_DIVISOR)
+          && (alike || windowEnded || allThatFit)) {
         best = count;
       }
     }
     return best;
+  }
+
+  private static boolean fits(long bytes, long indexBytes, long heapBytes) {
+    return bytes / SHORT_SERIES_FACTOR <= heapBytes && indexBytes <= heapBytes / INDEXES_DIVISOR;
   }
 
   /** Whether most of the file has expired, and points far later would keep it for long. */
@@ -91,9 +146,5 @@ public final class CompactionPlanner {
     long windowNanos = settings.window().toNanos();
     return file.medianNanos() < retainFromNanos
         && file.maxNanos() / windowNanos - 2 > retainFromNanos / windowNanos;
-  }
-
-  private static long window(FileInfo file, LsmSettings settings) {
-    return Math.floorDiv(file.medianNanos(), settings.window().toNanos());
   }
 }

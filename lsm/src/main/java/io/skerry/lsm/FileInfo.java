@@ -10,8 +10,7 @@ import java.util.List;
  *
  * @param name the key in the object store, never used for other content
  * @param indexBytes the length of the index, which ends the file
- * @param mergeHeapBytes about the most heap that the file adds to a merge. Keys take far more room
- *     there than in the file.
+ * @param part zero, unless the file follows others of the same merge, and then their count
  * @param medianNanos about half of the points are older than this
  * @param spans up to three stretches of time, ascending, that cover all the points
  */
@@ -21,14 +20,34 @@ public record FileInfo(
     int indexBytes,
     int indexChecksum,
     long points,
-    long mergeHeapBytes,
+    long series,
+    int part,
     long medianNanos,
     List<Span> spans) {
 
   /** An inclusive range of time. */
   public record Span(long minNanos, long maxNanos) {}
 
-  static FileInfo of(String name, FileImage image) {
+  /** A file as manifests of version 1 record it. */
+  public record Version1(
+      String name,
+      long bytes,
+      int indexBytes,
+      int indexChecksum,
+      long points,
+      long mergeHeapBytes,
+      long medianNanos,
+      List<Span> spans) {
+
+    /** An index has about a byte for eight chunks, and only plans depend on the count of series. */
+    public FileInfo upgrade() {
+      long series = Math.min(points, 8L * indexBytes);
+      return new FileInfo(
+          name, bytes, indexBytes, indexChecksum, points, series, 0, medianNanos, spans);
+    }
+  }
+
+  static FileInfo of(String name, FileImage image, int part) {
     Span[] spans = new Span[image.spans().length / 2];
     Arrays.setAll(spans, index -> new Span(image.spans()[2 * index], image.spans()[2 * index + 1]));
     return new FileInfo(
@@ -37,7 +56,8 @@ public record FileInfo(
         image.indexBytes(),
         image.indexChecksum(),
         image.points(),
-        image.mergeHeapBytes(),
+        image.series(),
+        part,
         image.medianNanos(),
         List.of(spans));
   }

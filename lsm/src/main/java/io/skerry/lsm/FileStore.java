@@ -7,12 +7,9 @@ import io.skerry.lsm.cache.CachedObjects;
 import io.skerry.lsm.cache.DiskCache;
 import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.file.FileImage;
-import io.skerry.lsm.file.FileMerge;
 import io.skerry.series.SeriesSnapshot;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * A node's way to the files of all its regions. Safe for any thread. It neither knows manifests nor
@@ -23,6 +20,7 @@ public final class FileStore {
   private final OpenFiles files;
   private final Output flushed;
   private final Output compacted;
+  private final long mergeHeapBytes;
 
   private record Output(Metrics.Counter files, Metrics.Counter bytes, Metrics.Counter points) {
     static Output of(Metrics metrics, String cause) {
@@ -43,6 +41,7 @@ public final class FileStore {
             objects, new MemoryCache(settings.memoryCacheBytes(), size(metrics, "memory")));
     flushed = Output.of(metrics, "flush");
     compacted = Output.of(metrics, "compaction");
+    mergeHeapBytes = settings.mergeHeapBytes();
   }
 
   private static Metrics.Gauge size(Metrics metrics, String cache) {
@@ -51,21 +50,16 @@ public final class FileStore {
 
   /** Writes a buffer as one file. Blocks. */
   public FileInfo flush(BufferSnapshot buffer, String name) throws IOException {
-    return store(buffer.contents().toFile(), name, flushed);
+    return store(buffer.contents().toFile(), name, 0, flushed);
   }
 
-  /** Writes the merge of the inputs, unless all their points have expired. Blocks. */
-  public Optional<FileInfo> compact(Compaction compaction, String name) throws IOException {
-    FileImage merged;
-    try {
-      merged =
-          FileMerge.merge(
-              compaction.inputs().stream().map(files::readWhole).toList(),
-              compaction.retainFromNanos());
-    } catch (UncheckedIOException e) {
-      throw new IOException(e.getMessage(), e);
-    }
-    return merged.points() == 0 ? Optional.empty() : Optional.of(store(merged, name, compacted));
+  /** Prepares a compaction, of which nothing is read or written yet. */
+  public Merge merge(Compaction compaction) {
+    return new Merge(
+        compaction,
+        objects,
+        mergeHeapBytes,
+        (image, name, part) -> store(image, name, part, compacted));
   }
 
   /** Drops the cached copies of a file. Blocks. */
@@ -88,11 +82,11 @@ public final class FileStore {
         files, List.copyOf(regionFiles), List.copyOf(buffers), retainFromNanos, onClose);
   }
 
-  private FileInfo store(FileImage image, String name, Output output) throws IOException {
+  private FileInfo store(FileImage image, String name, int part, Output output) throws IOException {
     objects.put(name, image.content());
     output.files.increment();
     output.bytes.add(image.content().length());
     output.points.add(image.points());
-    return FileInfo.of(name, image);
+    return FileInfo.of(name, image, part);
   }
 }

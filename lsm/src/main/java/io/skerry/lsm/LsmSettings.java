@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param window compaction keeps large files of different windows apart, so that retention can drop
  *     them whole
  * @param mergeFiles how many files of like size make a compaction worth its cost
- * @param mergeHeapBytes the heap for one compaction, whose output is at most a quarter of it
+ * @param mergeHeapBytes the heap for one compaction, which writes files of up to about a quarter of
+ *     it
  */
 public record LsmSettings(
     long memoryCacheBytes,

@@ -48,8 +48,7 @@ final class OpenFiles {
     guard.check();
     int offset = (int) file.bytes() - file.indexBytes();
     OpenFile loaded =
-        new OpenFile(
-            file, read(file, offset, file.indexBytes(), true, bytes -> index(file, bytes)));
+        new OpenFile(file, read(file, offset, file.indexBytes(), bytes -> index(file, bytes)));
     Runnable dropEntry = () -> open.computeIfPresent(file.name(), (_, s) -> s.isEmpty() ? null : s);
     Slot<OpenFile> added = memory.add(loaded, loaded.index.heapBytes(), dropEntry);
     Slot<OpenFile> replaced = open.put(file.name(), added);
@@ -60,23 +59,9 @@ final class OpenFiles {
     return loaded;
   }
 
-  /** Reads a whole file for one use, without a place in either cache. */
-  FileMerge.Input readWhole(FileInfo file) {
-    int size = (int) file.bytes();
-    return read(
-        file,
-        0,
-        size,
-        false,
-        bytes -> {
-          FileIndex index = index(file, bytes.slice(size - file.indexBytes(), file.indexBytes()));
-          Slice[] pages = new Slice[index.pageCount()];
-          for (int page = 0; page < pages.length; page++) {
-            pages[page] =
-                index.checkPage(page, bytes.slice(index.pageOffset(page), index.pageLength(page)));
-          }
-          return new FileMerge.Input(index, page -> pages[page]);
-        });
+  FileMerge.Input mergeInput(FileInfo file) {
+    OpenFile opened = load(file, ScanGuard.NONE);
+    return new FileMerge.Input(opened.index, number -> opened.page(number, ScanGuard.NONE));
   }
 
   void forget(String name) {
@@ -93,10 +78,9 @@ final class OpenFiles {
     return FileIndex.decode(bytes, file.indexChecksum(), (int) file.bytes() - file.indexBytes());
   }
 
-  private <T> T read(
-      FileInfo file, int offset, int length, boolean keep, Function<Slice, T> check) {
+  private <T> T read(FileInfo file, int offset, int length, Function<Slice, T> check) {
     try {
-      return objects.read(file.name(), (int) file.bytes(), offset, length, keep, check);
+      return objects.read(file.name(), (int) file.bytes(), offset, length, check);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read file " + file.name() + ": " + e, e);
     } catch (MalformedException e) {
@@ -136,12 +120,7 @@ final class OpenFiles {
       guard.check();
       int length = index.pageLength(number);
       Slice page =
-          read(
-              info,
-              index.pageOffset(number),
-              length,
-              true,
-              bytes -> index.checkPage(number, bytes));
+          read(info, index.pageOffset(number), length, bytes -> index.checkPage(number, bytes));
       pages.set(number, memory.add(page, length, MemoryCache.NOTHING));
       return page;
     }

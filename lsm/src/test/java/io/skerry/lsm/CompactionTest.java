@@ -22,7 +22,9 @@ final class CompactionTest {
   private static final LsmSettings SETTINGS = LsmSettings.defaults();
   private static final long DAY = SETTINGS.window().toNanos();
 
-  private final FileStore store = new Fixtures().start(SETTINGS);
+  private static final LsmSettings SMALL_HEAP = SETTINGS.withMergeHeapBytes(400_000);
+
+  private FileStore store = new Fixtures().start(SETTINGS);
   private int nextName;
 
   @Test
@@ -89,7 +91,7 @@ final class CompactionTest {
       if (plan.isPresent()) {
         FileInfo merged = merged(plan.get());
         rewritten += merged.bytes();
-        files = new ArrayList<>(plan.get().applyTo(files, Optional.of(merged)));
+        files = new ArrayList<>(plan.get().applyTo(files, List.of(merged)));
       }
       long kept = files.stream().mapToLong(FileInfo::bytes).sum();
       assertThat(kept).isLessThan(16 * 288 * typicalBytes);
@@ -98,20 +100,66 @@ final class CompactionTest {
     assertThat(1 + (double) rewritten / flushed).as("write amplification").isLessThan(5);
   }
 
+  /** Each flush alone is larger than any file that a merge may write. */
   @Test
-  void filesThatAreMostlyKeysMergeFewAtATimeWithinTheHeapLimit() throws IOException {
+  void filesWithMoreKeysThanTheHeapHoldsAreMergedByRangesOfKeys() throws IOException {
+    store = new Fixtures().start(SMALL_HEAP);
+    Random random = new Random(1);
+    Model model = new Model();
     List<FileInfo> files = new ArrayList<>();
-    for (int time = 0; time < 8; time++) {
+    long flushedBytes = 0;
+    for (int time = 0; time < 32; time++) {
       BatchBuilder batch = new BatchBuilder();
-      for (int device = 0; device < 1000; device++) {
-        batch.point("m", Map.of("device", "x".repeat(500) + device), time, 1);
+      for (int device = 0; device < 9000; device++) {
+        Map<String, String> labels = Map.of("device", "d" + device, "serial", "s" + device * 7919);
+        int corrected = time - (random.nextInt(10) == 0 ? random.nextInt(time + 1) : 0);
+        long value = 1_000_000L * device + random.nextInt(16);
+        batch.point("m", labels, corrected, value);
+        Labels.Builder series = Labels.builder().set(Labels.METRIC_NAME, "m");
+        labels.forEach(series::set);
+        model.put(series.build(), corrected, value);
+      }
+      files.add(flush(batch));
+      assertThat(files.getLast().bytes()).isGreaterThan(SMALL_HEAP.mergeHeapBytes() / 3);
+      flushedBytes += files.getLast().bytes();
+      for (var plan = CompactionPlanner.plan(files, 0, SMALL_HEAP);
+          plan.isPresent();
+          plan = CompactionPlanner.plan(files, 0, SMALL_HEAP)) {
+        files = new ArrayList<>(compact(files, plan.get()));
+      }
+    }
+    assertThat(files).filteredOn(file -> file.part() == 0).hasSizeLessThanOrEqualTo(4);
+    assertThat(files).allMatch(file -> file.bytes() < SMALL_HEAP.mergeHeapBytes() / 3);
+    assertThat(files.stream().mapToLong(FileInfo::bytes).sum()).isLessThan(flushedBytes / 4);
+    model.check(store.view(files, List.of(), 0, () -> {}), Selection.of());
+
+    List<FileInfo> again = compact(files, new Compaction(files, 0));
+    assertThat(again).hasSizeLessThan(files.size());
+    model.check(store.view(again, List.of(), 0, () -> {}), Selection.of());
+    model.checkLabels(store.view(again, List.of(), 0, () -> {}), true);
+  }
+
+  @Test
+  void aSeriesLargerThanTheHeapIsCutAndItsPartsAreLeftAlone() throws IOException {
+    store = new Fixtures().start(SMALL_HEAP);
+    Random random = new Random(2);
+    Model model = new Model();
+    List<FileInfo> files = new ArrayList<>();
+    for (int file = 0; file < 3; file++) {
+      BatchBuilder batch = new BatchBuilder();
+      for (int point = 0; point < 60_000; point++) {
+        long time = random.nextInt(500_000);
+        long value = random.nextLong();
+        batch.point("m", Map.of(), time, value);
+        model.put(named("m"), time, value);
       }
       files.add(flush(batch));
     }
-    assertThat(files.getFirst().mergeHeapBytes()).isGreaterThan(1_500_000);
-    Compaction plan =
-        CompactionPlanner.plan(files, 0, SETTINGS.withMergeHeapBytes(6_000_000)).orElseThrow();
-    assertThat(plan.inputs()).hasSize(3);
+    List<FileInfo> parts = compact(files, new Compaction(files, 0));
+    assertThat(parts).hasSizeGreaterThan(SETTINGS.mergeFiles());
+    assertThat(parts).allMatch(file -> file.bytes() < SMALL_HEAP.mergeHeapBytes() / 3);
+    model.check(store.view(parts, List.of(), 0, () -> {}), Selection.of());
+    assertThat(CompactionPlanner.plan(parts, 0, SETTINGS)).isEmpty();
   }
 
   private FileInfo merged(Compaction plan) {
@@ -136,7 +184,8 @@ final class CompactionTest {
         0,
         0,
         bytes,
-        4 * bytes,
+        1 + bytes / 200,
+        0,
         median,
         List.of(new FileInfo.Span(min, max)));
   }
@@ -150,6 +199,6 @@ final class CompactionTest {
   }
 
   private List<FileInfo> compact(List<FileInfo> files, Compaction plan) throws IOException {
-    return plan.applyTo(files, store.compact(plan, "f" + nextName++));
+    return plan.applyTo(files, Fixtures.merge(store, plan, "f" + nextName++));
   }
 }

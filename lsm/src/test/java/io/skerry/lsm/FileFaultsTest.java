@@ -40,7 +40,7 @@ final class FileFaultsTest {
       assertThatThrownBy(() -> readAll(store, files))
           .isInstanceOf(MalformedException.class)
           .hasMessageContaining("r/1 is damaged");
-      assertThatThrownBy(() -> store.compact(new Compaction(files, Long.MIN_VALUE), "r/2"))
+      assertThatThrownBy(() -> Fixtures.merge(store, new Compaction(files, Long.MIN_VALUE), "r/2"))
           .isInstanceOf(MalformedException.class);
       content[offset] ^= 0x10;
     }
@@ -62,7 +62,7 @@ final class FileFaultsTest {
     assertThatThrownBy(() -> readAll(store, files)).isInstanceOf(UncheckedIOException.class);
     fixtures.objects.remove("a");
     assertThatThrownBy(() -> readAll(store, files)).hasMessageContaining("cannot read file a");
-    assertThatThrownBy(() -> store.compact(new Compaction(files, 0), "c"))
+    assertThatThrownBy(() -> Fixtures.merge(store, new Compaction(files, 0), "c"))
         .isInstanceOf(IOException.class);
   }
 

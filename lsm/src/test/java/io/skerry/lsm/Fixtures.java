@@ -32,6 +32,15 @@ final class Fixtures {
     return buffer.freeze();
   }
 
+  /** Runs a compaction to its end. The outputs' names start with {@code name}. */
+  static List<FileInfo> merge(FileStore store, Compaction plan, String name) throws IOException {
+    Merge merge = store.merge(plan);
+    for (int step = 0; !merge.isDone(); step++) {
+      merge.writeNext(name + "-" + step);
+    }
+    return merge.outputs();
+  }
+
   long diskBytes() {
     return diskFiles.values().stream().mapToLong(bytes -> bytes.length).sum();
   }

@@ -17,6 +17,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Any history of writes, flushes, merges, expiry and restarts reads the same as a plain map. */
 final class RegionModelTest {
+  /** Under the last, most merges write several files. */
+  private static final List<LsmSettings> SETTINGS =
+      List.of(
+          LsmSettings.defaults(),
+          LsmSettings.tiny(),
+          LsmSettings.tiny().withMergeHeapBytes(40_000));
+
   private final Fixtures fixtures = new Fixtures();
   private final Model model = new Model();
   private final List<BufferSnapshot> frozen = new ArrayList<>();
@@ -44,9 +51,7 @@ final class RegionModelTest {
         case 6 -> mergeAnyNeighbours(random);
         case 7 -> followPlan();
         case 8, 9 -> model.check(view(), writes.selection());
-        case 10 ->
-            store =
-                fixtures.start(random.nextBoolean() ? LsmSettings.tiny() : LsmSettings.defaults());
+        case 10 -> store = fixtures.start(SETTINGS.get(random.nextInt(SETTINGS.size())));
         case 11 -> {
           if (seed % 4 == 0) {
             retainFromNanos = Math.max(retainFromNanos, writes.someTime() / 2);
@@ -117,6 +122,8 @@ final class RegionModelTest {
   }
 
   private void compact(Compaction compaction) throws IOException {
-    files = new ArrayList<>(compaction.applyTo(files, store.compact(compaction, "f" + nextName++)));
+    files =
+        new ArrayList<>(
+            compaction.applyTo(files, Fixtures.merge(store, compaction, "f" + nextName++)));
   }
 }

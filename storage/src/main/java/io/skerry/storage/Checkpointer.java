@@ -154,9 +154,9 @@ final class Checkpointer {
   }
 
   /** Publishes a change to the list of files, to which flushes may have added meanwhile. */
-  void finishRewrite(UnaryOperator<List<FileInfo>> change, Optional<FileInfo> output) {
+  void finishRewrite(UnaryOperator<List<FileInfo>> change, List<FileInfo> outputs) {
     if (closed) {
-      output.ifPresent(file -> abandon(file.name()));
+      outputs.forEach(file -> abandon(file.name()));
     } else {
       rewrite = change;
       publish();

@@ -4,10 +4,10 @@ import io.skerry.base.env.Loop;
 import io.skerry.lsm.Compaction;
 import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.Merge;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.SequencedMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,8 +58,7 @@ final class Compactor {
     List<FileInfo> expired = CompactionPlanner.expired(files, retainFromNanos);
     if (!expired.isEmpty()) {
       region.finishRewrite(
-          current -> current.stream().filter(file -> !expired.contains(file)).toList(),
-          Optional.empty());
+          current -> current.stream().filter(file -> !expired.contains(file)).toList(), List.of());
       return;
     }
     CompactionPlanner.plan(files, retainFromNanos, services.settings().lsm())
@@ -68,23 +67,37 @@ final class Compactor {
 
   private void start(Checkpointer region, Compaction compaction) {
     running++;
+    writeNext(region, compaction, services.files().merge(compaction));
+  }
+
+  /** Each output is a job of its own, so flushes get the pool in between and a move ends it. */
+  private void writeNext(Checkpointer region, Compaction compaction, Merge merge) {
     String key = region.reserveFile();
     Loop loop = services.loop();
     loop.offload(
         Loop.Pool.BACKGROUND,
-        () -> services.files().compact(compaction, key),
+        () -> merge.writeNext(key),
         output -> {
-          services.metrics().compactions.increment();
           output.ifPresentOrElse(
               file -> services.metrics().compactedBytes.add(file.bytes()),
               () -> region.abandon(key));
-          region.finishRewrite(current -> compaction.applyTo(current, output), output);
-          freeSlot();
+          if (region.closed()) {
+            abandon(region, merge);
+            freeSlot();
+          } else if (merge.isDone()) {
+            services.metrics().compactions.increment();
+            List<FileInfo> outputs = merge.outputs();
+            region.finishRewrite(current -> compaction.applyTo(current, outputs), outputs);
+            freeSlot();
+          } else {
+            writeNext(region, compaction, merge);
+          }
         },
         failure -> {
           services.metrics().storeFailures.increment();
           LOG.warn("region {}: cannot compact to {}: {}", region.region(), key, failure.toString());
           region.abandon(key);
+          abandon(region, merge);
           loop.after(
               REST_AFTER_FAILURE,
               () -> {
@@ -93,6 +106,10 @@ final class Compactor {
                 freeSlot();
               });
         });
+  }
+
+  private static void abandon(Checkpointer region, Merge merge) {
+    merge.outputs().forEach(file -> region.abandon(file.name()));
   }
 
   private void freeSlot() {

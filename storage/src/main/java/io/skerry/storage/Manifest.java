@@ -1,6 +1,7 @@
 package io.skerry.storage;
 
 import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Checkpoint;
@@ -16,7 +17,17 @@ import java.util.List;
  */
 record Manifest(int region, long sequence, List<FileInfo> files, List<Mark> marks) {
   private static final StoredFormat<Manifest> FORMAT =
-      StoredFormat.of("skerry-manifest", 1, Manifest.class);
+      StoredFormat.of("skerry-manifest", 2, Manifest.class);
+
+  private static final StoredFormat<Version1> FORMAT_1 =
+      StoredFormat.of("skerry-manifest", 1, Version1.class);
+
+  record Version1(int region, long sequence, List<FileInfo.Version1> files, List<Mark> marks) {
+    Manifest upgrade() {
+      return new Manifest(
+          region, sequence, files.stream().map(FileInfo.Version1::upgrade).toList(), marks);
+    }
+  }
 
   static Manifest empty(int region) {
     return new Manifest(region, 0, List.of(), List.of());
@@ -25,8 +36,9 @@ record Manifest(int region, long sequence, List<FileInfo> files, List<Mark> mark
   /** Blocks. */
   static Manifest load(ObjectStore store, int region, Checkpoint checkpoint) throws IOException {
     String key = checkpoint.manifest();
+    Slice bytes = Slice.of(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
     Manifest manifest =
-        FORMAT.decode(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
+        FORMAT_1.isNamedBy(bytes) ? FORMAT_1.decode(bytes).upgrade() : FORMAT.decode(bytes);
     if (manifest.region != region || manifest.sequence != checkpoint.sequence()) {
       throw new MalformedException(key + " is not the manifest that its checkpoint describes");
     }

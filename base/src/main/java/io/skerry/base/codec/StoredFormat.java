@@ -5,6 +5,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import java.util.Arrays;
 
 /** A value at rest: the format's name, its version, the value, and a CRC32C of all three. */
 public record StoredFormat<T>(String name, int version, Codec<T> codec) {
@@ -12,10 +13,22 @@ public record StoredFormat<T>(String name, int version, Codec<T> codec) {
     return new StoredFormat<>(name, version, Codec.of(type));
   }
 
-  public Slice encode(T value) {
+  /** Whether the bytes start with this name and version, for readers of more than one. */
+  public boolean isNamedBy(Slice bytes) {
+    ByteWriter head = head();
+    int end = Math.min(bytes.end(), bytes.offset() + head.size());
+    return Arrays.equals(head.array(), 0, head.size(), bytes.array(), bytes.offset(), end);
+  }
+
+  private ByteWriter head() {
     ByteWriter out = new ByteWriter();
     out.writeString(name);
     out.writeVarInt(version);
+    return out;
+  }
+
+  public Slice encode(T value) {
+    ByteWriter out = head();
     codec.write(value, out);
     out.writeInt(Bytes.crc32c(out.array(), 0, out.size()));
     return out.slice();

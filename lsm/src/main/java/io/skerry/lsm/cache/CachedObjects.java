@@ -36,11 +36,8 @@ public final class CachedObjects {
   /**
    * Reads a range and returns what {@code check} makes of it. If that throws {@link
    * MalformedException} for a local copy, the store is asked instead.
-   *
-   * @param keep whether what is fetched is worth a place on the disk
    */
-  public <T> T read(
-      String object, int size, int offset, int length, boolean keep, Function<Slice, T> check)
+  public <T> T read(String object, int size, int offset, int length, Function<Slice, T> check)
       throws IOException {
     byte[] bytes = new byte[length];
     if (readLocally(object, offset, bytes)) {
@@ -58,9 +55,7 @@ public final class CachedObjects {
     fetchedBytes.add(fetched.length);
     System.arraycopy(fetched, offset - start, bytes, 0, length);
     T result = check.apply(Slice.of(bytes));
-    if (keep) {
-      keep(object, start, Slice.of(fetched));
-    }
+    keep(object, start, Slice.of(fetched));
     return result;
   }
 

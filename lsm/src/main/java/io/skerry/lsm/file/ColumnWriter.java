@@ -23,6 +23,7 @@ final class ColumnWriter {
 
   private static final int BLOCK_CHUNKS_MAX = 32;
   private static final int BLOCK_BYTES = 8 * 1024;
+  private static final int USUAL_HEADER_BITS = 12;
 
   private final BitWriter headers = new BitWriter();
   private final BitWriter values = new BitWriter();
@@ -31,12 +32,19 @@ final class ColumnWriter {
   /** For each block: its first key, its first run and its length. */
   private final IntList directory = new IntList();
 
+  private int series;
   private int chunks;
-  private int previousKey;
+  private int previousKey = -1;
   private int previousRun;
   private long previousBits;
 
-  void add(int key, int run, Column column, int from, int count, ValueEncoder encoder) {
+  int series() {
+    return series;
+  }
+
+  /** Returns about how many bits the chunk takes. */
+  long add(int key, int run, Column column, int from, int count, ValueEncoder encoder) {
+    series += key == previousKey ? 0 : 1;
     if (chunks++ == 0) {
       directory.add(key);
       directory.add(run);
@@ -56,6 +64,7 @@ final class ColumnWriter {
     if (chunks == BLOCK_CHUNKS_MAX || values.byteCount() >= BLOCK_BYTES) {
       endBlock();
     }
+    return bits + USUAL_HEADER_BITS;
   }
 
   /** Swaps 0 and 1, both ways, so that the usual step to the next key takes one bit. */

@@ -7,7 +7,6 @@ import io.skerry.base.bytes.Slice;
  *
  * @param indexBytes the length of the index, which ends the file
  * @param indexChecksum the index's CRC32C, which covers every page through the page checksums
- * @param mergeHeapBytes about the most heap that the file needs as an input of a merge
  * @param medianNanos about half of the points are older than this
  * @param spans ascending, inclusive (first, last) pairs of times that cover all the points
  */
@@ -16,6 +15,6 @@ public record FileImage(
     int indexBytes,
     int indexChecksum,
     long points,
-    long mergeHeapBytes,
+    long series,
     long medianNanos,
     long[] spans) {}

@@ -1,110 +1,154 @@
 package io.skerry.lsm.file;
 
 import io.skerry.lsm.coding.Column;
-import io.skerry.series.ByteKeyTable;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
- * Merges files into one, a series at a time. It holds at most a chunk of each input, however long
- * the series is.
+ * Merges files of any size within a limit of heap, into as many files as that takes. No two of them
+ * hold the same point.
+ *
+ * <p>It works through {@link KeyRanges}, each range by metric, and each metric a series at a time,
+ * holding at most a chunk of each input. A file ends with its range, or sooner if it is full.
  */
 public final class FileMerge {
   /** A file to merge. */
   public record Input(FileIndex index, PageSource pages) {}
 
   private final long retainFromNanos;
-  private final List<Reader> readers = new ArrayList<>();
-  private final FileWriter output;
-  private final Reader[] active;
+  private final KeyRanges ranges;
+
+  /** The range's metrics that are not finished. The first is the one being merged. */
+  private final TreeSet<String> metrics = new TreeSet<>();
+
+  /** The inputs that have the current series. */
+  private final MergeInput[] active;
+
   private int activeCount;
+  private KeyRanges.Range range = new KeyRanges.Range(new KeyIndexWriter(), List.of(), 0);
+  private long rangeChunkHeapBytes;
+
+  /** The current series, or {@link ChunkCursor#END} between series. */
+  private int rank = ChunkCursor.END;
+
+  private long fromNanos;
   private Column pending = new Column();
   private Column spare = new Column();
 
-  /** Merges files given oldest first, without the points before {@code retainFromNanos}. */
-  public static FileImage merge(List<Input> inputs, long retainFromNanos) {
-    return new FileMerge(inputs, retainFromNanos).run();
-  }
-
-  private FileMerge(List<Input> inputs, long retainFromNanos) {
+  /**
+   * Prepares to merge files given oldest first, without the points before {@code retainFromNanos}.
+   * It asks for each file again when it gets to its keys.
+   */
+  public FileMerge(List<Supplier<Input>> files, long retainFromNanos, long heapBytes) {
     this.retainFromNanos = retainFromNanos;
-    ByteKeyTable keys = new ByteKeyTable();
-    for (Input input : inputs) {
-      readers.add(new Reader(input, keys, retainFromNanos));
-    }
-
-    output = new FileWriter(PackedKeys.of(keys));
-    int[] rankOfKey = new int[keys.size()];
-    for (int rank = 0; rank < keys.size(); rank++) {
-      rankOfKey[output.keyAtRank(rank)] = rank;
-    }
-    readers.forEach(reader -> reader.renumber(rankOfKey));
-    active = new Reader[readers.size()];
+    ranges = new KeyRanges(files, retainFromNanos, heapBytes);
+    active = new MergeInput[files.size()];
   }
 
-  private FileImage run() {
-    TreeSet<String> metrics = new TreeSet<>();
-    readers.forEach(reader -> metrics.addAll(reader.index.metrics().keySet()));
-    for (String name : metrics) {
-      int metric = output.metricNumber(name);
-      readers.forEach(reader -> reader.start(name));
-      for (int rank = nextRank(); rank != ChunkCursor.END; rank = nextRank()) {
-        mergeSeries(metric, rank);
+  public boolean isDone() {
+    return metrics.isEmpty() && !ranges.hasNext();
+  }
+
+  /** The next file, or none if no point was left. */
+  public Optional<FileImage> next() {
+    while (!isDone()) {
+      if (metrics.isEmpty()) {
+        startRange();
+      }
+      FileWriter output = new FileWriter(range.keys());
+      while (!metrics.isEmpty() && mergeMetric(output)) {
+        metrics.removeFirst();
+        startMetric();
+      }
+      rangeChunkHeapBytes += output.chunkHeapBytes();
+      if (!output.isEmpty()) {
+        return Optional.of(output.finish());
       }
     }
-    return output.finish();
+    return Optional.empty();
   }
 
-  /** Finds the lowest key that any reader is at, and makes those readers the active ones. */
-  private int nextRank() {
-    int lowest = ChunkCursor.END;
-    for (Reader reader : readers) {
-      if (reader.rank < lowest) {
-        lowest = reader.rank;
+  private void startRange() {
+    // The last range's keys and inputs must not be held while the next is gathered.
+    range = new KeyRanges.Range(new KeyIndexWriter(), List.of(), 0);
+    Arrays.fill(active, null);
+    range = ranges.next(rangeChunkHeapBytes);
+    rangeChunkHeapBytes = 0;
+    range.inputs().forEach(input -> metrics.addAll(input.index.metrics().keySet()));
+    startMetric();
+  }
+
+  private void startMetric() {
+    if (!metrics.isEmpty()) {
+      range.inputs().forEach(input -> input.start(metrics.first()));
+    }
+  }
+
+  /** Returns whether it got to the metric's end before the output was full. */
+  private boolean mergeMetric(FileWriter output) {
+    int metric = output.metricNumber(metrics.first());
+    while (rank != ChunkCursor.END || startSeries()) {
+      if (!output.isEmpty() && output.chunkHeapBytes() >= range.chunkHeapBytes()) {
+        return false;
+      }
+      mergeSlice(output, metric);
+    }
+    return true;
+  }
+
+  /** Finds the lowest key that any input is at, and makes those inputs the active ones. */
+  private boolean startSeries() {
+    List<MergeInput> inputs = range.inputs();
+    for (int at = 0; at < inputs.size(); at++) {
+      MergeInput input = inputs.get(at);
+      if (input.rank() < rank) {
+        rank = input.rank();
         activeCount = 0;
       }
-      if (reader.rank == lowest && lowest != ChunkCursor.END) {
-        active[activeCount++] = reader;
+      if (input.rank() == rank && rank != ChunkCursor.END) {
+        active[activeCount++] = input;
       }
     }
-    return lowest;
+    pending.clear();
+    fromNanos = retainFromNanos;
+    return rank != ChunkCursor.END;
   }
 
   /**
-   * Takes the series in slices of time. Only a full chunk can have another after it, so all points
-   * up to the earliest end of a full chunk are in the chunks at hand.
+   * Takes the series' next slice of time. Only a full chunk can have another after it, so all
+   * points up to the earliest end of a full chunk are in the chunks at hand.
    */
-  private void mergeSeries(int metric, int rank) {
-    pending.clear();
-    long from = retainFromNanos;
-    while (true) {
-      long to = Long.MAX_VALUE;
-      for (int index = 0; index < activeCount; index++) {
-        Reader reader = active[index];
-        if (reader.rank == rank && reader.isFull()) {
-          to = Math.min(to, reader.maxNanos());
-        }
+  private void mergeSlice(FileWriter output, int metric) {
+    long to = Long.MAX_VALUE;
+    for (int index = 0; index < activeCount; index++) {
+      MergeInput input = active[index];
+      if (input.rank() == rank && input.isFull()) {
+        to = Math.min(to, input.maxNanos());
       }
-      for (int index = 0; index < activeCount; index++) {
-        if (active[index].rank == rank) {
-          active[index].take(from, to, pending);
-        }
+    }
+    for (int index = 0; index < activeCount; index++) {
+      if (active[index].rank() == rank) {
+        active[index].take(fromNanos, to, pending);
       }
-      pending.resolve();
-      if (to == Long.MAX_VALUE) {
-        output.addPoints(metric, rank, pending, pending.size());
-        return;
-      }
-      writeFullChunks(metric, rank);
-      from = to + 1;
+    }
+    pending.resolve();
+    if (to == Long.MAX_VALUE) {
+      output.addPoints(metric, rank, pending, pending.size());
+      rank = ChunkCursor.END;
+    } else {
+      writeFullChunks(output, metric);
+      fromNanos = to + 1;
     }
   }
 
-  private void writeFullChunks(int metric, int rank) {
+  private void writeFullChunks(FileWriter output, int metric) {
     int count = pending.size() - pending.size() % Column.CHUNK_POINTS;
+    if (count == 0) {
+      return;
+    }
     output.addPoints(metric, rank, pending, count);
     Column rest = spare;
     rest.clear();
@@ -113,84 +157,5 @@ public final class FileMerge {
     }
     spare = pending;
     pending = rest;
-  }
-
-  /** One input's place in the current metric. It passes over chunks that have expired whole. */
-  private static final class Reader {
-    final FileIndex index;
-
-    /** The output's rank for the current chunk's key. */
-    int rank;
-
-    private final ChunkReader chunks;
-    private final long retainFromNanos;
-    private final int[] outputKeys;
-    private ChunkCursor cursor;
-
-    Reader(Input input, ByteKeyTable keys, long retainFromNanos) {
-      index = input.index();
-
-      chunks = new ChunkReader(index, input.pages());
-      cursor = chunks.cursor(Blocks.NONE);
-      this.retainFromNanos = retainFromNanos;
-      outputKeys = new int[index.keyCount()];
-      KeyIndex keyIndex = new KeyIndex(index, input.pages());
-      BitSet live = liveKeys();
-      for (int key = live.nextSetBit(0); key >= 0; key = live.nextSetBit(key + 1)) {
-        StringCursor bytes = keyIndex.key(key);
-        outputKeys[key] = keys.intern(bytes.bytes(), 0, bytes.length());
-      }
-    }
-
-    /** The keys with a point left, so that those of series long gone do not pile up. */
-    private BitSet liveKeys() {
-      BitSet live = new BitSet();
-      if (index.runs().earliestEndNanos() >= retainFromNanos) {
-        live.set(0, outputKeys.length);
-        return live;
-      }
-      for (String metric : index.metrics().keySet()) {
-        for (start(metric); cursor.key() != ChunkCursor.END; advance()) {
-          live.set(cursor.key());
-        }
-      }
-      return live;
-    }
-
-    void renumber(int[] rankOfKey) {
-      if (rankOfKey.length > 0) {
-        Arrays.setAll(outputKeys, key -> rankOfKey[outputKeys[key]]);
-      }
-    }
-
-    void start(String metric) {
-      cursor = chunks.cursor(index.metrics().getOrDefault(metric, Blocks.NONE));
-      advance();
-    }
-
-    private void advance() {
-      do {
-        cursor.next();
-      } while (cursor.key() != ChunkCursor.END && maxNanos() < retainFromNanos);
-      rank = cursor.key() == ChunkCursor.END ? ChunkCursor.END : outputKeys[cursor.key()];
-    }
-
-    boolean isFull() {
-      return cursor.times().count() == Column.CHUNK_POINTS;
-    }
-
-    long maxNanos() {
-      return cursor.times().maxNanos();
-    }
-
-    /** Appends the chunk's points in a range, and moves on if it has none later. */
-    void take(long from, long to, Column into) {
-      if (cursor.times().minNanos() <= to) {
-        chunks.read(cursor.run(), cursor.valuesBit(), from, to, into);
-      }
-      if (maxNanos() <= to) {
-        advance();
-      }
-    }
   }
 }

@@ -15,17 +15,44 @@ import java.util.TreeMap;
  * and only a series' last chunk may be short. Metrics may interleave in any way.
  */
 public final class FileWriter {
+  /** A byte of a chunk lies in an array that grows by doubling, and is then copied to the file. */
+  static final int HEAP_PER_BYTE = 3;
+
+  private static final int COLUMN_HEAP_BYTES = 512;
+
   private final int[] keyAtRank;
-  private final PackedKeys keys;
+  private final KeyIndexWriter keys;
   private final Map<String, Integer> metricNumbers = new TreeMap<>();
   private final List<ColumnWriter> columns = new ArrayList<>();
   private final TimeRunsWriter runs = new TimeRunsWriter();
   private final ValueEncoder encoder = new ValueEncoder();
+  private long chunkBits;
 
   /** Starts a file with these distinct keys, in any order. */
   public FileWriter(PackedKeys keys) {
     keyAtRank = keys.sortedOrder();
+    this.keys = new KeyIndexWriter();
+    PackedKeys sorted = keys.inOrder(keyAtRank);
+    for (int rank = 0; rank < sorted.size(); rank++) {
+      this.keys.add(sorted.bytes(), sorted.starts()[rank], sorted.starts()[rank + 1]);
+    }
+  }
+
+  /** Starts a merge's file, whose keys are already in order. */
+  FileWriter(KeyIndexWriter keys) {
+    keyAtRank = new int[0];
     this.keys = keys;
+  }
+
+  boolean isEmpty() {
+    return chunkBits == 0;
+  }
+
+  /** About the most heap that the chunks so far take until the file is finished. */
+  long chunkHeapBytes() {
+    return HEAP_PER_BYTE * (chunkBits / Byte.SIZE)
+        + runs.heapBytes()
+        + (long) COLUMN_HEAP_BYTES * columns.size();
   }
 
   /** The position among the given keys of the one with this rank. */
@@ -54,7 +81,7 @@ public final class FileWriter {
   /** Adds a chunk of values, whose times are those of the run. */
   public void addChunk(int metric, int keyRank, int run, Column values, int from, int count) {
     runs.countPoints(run, count);
-    columns.get(metric).add(keyRank, run, values, from, count, encoder);
+    chunkBits += columns.get(metric).add(keyRank, run, values, from, count, encoder);
   }
 
   /** Adds the first {@code count} of a resolved column's points. */
@@ -68,7 +95,7 @@ public final class FileWriter {
   public FileImage finish() {
     long columnBytes = columns.stream().mapToLong(ColumnWriter::endBlock).sum();
     long estimate =
-        columnBytes + columnBytes / 32 + runs.bytesBound() + keys.starts()[keys.size()] / 2;
+        columnBytes + columnBytes / 32 + runs.bytesBound() + keys.bytes() + keys.count() / 4;
     ByteWriter out = new ByteWriter(Math.toIntExact(estimate + 64L * (columns.size() + 1)));
     out.writeInt(0);
     PageWriter pages = new PageWriter(out);
@@ -82,7 +109,7 @@ public final class FileWriter {
           }
         });
     StoredIndex.Runs runTable = runs.finish(pages);
-    StoredIndex.Keys keyTables = KeyIndexWriter.write(keys.inOrder(keyAtRank), pages);
+    StoredIndex.Keys keyTables = keys.write(pages);
     pages.endPage();
     Bytes.putInt(out.array(), 0, out.size());
     Slice index =
@@ -94,17 +121,8 @@ public final class FileWriter {
         index.length(),
         FileIndex.checksumOf(index),
         runs.points(),
-        mergeHeapBytes(out.size(), keyTables, runTable),
+        columns.stream().mapToLong(ColumnWriter::series).sum(),
         runs.medianNanos(),
         runs.spans());
-  }
-
-  /**
-   * The input itself, the output's growing columns and their copy, and the tables of the writer.
-   */
-  private long mergeHeapBytes(
-      int fileBytes, StoredIndex.Keys keyTables, StoredIndex.Runs runTable) {
-    long entries = (long) keys.size() + keyTables.terms().count() + runTable.count();
-    return 4L * fileBytes + 3L * keys.starts()[keys.size()] + 80 * entries + 256L * columns.size();
   }
 }

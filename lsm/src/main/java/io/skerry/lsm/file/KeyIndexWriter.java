@@ -1,5 +1,6 @@
 package io.skerry.lsm.file;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.file.StoredIndex.Name;
@@ -10,84 +11,100 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** Writes what {@link KeyIndex} reads. */
+/**
+ * Writes what {@link KeyIndex} reads. It takes keys in ascending order and keeps them in their
+ * stored form, which is several times smaller than the keys themselves.
+ */
 final class KeyIndexWriter {
-  private KeyIndexWriter() {}
+  private final StringTableWriter keys = new StringTableWriter();
+  private final ByteKeyTable terms = new ByteKeyTable();
+  private final PostingsWriter postings = new PostingsWriter();
+  private final Names names = new Names();
 
-  static StoredIndex.Keys write(PackedKeys sortedKeys, PageWriter pages) {
-    ByteKeyTable distinct = new ByteKeyTable();
-    PostingsWriter postings = new PostingsWriter();
-    collectTerms(sortedKeys, distinct, postings);
-    PackedKeys unsorted = PackedKeys.of(distinct);
-    int[] order = unsorted.sortedOrder();
-    PackedKeys terms = unsorted.inOrder(order);
+  /** For each position of a label in the last key, the range of postings that it belongs to. */
+  private final IntList openRanges = new IntList();
+
+  int count() {
+    return keys.count();
+  }
+
+  /** About the most heap that it takes, with what {@link #write} needs on top. */
+  long heapBytes() {
+    return 3 * keys.bytes() + 2 * terms.heapBytes() + postings.heapBytes();
+  }
+
+  /** Adds the next key. A label that the key before has in the same position extends that range. */
+  void add(byte[] bytes, int start, int end) {
+    byte[] last = keys.last().array();
+    int lastEnd = keys.last().size();
+    int old = lastEnd == 0 ? 0 : LabelKeys.labelEnd(last, 0);
+    int now = start == end ? end : LabelKeys.labelEnd(bytes, start);
+    if (start < end) {
+      names.addFirstOf(bytes, start, names.leading);
+    }
+    for (int position = 0; now < end; position++) {
+      int nowEnd = LabelKeys.labelEnd(bytes, now);
+      int oldEnd = old < lastEnd ? LabelKeys.labelEnd(last, old) : old;
+      if (position == openRanges.size()) {
+        openRanges.add(0);
+      }
+      if (Arrays.equals(last, old, oldEnd, bytes, now, nowEnd)) {
+        postings.extend(openRanges.get(position));
+      } else {
+        openRanges.set(position, postings.startRange(terms.intern(bytes, now, nowEnd), count()));
+      }
+      old = oldEnd;
+      now = nowEnd;
+    }
+    keys.add(bytes, start, end);
+  }
+
+  /** About the size in a file. */
+  long bytes() {
+    return keys.bytes() + terms.start(terms.size()) / 2 + postings.heapBytes() / 8;
+  }
+
+  /** Writes the tables. It may do so for any number of files. */
+  StoredIndex.Keys write(PageWriter pages) {
+    int[] order = PackedKeys.of(terms).sortedOrder();
+    StringTableWriter sortedTerms = new StringTableWriter();
+    for (int term : order) {
+      names.addFirstOf(terms.arena(), terms.start(term), names.inner);
+      sortedTerms.add(terms.arena(), terms.start(term), terms.end(term));
+    }
     return new StoredIndex.Keys(
-        names(sortedKeys, terms),
-        StringTableWriter.write(sortedKeys, pages),
-        StringTableWriter.write(terms, pages),
-        postings.write(order, pages));
+        names.list(), keys.write(pages), sortedTerms.write(pages), postings.write(order, pages));
   }
 
-  /** A label that the key before has in the same position only extends that range. */
-  private static void collectTerms(PackedKeys keys, ByteKeyTable terms, PostingsWriter postings) {
-    byte[] bytes = keys.bytes();
-    int[] starts = keys.starts();
-    IntList openRanges = new IntList();
-    int previousSecond = 0;
-    for (int key = 0; key < keys.size(); key++) {
-      int end = starts[key + 1];
-      int now = starts[key] == end ? end : LabelKeys.labelEnd(bytes, starts[key]);
-      int old = previousSecond;
-      previousSecond = now;
-      for (int position = 0; now < end; position++) {
-        int nowEnd = LabelKeys.labelEnd(bytes, now);
-        int oldEnd = old < starts[key] ? LabelKeys.labelEnd(bytes, old) : old;
-        if (position == openRanges.size()) {
-          openRanges.add(0);
-        }
-        if (Arrays.equals(bytes, old, oldEnd, bytes, now, nowEnd)) {
-          postings.extend(openRanges.get(position));
-        } else {
-          openRanges.set(position, postings.startRange(terms.intern(bytes, now, nowEnd), key));
-        }
-        old = oldEnd;
-        now = nowEnd;
+  /** The distinct label names, and the positions in which each was seen. */
+  private static final class Names {
+    final BitSet leading = new BitSet();
+    final BitSet inner = new BitSet();
+    private final ByteKeyTable distinct = new ByteKeyTable();
+    private final ByteWriter last = new ByteWriter();
+    private int lastNumber = -1;
+
+    /** Notes the name of a label. Labels come sorted, so it is nearly always the last one. */
+    void addFirstOf(byte[] bytes, int label, BitSet positions) {
+      long name = LabelKeys.spanAt(bytes, label);
+      int start = LabelKeys.start(name);
+      int end = LabelKeys.end(name);
+      if (lastNumber < 0 || !Arrays.equals(bytes, start, end, last.array(), 0, last.size())) {
+        lastNumber = distinct.intern(bytes, start, end);
+        last.reset();
+        last.write(bytes, start, end - start);
       }
+      positions.set(lastNumber);
     }
-  }
 
-  private static List<Name> names(PackedKeys keys, PackedKeys terms) {
-    ByteKeyTable distinct = new ByteKeyTable();
-    BitSet leading = firstNames(keys, distinct);
-    BitSet inner = firstNames(terms, distinct);
-    List<Name> names = new ArrayList<>();
-    for (int name = 0; name < distinct.size(); name++) {
-      Slice text =
-          new Slice(
-              distinct.arena(), distinct.start(name), distinct.end(name) - distinct.start(name));
-      names.add(new Name(text, leading.get(name), inner.get(name)));
-    }
-    return names;
-  }
-
-  /** The numbers in {@code distinct} of the names that sorted strings start with. */
-  private static BitSet firstNames(PackedKeys sorted, ByteKeyTable distinct) {
-    BitSet found = new BitSet();
-    byte[] bytes = sorted.bytes();
-    int previousStart = 0;
-    int previousEnd = 0;
-    for (int number = 0; number < sorted.size(); number++) {
-      int start = sorted.starts()[number];
-      if (start < sorted.starts()[number + 1]) {
-        long name = LabelKeys.spanAt(bytes, start);
-        int end = LabelKeys.end(name);
-        if (!Arrays.equals(bytes, previousStart, previousEnd, bytes, start, end)) {
-          found.set(distinct.intern(bytes, LabelKeys.start(name), end));
-          previousStart = start;
-          previousEnd = end;
-        }
+    List<Name> list() {
+      List<Name> names = new ArrayList<>();
+      for (int name = 0; name < distinct.size(); name++) {
+        int start = distinct.start(name);
+        Slice text = new Slice(distinct.arena(), start, distinct.end(name) - start);
+        names.add(new Name(text, leading.get(name), inner.get(name)));
       }
+      return names;
     }
-    return found;
   }
 }

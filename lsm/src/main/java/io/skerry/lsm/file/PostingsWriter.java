@@ -29,6 +29,11 @@ final class PostingsWriter {
     lengths.set(range, lengths.get(range) + 1);
   }
 
+  /** About the most heap that it takes, with what {@link #write} needs on top. */
+  long heapBytes() {
+    return 3 * terms.heapBytes() + 2L * Integer.BYTES * terms.size();
+  }
+
   Table write(int[] termOrder, PageWriter pages) {
     int[] firstRange = new int[termOrder.length];
     int[] nextRange = new int[terms.size()];

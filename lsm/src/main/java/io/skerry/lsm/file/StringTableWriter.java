@@ -1,6 +1,7 @@
 package io.skerry.lsm.file;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.file.StoredIndex.Table;
 import io.skerry.series.LabelKeys;
@@ -24,76 +25,83 @@ final class StringTableWriter {
 
   private static final int SKIP_MAX = (END >>> COUNT_BITS) - 1;
 
-  private final byte[] bytes;
-
-  private final ByteWriter block = new ByteWriter();
-  private final IntList offsets = new IntList();
+  private final ByteWriter blocks = new ByteWriter();
+  private final IntList blockStarts = new IntList();
+  private final ByteWriter last = new ByteWriter();
   private int count;
-  private int previousStart;
-  private int previousEnd;
 
   /** The end of the last edit, in the string being added. */
   private int edited;
 
-  private StringTableWriter(byte[] bytes) {
-    this.bytes = bytes;
+  int count() {
+    return count;
   }
 
-  static Table write(PackedKeys sorted, PageWriter pages) {
-    StringTableWriter writer = new StringTableWriter(sorted.bytes());
-    for (int number = 0; number < sorted.size(); number++) {
-      writer.add(sorted.starts()[number], sorted.starts()[number + 1]);
-      if (writer.count % Table.BLOCK_ENTRIES == 0 || writer.count == sorted.size()) {
-        writer.offsets.add(pages.add(writer.block.slice()));
-        writer.block.reset();
-      }
-    }
-    return new Table(writer.count, writer.offsets.toArray());
+  long bytes() {
+    return blocks.size();
   }
 
-  private void add(int start, int end) {
+  /** The string that was added last. */
+  ByteWriter last() {
+    return last;
+  }
+
+  void add(byte[] bytes, int start, int end) {
     if (count++ % Table.BLOCK_ENTRIES == 0) {
-      block.writeVarInt(end - start);
-      block.write(bytes, start, end - start);
+      blockStarts.add(blocks.size());
+      blocks.writeVarInt(end - start);
+      blocks.write(bytes, start, end - start);
     } else {
-      writeEdits(start, end);
+      writeEdits(bytes, start, end);
     }
-    previousStart = start;
-    previousEnd = end;
+    last.reset();
+    last.write(bytes, start, end - start);
+  }
+
+  Table write(PageWriter pages) {
+    int[] offsets = new int[blockStarts.size()];
+    for (int block = 0; block < offsets.length; block++) {
+      int start = blockStarts.get(block);
+      int end = block + 1 < offsets.length ? blockStarts.get(block + 1) : blocks.size();
+      offsets[block] = pages.add(new Slice(blocks.array(), start, end - start));
+    }
+    return new Table(count, offsets);
   }
 
   /** Compares label by label, so that one of another length does not put the rest out of step. */
-  private void writeEdits(int start, int end) {
+  private void writeEdits(byte[] bytes, int start, int end) {
+    byte[] previous = last.array();
+    int previousEnd = last.size();
     edited = start;
-    int old = previousStart;
+    int old = 0;
     int now = start;
     while (old < previousEnd && now < end) {
-      int oldEnd = LabelKeys.labelEnd(bytes, old);
+      int oldEnd = LabelKeys.labelEnd(previous, old);
       int nowEnd = LabelKeys.labelEnd(bytes, now);
-      int same = Arrays.mismatch(bytes, old, oldEnd, bytes, now, nowEnd);
+      int same = Arrays.mismatch(previous, old, oldEnd, bytes, now, nowEnd);
       if (same >= 0) {
-        writeEdit(now + same, oldEnd - old - same, nowEnd - now - same);
+        writeEdit(bytes, now + same, oldEnd - old - same, nowEnd - now - same);
       }
       old = oldEnd;
       now = nowEnd;
     }
     if (old < previousEnd || now < end) {
-      writeEdit(now, previousEnd - old, end - now);
+      writeEdit(bytes, now, previousEnd - old, end - now);
     }
-    block.writeByte(END);
+    blocks.writeByte(END);
   }
 
-  private void writeEdit(int at, int dropped, int added) {
+  private void writeEdit(byte[] bytes, int at, int dropped, int added) {
     int skip = at - edited;
     if (dropped == added && added <= COUNT_MAX && skip <= SKIP_MAX) {
-      block.writeByte(skip << COUNT_BITS | added);
+      blocks.writeByte(skip << COUNT_BITS | added);
     } else {
-      block.writeByte(SPLICE);
-      block.writeVarInt(skip);
-      block.writeVarInt(dropped);
-      block.writeVarInt(added);
+      blocks.writeByte(SPLICE);
+      blocks.writeVarInt(skip);
+      blocks.writeVarInt(dropped);
+      blocks.writeVarInt(added);
     }
-    block.write(bytes, at, added);
+    blocks.write(bytes, at, added);
     edited = at + added;
   }
 }

@@ -146,6 +146,11 @@ final class TimeRunsWriter {
     return runs.start(runs.size());
   }
 
+  /** About the most heap that it takes, with its copy in the file and the arrays that make that. */
+  long heapBytes() {
+    return 3L * bytesBound() + 80L * runs.size();
+  }
+
   long points() {
     return Arrays.stream(pointsOfRun).sum();
   }

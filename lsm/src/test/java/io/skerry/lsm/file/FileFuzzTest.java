@@ -103,7 +103,10 @@ final class FileFuzzTest {
         }
       }
       FileMerge.Input input = new FileMerge.Input(index, pages);
-      FileMerge.merge(List.of(input, input), 100);
+      FileMerge merge = new FileMerge(List.of(() -> input, () -> input), 100, 20_000);
+      while (!merge.isDone()) {
+        merge.next().ifPresent(image -> assertThat(image.points()).isPositive());
+      }
       return true;
     } catch (MalformedException _) {
       return false;

@@ -16,6 +16,7 @@ import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LsmSettings;
+import io.skerry.lsm.Merge;
 import io.skerry.lsm.WriteBuffer;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
@@ -231,9 +232,11 @@ public final class LsmBenchmark implements Callable<Integer> {
       if (plan.isEmpty()) {
         break;
       }
-      Optional<FileInfo> merged = store.compact(plan.get(), "files/" + nextName++);
-      region.files = new ArrayList<>(plan.get().applyTo(region.files, merged));
-      compact.bytes += merged.orElseThrow().bytes();
+      Merge merge = store.merge(plan.get());
+      while (!merge.isDone()) {
+        compact.bytes += merge.writeNext("files/" + nextName++).map(FileInfo::bytes).orElse(0L);
+      }
+      region.files = new ArrayList<>(plan.get().applyTo(region.files, merge.outputs()));
       for (FileInfo input : plan.get().inputs()) {
         store.forget(input.name());
         objects.delete(input.name());

@@ -1,0 +1,68 @@
+package io.skerry.lsm;
+
+import io.skerry.lsm.cache.CachedObjects;
+import io.skerry.lsm.cache.MemoryCache;
+import io.skerry.lsm.file.FileImage;
+import io.skerry.lsm.file.FileMerge;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A compaction at work, one output file a step. For one thread at a time, until a step fails. */
+public final class Merge {
+  /** Stores one of the outputs. */
+  @FunctionalInterface
+  interface Sink {
+    FileInfo store(FileImage image, String name, int part) throws IOException;
+  }
+
+  /** This fraction of the heap is a cache of its own, so that it evicts nothing that reads use. */
+  private static final int CACHE_DIVISOR = 8;
+
+  private final List<Supplier<FileMerge.Input>> inputs = new ArrayList<>();
+  private final List<FileInfo> outputs = new ArrayList<>();
+  private final long retainFromNanos;
+  private final long heapBytes;
+  private final Sink sink;
+  private @Nullable FileMerge merge;
+
+  Merge(Compaction compaction, CachedObjects objects, long heapBytes, Sink sink) {
+    long cacheBytes = heapBytes / CACHE_DIVISOR;
+    OpenFiles files = new OpenFiles(objects, new MemoryCache(cacheBytes, _ -> {}));
+    compaction.inputs().forEach(file -> inputs.add(() -> files.mergeInput(file)));
+    retainFromNanos = compaction.retainFromNanos();
+    this.heapBytes = heapBytes - cacheBytes;
+    this.sink = sink;
+  }
+
+  public boolean isDone() {
+    return merge != null && merge.isDone();
+  }
+
+  /** What is written so far, in order. */
+  public List<FileInfo> outputs() {
+    return List.copyOf(outputs);
+  }
+
+  /** Writes the next file, unless all points that were left have expired. Blocks. */
+  public Optional<FileInfo> writeNext(String name) throws IOException {
+    Optional<FileImage> image;
+    try {
+      if (merge == null) {
+        merge = new FileMerge(inputs, retainFromNanos, heapBytes);
+      }
+      image = merge.next();
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    if (image.isEmpty()) {
+      return Optional.empty();
+    }
+    outputs.add(sink.store(image.get(), name, outputs.size()));
+    return Optional.of(outputs.getLast());
+  }
+}

@@ -1,0 +1,160 @@
+package io.skerry.lsm.file;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.coding.IntList;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * One open file of a merge. For each range of keys it first gives up its keys, and is then read
+ * metric by metric. It passes over chunks that have expired whole, and keys that have no others.
+ */
+final class MergeInput {
+  final FileIndex index;
+
+  /** Of two values for one point, that of the input with the higher order wins. */
+  final int order;
+
+  private final ChunkReader chunks;
+  private final KeyIndex keys;
+  private final long retainFromNanos;
+  private final BitSet liveKeys = new BitSet();
+  private final double bytesPerKey;
+
+  /** The output's rank for each key of the range, from {@link #firstKey} on. */
+  private IntList ranks = new IntList();
+
+  private int firstKey;
+
+  /** The first live key that no range has taken, or -1, and a cursor at it. */
+  private int nextKey;
+
+  private byte[] nextKeyBytes = new byte[0];
+  private int nextKeyLength;
+  private ChunkCursor cursor;
+  private int rank = ChunkCursor.END;
+
+  MergeInput(FileMerge.Input file, int order, long retainFromNanos) {
+    this.order = order;
+    this.retainFromNanos = retainFromNanos;
+    index = file.index();
+    chunks = new ChunkReader(index, file.pages());
+    keys = new KeyIndex(index, file.pages());
+    cursor = chunks.cursor(Blocks.NONE);
+    bytesPerKey = (double) index.pageOffset(index.pageCount()) / Math.max(1, index.keyCount());
+    findLiveKeys();
+    moveToKey(0);
+  }
+
+  private void findLiveKeys() {
+    if (index.runs().earliestEndNanos() >= retainFromNanos) {
+      liveKeys.set(0, index.keyCount());
+      return;
+    }
+    for (Blocks blocks : index.metrics().values()) {
+      ChunkCursor all = chunks.cursor(blocks);
+      for (all.next(); all.key() != ChunkCursor.END; all.next()) {
+        if (all.times().maxNanos() >= retainFromNanos) {
+          liveKeys.set(all.key());
+        }
+      }
+    }
+  }
+
+  private void moveToKey(int from) {
+    nextKey = liveKeys.nextSetBit(from);
+    if (nextKey >= 0) {
+      StringCursor key = keys.key(nextKey);
+      nextKeyBytes = key.bytes();
+      nextKeyLength = key.length();
+    }
+  }
+
+  boolean hasKeysLeft() {
+    return nextKey >= 0;
+  }
+
+  /** Compares the next key with the start of an array. */
+  int compareNextKey(byte[] key, int length) {
+    return Arrays.compareUnsigned(nextKeyBytes, 0, nextKeyLength, key, 0, length);
+  }
+
+  int compareNextKey(MergeInput other) {
+    return compareNextKey(other.nextKeyBytes, other.nextKeyLength);
+  }
+
+  void addNextKeyTo(KeyIndexWriter output) {
+    output.add(nextKeyBytes, 0, nextKeyLength);
+  }
+
+  void startRange() {
+    ranks = new IntList();
+  }
+
+  /** Adds the next key to the range, and returns about how many of the file's bytes that adds. */
+  double takeKey(int outputRank) {
+    if (ranks.size() == 0) {
+      firstKey = nextKey;
+    }
+    while (firstKey + ranks.size() <= nextKey) {
+      ranks.add(outputRank);
+    }
+    moveToKey(nextKey + 1);
+    return bytesPerKey;
+  }
+
+  boolean hasKeysInRange() {
+    return ranks.size() > 0;
+  }
+
+  long rangeHeapBytes() {
+    return ranks.heapBytes();
+  }
+
+  /** Moves to the metric's first chunk in the range. */
+  void start(String metric) {
+    cursor = chunks.cursor(index.metrics().getOrDefault(metric, Blocks.NONE));
+    cursor.seek(firstKey, Long.MIN_VALUE);
+    if (cursor.key() != ChunkCursor.END) {
+      // The first seek may have stopped short of the block of a later key.
+      cursor.seek(cursor.key(), Long.MIN_VALUE);
+    }
+    settle();
+  }
+
+  private void settle() {
+    int endKey = firstKey + ranks.size();
+    while (cursor.key() < endKey && maxNanos() < retainFromNanos) {
+      cursor.next();
+    }
+    if (cursor.key() < firstKey) {
+      throw new MalformedException("a metric's keys are out of order");
+    }
+    rank = cursor.key() < endKey ? ranks.get(cursor.key() - firstKey) : ChunkCursor.END;
+  }
+
+  /** The output's rank for the current chunk's key, or {@link ChunkCursor#END}. */
+  int rank() {
+    return rank;
+  }
+
+  boolean isFull() {
+    return cursor.times().count() == Column.CHUNK_POINTS;
+  }
+
+  long maxNanos() {
+    return cursor.times().maxNanos();
+  }
+
+  /** Appends the chunk's points in a range of time, and moves on if it has none later. */
+  void take(long from, long to, Column into) {
+    if (cursor.times().minNanos() <= to) {
+      chunks.read(cursor.run(), cursor.valuesBit(), from, to, into);
+    }
+    if (maxNanos() <= to) {
+      cursor.next();
+      settle();
+    }
+  }
+}
