@@ -119,7 +119,7 @@ public final class Bench {
   private Report runPhase(Duration duration, long maxPoints)
       throws IOException, InterruptedException {
     tally = new Tally();
-    Trace trace = options.trace == null ? null : tally.trace();
+    Trace trace = options.trace == null ? null : tally.trace(options.trace);
     Mover mover = new Mover(client, tally, options.seed + options.shard);
     Querier querier = new Querier(client, grid);
     meter.reset();
@@ -141,7 +141,7 @@ public final class Bench {
     }
     double generatorCpu = ownCpuSeconds() - generatorCpuBefore;
     if (trace != null) {
-      trace.save(options.trace);
+      trace.save();
     }
     if (!options.noFlush) {
       options.kind.flush(client);

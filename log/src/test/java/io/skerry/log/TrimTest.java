@@ -57,7 +57,7 @@ class TrimTest {
       assertThat(asked - before).as("regions asked in round %d", round).isLessThanOrEqualTo(2);
       assertThat(cluster.leaderStatus(0).pinnedBy()).isEmpty();
     }
-    long budgetsFilled = rounds * 4 * 100 / BUDGET;
+    long budgetsFilled = rounds * 4L * 100 / BUDGET;
     assertThat((long) asked / 4).isBetween(budgetsFilled, 3 * budgetsFilled);
   }
 

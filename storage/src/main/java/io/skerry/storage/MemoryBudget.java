@@ -9,7 +9,12 @@ package io.skerry.storage;
  */
 final class MemoryBudget {
   private static final int MIN_PAGE_BYTES = 1 << 10;
-  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  /**
+   * Applying this much holds up the loop, and so other regions' writes, for about a millisecond.
+   */
+  private static final int MAX_PAGE_BYTES = 256 << 10;
+
   private static final long MIN_IN_FLIGHT_BYTES = 4 << 20;
 
   private final long limit;

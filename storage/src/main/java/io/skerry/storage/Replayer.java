@@ -24,7 +24,7 @@ final class Replayer {
   private static final Duration FOLLOWER_ROOM_POLL = Duration.ofMillis(250);
 
   /** All followers may be answered at once, so a tail asks for a fraction of a page. */
-  private static final int TAILS_PER_PAGE = 16;
+  private static final int TAILS_PER_PAGE = 4;
 
   private final Region region;
   private final RegionData data;

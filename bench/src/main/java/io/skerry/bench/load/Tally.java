@@ -1,5 +1,6 @@
 package io.skerry.bench.load;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,8 +22,8 @@ public final class Tally {
   private volatile @Nullable Trace trace;
 
   /** Starts to keep every request's wait. */
-  public Trace trace() {
-    Trace started = new Trace();
+  public Trace trace(Path file) {
+    Trace started = new Trace(file);
     trace = started;
     return started;
   }

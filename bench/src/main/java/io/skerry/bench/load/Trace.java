@@ -14,13 +14,18 @@ public final class Trace {
   private record Request(long endMillis, long waitMicros) {}
 
   private final Collection<Request> requests = new ConcurrentLinkedQueue<>();
+  private final Path file;
+
+  Trace(Path file) {
+    this.file = file;
+  }
 
   void add(long waitMicros) {
     requests.add(new Request(System.currentTimeMillis(), waitMicros));
   }
 
   /** Writes a line for each request: its end in Unix milliseconds, and its wait in microseconds. */
-  public void save(Path file) throws IOException {
+  public void save() throws IOException {
     Files.write(file, requests.stream().map(r -> r.endMillis + "," + r.waitMicros).toList());
   }
 }

@@ -198,7 +198,7 @@ final class Catalog {
         && file.size < 5L * settings.segmentBytes() / 4;
   }
 
-  private boolean dead(StoredFile file) {
+  boolean dead(StoredFile file) {
     if (!file.extents.isEmpty() || file.readers > 0) {
       return false;
     }

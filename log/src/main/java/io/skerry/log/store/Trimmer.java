@@ -53,7 +53,7 @@ final class Trimmer {
     failed.clear();
     catalog.tick();
     trim();
-    rota.measure(catalog.files().stream().filter(file -> !overdue(file)).toList(), store.topics());
+    rota.measure(catalog.files().stream().filter(this::ahead).toList(), store.topics());
   }
 
   FlushRota rota() {
@@ -76,19 +76,24 @@ final class Trimmer {
   private void advanceHorizon(int topic) {
     long bytes = 0;
     for (StoredFile file : catalog.files()) {
-      bytes += overdue(file) ? 0 : file.bytesOf(topic);
+      bytes += ahead(file) ? file.bytesOf(topic) : 0;
     }
     if (bytes <= settings.topicBudgetBytes()) {
       return;
     }
     long reached = horizon;
     for (StoredFile file : catalog.files()) {
-      if (bytes > settings.topicBudgetBytes() * 3 / 4 && !overdue(file)) {
+      if (bytes > settings.topicBudgetBytes() * 3 / 4 && ahead(file)) {
         bytes -= file.bytesOf(topic);
         reached = Math.min(file.generation, catalog.generation() - 1);
       }
     }
     horizon = reached;
+  }
+
+  /** A dead file is about to go, and no flush would hasten that. */
+  private boolean ahead(StoredFile file) {
+    return !overdue(file) && !catalog.dead(file);
   }
 
   private boolean overdue(StoredFile file) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.bench.Bench;
 import io.skerry.bench.Report;
 import io.skerry.bench.check.Verdict;
+import io.skerry.bench.load.Mover;
+import io.skerry.bench.load.Pacer;
 import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
@@ -19,11 +21,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The whole peak of the example grid on one machine: waits, the pauses of 1,000 moves, memory for
- * each series, and the cost of killing nodes. It needs about 32 cores, 24 GiB and three minutes.
+ * each series, and the cost of killing nodes. It needs about 32 cores, 32 GiB and six minutes.
  */
 class PeakBenchmark {
   private static final long SERIES = Long.getLong("skerry.series", 30_000_000);
-  private static final int SECONDS = Integer.getInteger("skerry.seconds", 100);
+  private static final int PEAK_SECONDS = Integer.getInteger("skerry.seconds", 60);
   private static final Duration BETWEEN_KILLS = Duration.ofSeconds(10);
   private static final String CLUSTER =
       System.getProperty("skerry.up", "--storage 8 --regions 192 --write-buffer 1GiB");
@@ -34,12 +36,12 @@ class PeakBenchmark {
       long emptyBytes = liveHeapBytes(cluster);
       Bench bench =
           cluster.bench(
-              "--series %d --rate %d --shuffled --hot-percent 3 --moves-per-second 10.2 --no-flush"
+              "--series %d --rate %d --shuffled --hot-percent 3 --no-flush"
                       .formatted(SERIES, SERIES / 6)
                   + " --check-threads 16 --duration 1h");
-      writeFor(bench, Duration.ofSeconds(20));
-      Report calm = writeFor(bench, Duration.ofSeconds(SECONDS));
-      System.out.println(calm.text());
+      writeWhileMoving("warm-up", cluster, bench, 10, 200);
+      writeWhileMoving("peak", cluster, bench, 1, PEAK_SECONDS);
+      writeWhileMoving("moving", cluster, bench, 10, 1000);
 
       cluster.client().open("POST", "/admin/flush").close();
       double bytesPerSeries = (double) (liveHeapBytes(cluster) - emptyBytes) / SERIES;
@@ -58,11 +60,29 @@ class PeakBenchmark {
     }
   }
 
-  private static Report writeFor(Bench bench, Duration time) throws Exception {
+  private static void writeWhileMoving(
+      String phase, LocalCluster cluster, Bench bench, int movesPerSecond, int moves)
+      throws Exception {
     Future<Report> writing = Background.call(bench::write);
-    Thread.sleep(time);
+    Thread.sleep(Duration.ofSeconds(1));
+    Mover mover = new Mover(cluster.client(), bench.tally(), moves);
+    try (var _ = new Pacer(movesPerSecond, _ -> mover.moveOne())) {
+      Thread.sleep(Duration.ofSeconds(moves / movesPerSecond));
+    }
     bench.stop();
-    return writing.get();
+    Report report = writing.get();
+    Mover.Result moved = mover.result();
+    System.out.printf(
+        "%-10s %,.0f points per CPU-second, %s, %d moves, %d failed%n"
+            + "  wait       %s%n  pause      %s%n  worst wait %s%n",
+        phase,
+        report.pointsPerCpuSecond(),
+        report.statuses(),
+        moved.completed(),
+        moved.failed(),
+        report.waits().text(),
+        moved.pause().text(),
+        moved.worstWait().text());
   }
 
   private static void kill(Bench bench, NodeProcess node) throws InterruptedException {
