@@ -12,6 +12,7 @@ import io.skerry.bench.load.Tally;
 import io.skerry.bench.load.Trace;
 import io.skerry.bench.load.Writer;
 import io.skerry.bench.store.ClusterFile;
+import io.skerry.bench.store.FileMeter;
 import io.skerry.bench.store.ProcessMeter;
 import io.skerry.bench.store.StoreClient;
 import java.io.IOException;
@@ -45,6 +46,7 @@ public final class Bench {
   private final Grid grid;
   private final StoreClient client;
   private final ProcessMeter meter = new ProcessMeter();
+  private final FileMeter files = new FileMeter();
   private volatile Tally tally = new Tally();
   private volatile @Nullable Schedule running;
   private volatile boolean stopped;
@@ -57,6 +59,9 @@ public final class Bench {
     if (options.cluster != null) {
       ClusterFile cluster = ClusterFile.read(options.cluster);
       cluster.processes().forEach(node -> meter.watch(node.pid(), node.role()));
+      cluster.processes().stream()
+          .filter(node -> node.role().equals("storage"))
+          .forEach(node -> files.watch(node.url(), options.token));
       urls = cluster.urls();
     }
     options.pids.forEach(pid -> meter.watch(pid, "store"));
@@ -122,6 +127,7 @@ public final class Bench {
     Trace trace = options.trace == null ? null : tally.trace(options.trace);
     Mover mover = new Mover(client, tally, options.seed + options.shard);
     Querier querier = new Querier(client, grid);
+    files.takeCounts();
     meter.reset();
     double generatorCpuBefore = ownCpuSeconds();
     long rate = Math.ceilDiv(options.rate, options.shards);
@@ -155,6 +161,7 @@ public final class Bench {
         (System.nanoTime() - written) / 1e9,
         meter.cpuSecondsByRole(),
         meter.peakBytesByRole(),
+        files.takeCounts(),
         generatorCpu,
         tally.waits(),
         tally.statuses(),

@@ -16,6 +16,7 @@ import java.util.Map;
  * @param seconds the time spent writing
  * @param finishSeconds the further time that the store took to flush and fall idle
  * @param cpuSeconds the store's CPU time by role, over both of those times
+ * @param filesWritten by flush and by compaction, over both of those times
  * @param waits from when a request was due until its last answer, retries included
  * @param statuses answers to all attempts, with {@code unreachable} and {@code broken} for none
  * @param unsent requests that fell due and were never sent, because the store was too far behind
@@ -27,6 +28,7 @@ public record Report(
     double finishSeconds,
     Map<String, Double> cpuSeconds,
     Map<String, Long> peakResidentBytes,
+    Map<String, Long> filesWritten,
     double generatorCpuSeconds,
     Percentiles waits,
     Map<String, Long> statuses,
@@ -63,6 +65,9 @@ public record Report(
           "cpu        %,.0f points per CPU-second, with %.1f s to finish (%s)"
               .formatted(pointsPerCpuSecond(), finishSeconds, list(cpuSeconds, "%s %.1f s", 1)));
       lines.add("memory     peak resident: " + list(peakResidentBytes, "%s %,.0f MiB", 1 << 20));
+    }
+    if (!filesWritten.isEmpty()) {
+      lines.add("files      " + list(filesWritten, "by %s: %.0f", 1));
     }
     lines.add("wait       " + waits.text());
     lines.add("statuses   " + list(statuses, "%s: %,.0f", 1));
