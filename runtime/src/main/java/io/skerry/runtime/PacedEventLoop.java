@@ -1,9 +1,11 @@
 package io.skerry.runtime;
 
+import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
-import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop that naps between turns while many sockets fire. Waking a thread costs more than
@@ -28,8 +30,8 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
   private long eventsInWindow;
   private int windowsNapping;
 
-  PacedEventLoop(ThreadFactory threads, IoHandlerFactory handlers) {
-    super(null, threads, handlers);
+  PacedEventLoop(@Nullable IoEventLoopGroup group, Executor threads, IoHandlerFactory handlers) {
+    super(group, threads, handlers);
   }
 
   @Override

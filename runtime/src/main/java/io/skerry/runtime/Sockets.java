@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
@@ -17,8 +18,10 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 
 /** The one place that picks Netty's transport: epoll on Linux, NIO elsewhere. */
 public final class Sockets {
@@ -27,15 +30,21 @@ public final class Sockets {
 
   private Sockets() {}
 
-  /** Daemon event loops, each started when first used. */
+  /** Daemon event loops that batch their wake-ups when busy, each started when first used. */
   public static EventLoopGroup newEventLoops(String name, int threads) {
     return new MultiThreadIoEventLoopGroup(
-        threads, new DefaultThreadFactory(name, true), handlers());
+        threads, new DefaultThreadFactory(name, true), handlers()) {
+      @Override
+      protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... none) {
+        return new PacedEventLoop(this, executor, handlers);
+      }
+    };
   }
 
   /** One daemon event loop that batches its wake-ups when busy. */
   static SingleThreadEventLoop newPacedEventLoop(String name) {
-    return new PacedEventLoop(new DefaultThreadFactory(name, true), handlers());
+    return new PacedEventLoop(
+        null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), handlers());
   }
 
   private static IoHandlerFactory handlers() {

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** Listens on one port and serves a list of routes on I/O threads of its own. */
 public final class HttpServer implements AutoCloseable {
   private static final int MAX_READ_BYTES = 256 << 10;
+
+  /** A busy loop's turns are long, so a crowd of new clients must not need many of them. */
+  private static final int ACCEPTS_PER_TURN = 256;
 
   /** How to listen. Port 0 picks a free one. */
   public record Options(
@@ -69,6 +73,9 @@ public final class HttpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(threads)
             .option(ChannelOption.AUTO_READ, false)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES))
