@@ -1,7 +1,6 @@
 package io.skerry.lsm.buffer;
 
 import io.skerry.base.Invariant;
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.lsm.coding.IntList;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -17,9 +16,9 @@ final class StreamIndex {
   static final int NO_NEXT = 0;
 
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int DOUBLING_BYTES_MAX = 512 << 10;
   private static final int STREAM_MASK = RowLog.STREAMS_MAX;
 
-  private final ByteWriter keyBytes = new ByteWriter();
   private final IntList firstStreamOfKey = new IntList();
   private final IntList nextStreamOfKey = new IntList();
 
@@ -28,6 +27,8 @@ final class StreamIndex {
 
   private long[] records = new long[2 * Streams.STRIDE];
   private int streamCount;
+  private byte[] keyBytes = new byte[CACHE_LINE_BYTES];
+  private int keyBytesUsed;
 
   long[] records() {
     return records;
@@ -39,7 +40,7 @@ final class StreamIndex {
 
   /** The keys, end to end in order of arrival. */
   byte[] keyBytes() {
-    return keyBytes.array();
+    return keyBytes;
   }
 
   IntList firstStreamOfKey() {
@@ -51,7 +52,7 @@ final class StreamIndex {
   }
 
   long heapBytes() {
-    return keyBytes.array().length
+    return keyBytes.length
         + firstStreamOfKey.heapBytes()
         + nextStreamOfKey.heapBytes()
         + (long) Integer.BYTES * slots.length
@@ -76,8 +77,13 @@ final class StreamIndex {
     }
     firstStreamOfKey.add(streamCount);
     nextStreamOfKey.add(NO_NEXT);
-    keyBytes.write(source, key, keyLength);
-    return add(index, keyBytes.size() - keyLength, keyLength, schema, keyHash);
+    int keyStart = keyBytesUsed;
+    keyBytesUsed += keyLength;
+    if (keyBytesUsed > keyBytes.length) {
+      keyBytes = Arrays.copyOf(keyBytes, grown(keyBytesUsed, 1));
+    }
+    System.arraycopy(source, key, keyBytes, keyStart, keyLength);
+    return add(index, keyStart, keyLength, schema, keyHash);
   }
 
   /** The slot of the stream with this key and hash, or the free one where it belongs. */
@@ -88,7 +94,7 @@ final class StreamIndex {
       int start = Streams.keyStart(records, stream);
       int end = start + Streams.keyLength(records, stream);
       if (Streams.hash(records, stream) == hash
-          && Arrays.equals(keyBytes.array(), start, end, source, key, key + keyLength)) {
+          && Arrays.equals(keyBytes, start, end, source, key, key + keyLength)) {
         break;
       }
     }
@@ -113,7 +119,7 @@ final class StreamIndex {
     Invariant.check(streamCount < STREAM_MASK, "a full write buffer takes no more series");
     int stream = streamCount++;
     if (stream * Streams.STRIDE == records.length) {
-      records = Arrays.copyOf(records, 2 * records.length);
+      records = Arrays.copyOf(records, Streams.STRIDE * grown(stream, Streams.STRIDE * Long.BYTES));
     }
     Streams.initialize(records, stream, keyStart, keyLength, schema, hash);
     slots[slot] = slotOf(stream, hash);
@@ -121,6 +127,15 @@ final class StreamIndex {
       growSlots();
     }
     return stream;
+  }
+
+  /**
+   * The capacity for a full array. Room that an index leaves unused is taken from rows, and a
+   * buffer with few rows for each key makes files that are mostly keys. So large arrays grow
+   * slowly.
+   */
+  private static int grown(int count, int bytesEach) {
+    return count + Math.clamp(DOUBLING_BYTES_MAX / bytesEach, count / 4, count);
   }
 
   private void growSlots() {
@@ -173,7 +188,7 @@ final class StreamIndex {
       }
     }
     sum += warmRecords(scratch, count);
-    byte[] bytes = keyBytes.array();
+    byte[] bytes = keyBytes;
     for (int row = 0; row < count; row++) {
       int start = Streams.keyStart(records, scratch[row]);
       int end = start + Streams.keyLength(records, scratch[row]);
@@ -204,7 +219,7 @@ final class StreamIndex {
    */
   int warmAll(int loadBytes) {
     int recordLongs = streamCount * Streams.STRIDE;
-    if (keyBytes.size() + 4L * slots.length + 8L * recordLongs > 3L * loadBytes) {
+    if (keyBytesUsed + 4L * slots.length + 8L * recordLongs > 3L * loadBytes) {
       return 0;
     }
     int sum = 0;
@@ -214,8 +229,8 @@ final class StreamIndex {
     for (int index = 0; index < slots.length; index += CACHE_LINE_BYTES / Integer.BYTES) {
       sum += slots[index];
     }
-    for (int index = 0; index < keyBytes.size(); index += CACHE_LINE_BYTES) {
-      sum += keyBytes.array()[index];
+    for (int index = 0; index < keyBytesUsed; index += CACHE_LINE_BYTES) {
+      sum += keyBytes[index];
     }
     return sum;
   }
