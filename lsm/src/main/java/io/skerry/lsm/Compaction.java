@@ -11,8 +11,9 @@ import java.util.List;
  * @param inputs neighbours in a region's list of files, oldest first. Merging across a file that is
  *     left out could lift an old value over that file's correction of it.
  * @param retainFromNanos earlier points are dropped
+ * @param dense whether the output is likely to stay, and so is worth the slower coding
  */
-public record Compaction(List<FileInfo> inputs, long retainFromNanos) {
+public record Compaction(List<FileInfo> inputs, long retainFromNanos, boolean dense) {
   public Compaction {
     inputs = List.copyOf(inputs);
   }

@@ -65,20 +65,22 @@ public final class CompactionPlanner {
       List<FileInfo> files, long retainFromNanos, LsmSettings settings) {
     List<Group> groups = groups(files, settings);
     List<Group> best = List.of();
+    boolean dense = false;
     for (int first = 0; first < groups.size(); first++) {
       int count = worthwhileCount(groups, first, settings);
       if (count > best.size()) {
         best = groups.subList(first, first + count);
+        dense = isLastMerge(groups, first, first + count, settings);
       }
     }
     if (!best.isEmpty()) {
       List<FileInfo> inputs = files.subList(best.getFirst().first, best.getLast().end);
-      return Optional.of(new Compaction(inputs, retainFromNanos));
+      return Optional.of(new Compaction(inputs, retainFromNanos, dense));
     }
     return files.stream()
         .filter(file -> isPinnedByOutliers(file, retainFromNanos, settings))
         .findFirst()
-        .map(file -> new Compaction(List.of(file), retainFromNanos));
+        .map(file -> new Compaction(List.of(file), retainFromNanos, true));
   }
 
   private static List<Group> groups(List<FileInfo> files, LsmSettings settings) {
@@ -134,6 +136,17 @@ public final class CompactionPlanner {
       }
     }
     return best;
+  }
+
+  /** Whether the window has ended, or the output is too large and long to merge with its like. */
+  private static boolean isLastMerge(List<Group> groups, int first, int end, LsmSettings settings) {
+    List<Group> inputs = groups.subList(first, end);
+    long bytes = inputs.stream().mapToLong(Group::bytes).sum();
+    long points = inputs.stream().mapToLong(Group::points).sum();
+    long series = inputs.stream().mapToLong(Group::series).max().orElseThrow();
+    return (end < groups.size() && groups.get(end).window > groups.get(end - 1).window)
+        || (bytes * settings.mergeFiles() > settings.mergeHeapBytes() / ONE_FILE_DIVISOR
+            && points >= SHORT_SERIES_POINTS * series);
   }
 
   private static boolean fits(long bytes, long indexBytes, long heapBytes) {

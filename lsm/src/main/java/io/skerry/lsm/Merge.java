@@ -2,6 +2,7 @@ package io.skerry.lsm;
 
 import io.skerry.lsm.cache.CachedObjects;
 import io.skerry.lsm.cache.MemoryCache;
+import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileMerge;
 import java.io.IOException;
@@ -25,7 +26,7 @@ public final class Merge {
 
   private final List<Supplier<FileMerge.Input>> inputs = new ArrayList<>();
   private final List<FileInfo> outputs = new ArrayList<>();
-  private final long retainFromNanos;
+  private final Compaction compaction;
   private final long heapBytes;
   private final Sink sink;
   private @Nullable FileMerge merge;
@@ -34,7 +35,7 @@ public final class Merge {
     long cacheBytes = heapBytes / CACHE_DIVISOR;
     OpenFiles files = new OpenFiles(objects, new MemoryCache(cacheBytes, _ -> {}));
     compaction.inputs().forEach(file -> inputs.add(() -> files.mergeInput(file)));
-    retainFromNanos = compaction.retainFromNanos();
+    this.compaction = compaction;
     this.heapBytes = heapBytes - cacheBytes;
     this.sink = sink;
   }
@@ -53,7 +54,8 @@ public final class Merge {
     Optional<FileImage> image;
     try {
       if (merge == null) {
-        merge = new FileMerge(inputs, retainFromNanos, heapBytes);
+        ChunkEncoder encoder = compaction.dense() ? ChunkEncoder.dense() : ChunkEncoder.quick();
+        merge = new FileMerge(inputs, compaction.retainFromNanos(), heapBytes, encoder);
       }
       image = merge.next();
     } catch (UncheckedIOException e) {

@@ -42,11 +42,11 @@ final class CompactionTest {
     model.put(named("b"), 6, 4L);
     for (int first = 0; first < 3; first++) {
       for (int end = first + 1; end <= 3; end++) {
-        List<FileInfo> merged = compact(files, new Compaction(files.subList(first, end), 0));
+        List<FileInfo> merged = compact(files, new Compaction(files.subList(first, end), 0, false));
         model.check(store.view(merged, List.of(), 0, () -> {}), Selection.of());
       }
     }
-    Compaction acrossTheCorrection = new Compaction(List.of(files.get(0), files.get(2)), 0);
+    Compaction acrossTheCorrection = new Compaction(List.of(files.get(0), files.get(2)), 0, false);
     assertThatThrownBy(() -> compact(files, acrossTheCorrection))
         .hasMessageContaining("neighbours");
   }
@@ -133,7 +133,7 @@ final class CompactionTest {
     assertThat(files.stream().mapToLong(FileInfo::bytes).sum()).isLessThan(flushedBytes / 4);
     model.check(store.view(files, List.of(), 0, () -> {}), Selection.of());
 
-    List<FileInfo> again = compact(files, new Compaction(files, 0));
+    List<FileInfo> again = compact(files, new Compaction(files, 0, true));
     assertThat(again).hasSizeLessThan(files.size());
     model.check(store.view(again, List.of(), 0, () -> {}), Selection.of());
     model.checkLabels(store.view(again, List.of(), 0, () -> {}), true);
@@ -155,11 +155,24 @@ final class CompactionTest {
       }
       files.add(flush(batch));
     }
-    List<FileInfo> parts = compact(files, new Compaction(files, 0));
+    List<FileInfo> parts = compact(files, new Compaction(files, 0, true));
     assertThat(parts).hasSizeGreaterThan(SETTINGS.mergeFiles());
     assertThat(parts).allMatch(file -> file.bytes() < SMALL_HEAP.mergeHeapBytes() / 3);
     model.check(store.view(parts, List.of(), 0, () -> {}), Selection.of());
     assertThat(CompactionPlanner.plan(parts, 0, SETTINGS)).isEmpty();
+  }
+
+  @Test
+  void onlyAMergeWhoseOutputStaysIsDense() {
+    List<FileInfo> files = new ArrayList<>();
+    for (int flush = 0; flush < SETTINGS.mergeFiles(); flush++) {
+      files.add(file(1000, flush, flush, flush));
+    }
+    assertThat(CompactionPlanner.plan(files, 0, SETTINGS).orElseThrow().dense()).isFalse();
+    LsmSettings outgrown = SETTINGS.withMergeHeapBytes(40_000);
+    assertThat(CompactionPlanner.plan(files, 0, outgrown).orElseThrow().dense()).isTrue();
+    List<FileInfo> ended = List.of(files.get(0), files.get(1), file(1000, DAY, DAY, DAY));
+    assertThat(CompactionPlanner.plan(ended, 0, SETTINGS).orElseThrow().dense()).isTrue();
   }
 
   private FileInfo merged(Compaction plan) {

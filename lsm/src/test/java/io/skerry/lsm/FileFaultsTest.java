@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
@@ -13,7 +14,6 @@ import io.skerry.series.SeriesCursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,19 +33,22 @@ final class FileFaultsTest {
   void anyFlippedByteFailsReadsAndCompactionAndNamesTheFile() throws IOException {
     FileStore store = fixtures.start(UNCACHED);
     List<FileInfo> files = List.of(write(store, "r/1", 3, 10));
-    byte[] content = fixtures.objects.get("r/1");
+    byte[] content = fixtures.objects.get("r/1").orElseThrow();
     // Readers take the index's place from the manifest, and skip the leading copy of it.
     for (int offset = Integer.BYTES; offset < content.length; offset++) {
       content[offset] ^= 0x10;
+      fixtures.objects.put("r/1", Slice.of(content));
       assertThatThrownBy(() -> readAll(store, files))
           .isInstanceOf(MalformedException.class)
           .hasMessageContaining("r/1 is damaged");
-      assertThatThrownBy(() -> Fixtures.merge(store, new Compaction(files, Long.MIN_VALUE), "r/2"))
+      assertThatThrownBy(
+              () -> Fixtures.merge(store, new Compaction(files, Long.MIN_VALUE, false), "r/2"))
           .isInstanceOf(MalformedException.class);
       content[offset] ^= 0x10;
     }
+    fixtures.objects.put("r/1", Slice.of(content));
     assertThat(readAll(store, files)).hasSize(3);
-    assertThat(fixtures.objects).containsOnlyKeys("r/1");
+    assertThat(fixtures.objects.list("r/")).containsExactly("r/1");
   }
 
   @Test
@@ -53,16 +56,16 @@ final class FileFaultsTest {
     FileStore store = fixtures.start(UNCACHED);
     List<FileInfo> files = List.of(store.flush(onePoint(6), "a"));
     store.flush(onePoint(7), "b");
-    byte[] other = fixtures.objects.get("b");
-    assertThat(other).hasSameSizeAs(fixtures.objects.get("a"));
-    fixtures.objects.put("a", other);
+    byte[] other = fixtures.objects.get("b").orElseThrow();
+    assertThat(other).hasSameSizeAs(fixtures.objects.get("a").orElseThrow());
+    fixtures.objects.put("a", Slice.of(other));
     assertThatThrownBy(() -> readAll(store, files))
         .hasMessageContaining("not the file that the manifest describes");
-    fixtures.objects.put("a", Arrays.copyOf(other, other.length - 1));
+    fixtures.objects.put("a", new Slice(other, 0, other.length - 1));
     assertThatThrownBy(() -> readAll(store, files)).isInstanceOf(UncheckedIOException.class);
-    fixtures.objects.remove("a");
+    fixtures.objects.delete("a");
     assertThatThrownBy(() -> readAll(store, files)).hasMessageContaining("cannot read file a");
-    assertThatThrownBy(() -> Fixtures.merge(store, new Compaction(files, 0), "c"))
+    assertThatThrownBy(() -> Fixtures.merge(store, new Compaction(files, 0, false), "c"))
         .isInstanceOf(IOException.class);
   }
 
@@ -73,7 +76,7 @@ final class FileFaultsTest {
     SeriesCursor cursor =
         store.view(files, List.of(), Long.MIN_VALUE, () -> {}).open(Selection.of(), ScanGuard.NONE);
     assertThat(cursor.next()).isTrue();
-    fixtures.objects.remove("a");
+    fixtures.objects.delete("a");
     store.forget("a");
     assertThatThrownBy(
             () -> {

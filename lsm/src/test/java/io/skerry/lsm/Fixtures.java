@@ -3,27 +3,26 @@ package io.skerry.lsm;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
-import io.skerry.base.env.ObjectStore;
 import io.skerry.testkit.SimMetrics;
+import io.skerry.testkit.SimStore;
+import io.skerry.testkit.SimWorld;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 
-/** A file store over a store and a disk that tests can reach into, from any thread. */
+/** A file store over a store and a disk that tests can reach into. */
 final class Fixtures {
-  final Map<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  final SimStore objects = new SimWorld(1, SimWorld.spec(1, 1, 3)).store();
   final Map<String, byte[]> diskFiles = new ConcurrentSkipListMap<>();
   final SimMetrics metrics = new SimMetrics();
   boolean diskFull;
 
   /** A node that has just started, with empty caches. */
   FileStore start(LsmSettings settings) {
-    return new FileStore(new Store(), new LocalDisk(), metrics, settings);
+    return new FileStore(objects, new LocalDisk(), metrics, settings);
   }
 
   static BufferSnapshot buffer(Slice... batches) {
@@ -43,45 +42,6 @@ final class Fixtures {
 
   long diskBytes() {
     return diskFiles.values().stream().mapToLong(bytes -> bytes.length).sum();
-  }
-
-  private static byte[] range(byte[] bytes, long offset, int length) throws EOFException {
-    if (offset + length > bytes.length) {
-      throw new EOFException("the range is past the end");
-    }
-    return Arrays.copyOfRange(bytes, (int) offset, (int) offset + length);
-  }
-
-  private final class Store implements ObjectStore {
-    @Override
-    public void put(String key, Slice content) {
-      objects.put(key, content.toArray());
-    }
-
-    @Override
-    public boolean putIfAbsent(String key, Slice content) {
-      return objects.putIfAbsent(key, content.toArray()) == null;
-    }
-
-    @Override
-    public Optional<byte[]> get(String key) {
-      return Optional.ofNullable(objects.get(key));
-    }
-
-    @Override
-    public byte[] getRange(String key, long offset, int length) throws IOException {
-      return range(get(key).orElseThrow(() -> new NoSuchFileException(key)), offset, length);
-    }
-
-    @Override
-    public List<String> list(String prefix) {
-      return objects.keySet().stream().filter(key -> key.startsWith(prefix)).toList();
-    }
-
-    @Override
-    public void delete(String key) {
-      objects.remove(key);
-    }
   }
 
   private final class LocalDisk implements Disk {
@@ -130,7 +90,10 @@ final class Fixtures {
 
     @Override
     public void read(long position, byte[] into, int offset, int length) throws IOException {
-      System.arraycopy(range(content, position, length), 0, into, offset, length);
+      if (position + length > content.length) {
+        throw new EOFException("the range is past the end");
+      }
+      System.arraycopy(content, (int) position, into, offset, length);
     }
 
     @Override

@@ -71,7 +71,7 @@ final class RegionModelTest {
     model.checkLabels(view(), retainFromNanos == Long.MIN_VALUE);
     freeze();
     flush();
-    compact(new Compaction(files, retainFromNanos));
+    compact(new Compaction(files, retainFromNanos, true));
     model.check(view(), Selection.of());
     model.checkLabels(view(), true);
     for (int query = 0; query < 5; query++) {
@@ -104,7 +104,7 @@ final class RegionModelTest {
     if (!files.isEmpty()) {
       int first = random.nextInt(files.size());
       int end = random.nextInt(first, files.size()) + 1;
-      compact(new Compaction(files.subList(first, end), retainFromNanos));
+      compact(new Compaction(files.subList(first, end), retainFromNanos, random.nextBoolean()));
     }
   }
 

@@ -47,6 +47,26 @@ public final class BitWriter {
     pendingBits = 0;
   }
 
+  /** Drops all but the first bits. */
+  void truncate(long bits) {
+    wholeBytes = (int) (bits >>> 3);
+    pendingBits = (int) (bits & 7);
+    pending = array[wholeBytes] & BitReader.mask(pendingBits);
+    array[wholeBytes] = (byte) pending;
+  }
+
+  /** Replaces what follows the first {@code mark} bits with another's bits, if those are fewer. */
+  void keepShorter(long mark, BitWriter other) {
+    if (other.bitCount() < bitCount() - mark) {
+      truncate(mark);
+      BitReader in = new BitReader(other.slice());
+      for (long left = other.bitCount(); left > 0; left -= STEP_BITS) {
+        int width = (int) Math.min(left, STEP_BITS);
+        write(in.read(width), width);
+      }
+    }
+  }
+
   /** Writes a value that fits in {@code width} bits, at most {@link #STEP_BITS}. */
   public void write(long value, int width) {
     reserve(0);

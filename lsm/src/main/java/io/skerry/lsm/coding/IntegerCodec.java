@@ -132,7 +132,7 @@ public final class IntegerCodec {
   }
 
   /** The mean difference, unless three samples show that an outlier has carried it off. */
-  private static long usualStep(long[] values, int from, int count) {
+  static long usualStep(long[] values, int from, int count) {
     long a = values[from + count / 4] - values[from + count / 4 - 1];
     long b = values[from + count / 2] - values[from + count / 2 - 1];
     long c = values[from + 3 * count / 4] - values[from + 3 * count / 4 - 1];

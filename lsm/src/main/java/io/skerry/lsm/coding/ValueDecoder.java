@@ -4,25 +4,31 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.rows.Values;
 import java.util.Arrays;
 
-/** Reads what {@link ValueEncoder} writes. */
+/** Reads what a {@link ChunkEncoder} writes. */
 public final class ValueDecoder {
   private ValueDecoder() {}
 
   /** Fills in the values of {@code count} points that the column already has room for. */
   public static void read(BitReader in, Column column, int from, int count) {
     int tag = (int) in.read(ValueEncoder.TAG_BITS);
-    if (tag == ValueEncoder.MIXED) {
-      readMixed(in, column, from, count);
+    boolean dense = tag == DenseEncoder.DENSE;
+    if (dense) {
+      tag = (int) in.read(ValueEncoder.TAG_BITS);
+    }
+    if (tag == DenseEncoder.NEAR_DECIMALS) {
+      NearDecimals.read(in, column, from, count);
+    } else if (tag == ValueEncoder.MIXED) {
+      readMixed(in, dense, column, from, count);
     } else {
       Arrays.fill(column.tags(), from, from + count, checked(tag));
-      readSequence(tag, in, column.numbers(), from, count, column);
+      readSequence(tag, in, dense, column.numbers(), from, count, column);
     }
   }
 
-  private static void readMixed(BitReader in, Column column, int from, int count) {
+  private static void readMixed(BitReader in, boolean dense, Column column, int from, int count) {
     byte[] tags = column.tags();
     long[] sequence = new long[count];
-    IntegerCodec.read(in, sequence, 0, count);
+    readIntegers(in, dense, sequence, 0, count);
     int to = from + count;
     for (int index = 0; index < count; index++) {
       tags[from + index] = checked(sequence[index]);
@@ -33,7 +39,7 @@ public final class ValueDecoder {
       for (int index = from; index < to; index++) {
         found += tags[index] == tag ? 1 : 0;
       }
-      readSequence(tag, in, sequence, 0, found, column);
+      readSequence(tag, in, dense, sequence, 0, found, column);
       int next = 0;
       for (int index = from; index < to; index++) {
         if (tags[index] == tag) {
@@ -44,32 +50,42 @@ public final class ValueDecoder {
   }
 
   private static void readSequence(
-      int tag, BitReader in, long[] numbers, int from, int count, Column column) {
+      int tag, BitReader in, boolean dense, long[] numbers, int from, int count, Column column) {
     switch (tag) {
       case Values.DOUBLE -> {
         int shift = in.readAtMost(Long.SIZE - 1);
-        IntegerCodec.read(in, numbers, from, count);
+        readIntegers(in, dense, numbers, from, count);
         for (int index = from; index < from + count; index++) {
           numbers[index] <<= shift;
         }
       }
-      case Values.STRING -> readStrings(in, numbers, from, count, column);
-      default -> IntegerCodec.read(in, numbers, from, count);
+      case Values.STRING -> readStrings(in, dense, numbers, from, count, column);
+      default -> readIntegers(in, dense, numbers, from, count);
     }
   }
 
-  private static void readStrings(BitReader in, long[] spans, int from, int count, Column column) {
+  private static void readStrings(
+      BitReader in, boolean dense, long[] spans, int from, int count, Column column) {
     long[] dictionary = new long[in.readAtMost(count)];
     for (int entry = 0; entry < dictionary.length; entry++) {
       int offset = column.text().size();
       dictionary[entry] = Column.textSpan(offset, in.readBytes(column.text()));
     }
-    IntegerCodec.read(in, spans, from, count);
+    readIntegers(in, dense, spans, from, count);
     for (int index = from; index < from + count; index++) {
       if (spans[index] < 0 || spans[index] >= dictionary.length) {
         throw new MalformedException("a string is missing from its dictionary");
       }
       spans[index] = dictionary[(int) spans[index]];
+    }
+  }
+
+  private static void readIntegers(
+      BitReader in, boolean dense, long[] values, int from, int count) {
+    if (dense) {
+      DenseIntegers.read(in, values, from, count);
+    } else {
+      IntegerCodec.read(in, values, from, count);
     }
   }
 

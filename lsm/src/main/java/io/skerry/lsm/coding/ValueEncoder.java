@@ -9,7 +9,13 @@ import java.util.Arrays;
  * one tag, the chunk is that tag and one sequence. Otherwise it is {@link #MIXED}, the sequence of
  * tags, and a sequence for each tag that occurs, in ascending order.
  */
-public final class ValueEncoder {
+final class ValueEncoder implements ChunkEncoder {
+  /** Codes one sequence. */
+  @FunctionalInterface
+  interface Integers {
+    void write(long[] values, int from, int count, BitWriter out);
+  }
+
   static final int TAG_BITS = 5;
   static final int MIXED = 31;
 
@@ -27,22 +33,34 @@ public final class ValueEncoder {
     }
   }
 
-  private final IntegerCodec integers = new IntegerCodec();
+  private final Integers integers;
   private final long[] sequence = new long[Column.CHUNK_POINTS];
   private final int[] scaleCounts = new int[Values.MAX_SCALE + 1];
   private final ByteKeyTable dictionary = new ByteKeyTable();
 
-  /**
-   * Writes {@code count} values. It may rescale the column's decimals, which keeps their values.
-   */
+  ValueEncoder(Integers integers) {
+    this.integers = integers;
+  }
+
+  @Override
   public void write(Column column, int from, int count, BitWriter out) {
+    writeByTag(column, from, count, unifyScales(column, from, count), out);
+  }
+
+  /** Brings the decimals to one scale where that pays, and returns a bit for each tag left. */
+  int unifyScales(Column column, int from, int count) {
     byte[] tags = column.tags();
     int to = from + count;
     int present = tagsPresent(tags, from, to);
     int scales = present & ((1 << Values.INTEGER) - 1);
-    if (Integer.bitCount(scales) > 1) {
-      present = rescale(column, from, to, commonScale(tags, from, to, scales));
-    }
+    return Integer.bitCount(scales) > 1
+        ? rescale(column, from, to, commonScale(tags, from, to, scales))
+        : present;
+  }
+
+  void writeByTag(Column column, int from, int count, int present, BitWriter out) {
+    byte[] tags = column.tags();
+    int to = from + count;
     if (Integer.bitCount(present) == 1) {
       out.write(tags[from], TAG_BITS);
       writeSequence(tags[from], column.numbers(), from, count, column, out);
@@ -127,7 +145,7 @@ public final class ValueEncoder {
   }
 
   /** Floats that were once single precision end in 29 zero bits, which are left out. */
-  private void writeRawFloats(long[] bits, int from, int count, BitWriter out) {
+  void writeRawFloats(long[] bits, int from, int count, BitWriter out) {
     long union = Long.MIN_VALUE;
     for (int index = 0; index < count; index++) {
       union |= bits[from + index];

@@ -3,9 +3,9 @@ package io.skerry.lsm.file;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.BitWriter;
+import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
-import io.skerry.lsm.coding.ValueEncoder;
 
 /**
  * Writes one metric's chunks, in order of key and time, as blocks.
@@ -43,7 +43,7 @@ final class ColumnWriter {
   }
 
   /** Returns about how many bits the chunk takes. */
-  long add(int key, int run, Column column, int from, int count, ValueEncoder encoder) {
+  long add(int key, int run, Column column, int from, int count, ChunkEncoder encoder) {
     series += key == previousKey ? 0 : 1;
     if (chunks++ == 0) {
       directory.add(key);

@@ -28,7 +28,7 @@ public final class FileIndex {
    * whose pages end at {@code indexOffset}.
    */
   public static FileIndex decode(Slice bytes, int expectedChecksum, int indexOffset) {
-    StoredIndex stored = StoredIndex.FORMAT.decode(bytes);
+    StoredIndex stored = StoredIndex.decode(bytes);
     if (checksumOf(bytes) != expectedChecksum) {
       throw new MalformedException("it is not the file that the manifest describes");
     }

@@ -1,5 +1,6 @@
 package io.skerry.lsm.file;
 
+import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.Column;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class FileMerge {
 
   private final long retainFromNanos;
   private final KeyRanges ranges;
+  private final ChunkEncoder encoder;
 
   /** The range's metrics that are not finished. The first is the one being merged. */
   private final TreeSet<String> metrics = new TreeSet<>();
@@ -42,7 +44,9 @@ public final class FileMerge {
    * Prepares to merge files given oldest first, without the points before {@code retainFromNanos}.
    * It asks for each file again when it gets to its keys.
    */
-  public FileMerge(List<Supplier<Input>> files, long retainFromNanos, long heapBytes) {
+  public FileMerge(
+      List<Supplier<Input>> files, long retainFromNanos, long heapBytes, ChunkEncoder encoder) {
+    this.encoder = encoder;
     this.retainFromNanos = retainFromNanos;
     ranges = new KeyRanges(files, retainFromNanos, heapBytes);
     active = new MergeInput[files.size()];
@@ -58,7 +62,7 @@ public final class FileMerge {
       if (metrics.isEmpty()) {
         startRange();
       }
-      FileWriter output = new FileWriter(range.keys());
+      FileWriter output = new FileWriter(range.keys(), encoder);
       while (!metrics.isEmpty() && mergeMetric(output)) {
         metrics.removeFirst();
         startMetric();

@@ -3,8 +3,8 @@ package io.skerry.lsm.file;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.Column;
-import io.skerry.lsm.coding.ValueEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +25,13 @@ public final class FileWriter {
   private final Map<String, Integer> metricNumbers = new TreeMap<>();
   private final List<ColumnWriter> columns = new ArrayList<>();
   private final TimeRunsWriter runs = new TimeRunsWriter();
-  private final ValueEncoder encoder = new ValueEncoder();
+  private final ChunkEncoder encoder;
   private long chunkBits;
 
   /** Starts a file with these distinct keys, in any order. */
   public FileWriter(PackedKeys keys) {
     keyAtRank = keys.sortedOrder();
+    encoder = ChunkEncoder.quick();
     this.keys = new KeyIndexWriter();
     PackedKeys sorted = keys.inOrder(keyAtRank);
     for (int rank = 0; rank < sorted.size(); rank++) {
@@ -39,7 +40,8 @@ public final class FileWriter {
   }
 
   /** Starts a merge's file, whose keys are already in order. */
-  FileWriter(KeyIndexWriter keys) {
+  FileWriter(KeyIndexWriter keys, ChunkEncoder encoder) {
+    this.encoder = encoder;
     keyAtRank = new int[0];
     this.keys = keys;
   }

@@ -47,15 +47,17 @@ final class MergeInput {
     moveToKey(0);
   }
 
+  /** A file that was cut within its range lists keys whose only chunks were in its neighbours. */
   private void findLiveKeys() {
-    if (index.runs().earliestEndNanos() >= retainFromNanos) {
+    if (retainFromNanos == Long.MIN_VALUE) {
       liveKeys.set(0, index.keyCount());
       return;
     }
+    boolean noneExpired = index.runs().earliestEndNanos() >= retainFromNanos;
     for (Blocks blocks : index.metrics().values()) {
       ChunkCursor all = chunks.cursor(blocks);
       for (all.next(); all.key() != ChunkCursor.END; all.next()) {
-        if (all.times().maxNanos() >= retainFromNanos) {
+        if (noneExpired || all.times().maxNanos() >= retainFromNanos) {
           liveKeys.set(all.key());
         }
       }

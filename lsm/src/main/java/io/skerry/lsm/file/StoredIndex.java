@@ -16,9 +16,17 @@ import java.util.List;
 record StoredIndex(
     int[] pageLengths, int[] pageChecksums, List<Metric> metrics, Runs runs, Keys keys) {
   static final StoredFormat<StoredIndex> FORMAT =
-      StoredFormat.of("skerry-series-file", 2, StoredIndex.class);
+      StoredFormat.of("skerry-series-file", 3, StoredIndex.class);
+
+  /** Version 2 is the same but for two forms of values, so one reader serves both. */
+  private static final StoredFormat<StoredIndex> FORMAT_2 =
+      new StoredFormat<>(FORMAT.name(), 2, FORMAT.codec());
 
   static final int FIRST_PAGE_OFFSET = Integer.BYTES;
+
+  static StoredIndex decode(Slice bytes) {
+    return (FORMAT_2.isNamedBy(bytes) ? FORMAT_2 : FORMAT).decode(bytes);
+  }
 
   /** A metric's name and its {@link Blocks}. The metrics' blocks come first, in this order. */
   record Metric(String name, Slice blocks) {}

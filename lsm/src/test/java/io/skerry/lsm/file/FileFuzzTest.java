@@ -7,6 +7,7 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.buffer.Inbox;
+import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
@@ -15,6 +16,9 @@ import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,8 +42,13 @@ final class FileFuzzTest {
               2000,
               Selection.Need.ALL_POINTS));
 
-  static Stream<byte[]> files() {
-    return Stream.of(file(2, 3), file(40, 1), file(3, 20), file(1, 300));
+  static Stream<byte[]> files() throws IOException {
+    return Stream.of(
+        file(2, 3),
+        file(40, 1),
+        file(3, 20),
+        file(1, 300),
+        Files.readAllBytes(Path.of("src/test/resources/version-3.data")));
   }
 
   private static byte[] file(int devices, int points) {
@@ -69,7 +78,7 @@ final class FileFuzzTest {
   }
 
   @Test
-  void randomDamageGivesPointsOrAClearError() {
+  void randomDamageGivesPointsOrAClearError() throws IOException {
     Random random = new Random(1);
     int[] outcomes = new int[2];
     for (byte[] whole : files().toList()) {
@@ -103,7 +112,8 @@ final class FileFuzzTest {
         }
       }
       FileMerge.Input input = new FileMerge.Input(index, pages);
-      FileMerge merge = new FileMerge(List.of(() -> input, () -> input), 100, 20_000);
+      FileMerge merge =
+          new FileMerge(List.of(() -> input, () -> input), 100, 20_000, ChunkEncoder.dense());
       while (!merge.isDone()) {
         merge.next().ifPresent(image -> assertThat(image.points()).isPositive());
       }

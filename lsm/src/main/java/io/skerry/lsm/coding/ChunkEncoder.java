@@ -1,0 +1,19 @@
+package io.skerry.lsm.coding;
+
+/** Codes the values of one chunk, for {@link ValueDecoder}. */
+public sealed interface ChunkEncoder permits ValueEncoder, DenseEncoder {
+  /** For files that a merge will replace. */
+  static ChunkEncoder quick() {
+    return new ValueEncoder(new IntegerCodec()::write);
+  }
+
+  /** For files that stay. It writes less, and takes several times the CPU. */
+  static ChunkEncoder dense() {
+    return new DenseEncoder();
+  }
+
+  /**
+   * Writes {@code count} values. It may rescale the column's decimals, which keeps their values.
+   */
+  void write(Column column, int from, int count, BitWriter out);
+}

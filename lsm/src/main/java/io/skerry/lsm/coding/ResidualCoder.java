@@ -1,0 +1,156 @@
+package io.skerry.lsm.coding;
+
+import static io.skerry.lsm.coding.BitReader.mask;
+import static io.skerry.lsm.coding.Distribution.COST_UNIT;
+import static io.skerry.lsm.coding.Distribution.DIRECT;
+import static io.skerry.lsm.coding.Distribution.ESCAPE;
+import static io.skerry.lsm.coding.Distribution.SCALES;
+import static io.skerry.lsm.coding.Distribution.STATES;
+import static io.skerry.lsm.coding.Distribution.STATE_BITS;
+
+import io.skerry.base.bytes.MalformedException;
+import java.util.Arrays;
+
+/**
+ * Entropy-codes zigzag residuals by the {@link Distribution} that fits them best. Their lowest
+ * {@code shift} bits are noise, and are stored as they are.
+ *
+ * <pre>
+ * residuals = shift:number distribution:u8 state:u10 residual*
+ * residual  = stateBits rawBits lowBits [escaped:number]
+ * </pre>
+ */
+final class ResidualCoder {
+  /** So that all of a residual is in one read. Wider noise has little to gain. */
+  private static final int SHIFT_MAX = 26;
+
+  /** The shift leaves a mean distance from zero of this much or more, and under twice that. */
+  private static final double MEAN_LEFT = 3;
+
+  private static final double LOG_TWO = StrictMath.log(2);
+
+  private final int[] counts = new int[Distribution.SYMBOLS];
+  private final int[] stateCodes = new int[Column.CHUNK_POINTS];
+  private final byte[] symbols = new byte[Column.CHUNK_POINTS];
+  private int symbolsEnd;
+  private int shift;
+  private int distribution;
+
+  /**
+   * Chooses how to code the residuals, and returns about how many bits that takes.
+   *
+   * @param mean their mean distance from zero, outliers aside
+   */
+  int fit(long[] residuals, int count, double mean) {
+    shift = Math.clamp(Math.getExponent(mean / MEAN_LEFT), 0, SHIFT_MAX);
+    Arrays.fill(counts, 0);
+    for (int index = 0; index < count; index++) {
+      int symbol = Distribution.symbolOf(residuals[index] >>> shift);
+      symbols[index] = (byte) symbol;
+      counts[symbol]++;
+    }
+    symbolsEnd = counts.length;
+    while (counts[symbolsEnd - 1] == 0) {
+      symbolsEnd--;
+    }
+    double doublings = StrictMath.log(mean / (1 << shift) / Distribution.MEAN_MIN) / LOG_TWO;
+    int scale = Math.clamp(Math.round(doublings * Distribution.SCALES_PER_DOUBLING), 0, SCALES - 1);
+    int best = Integer.MAX_VALUE;
+    for (int shape = 0; shape < Distribution.SHAPES; shape++) {
+      best = descend(shape * SCALES, scale, best);
+    }
+    return best / COST_UNIT + count * shift + BitWriter.numberBits(shift) + Byte.SIZE + STATE_BITS;
+  }
+
+  /** Walks a shape's scales while the cost falls, and chooses the last if it beats the best. */
+  private int descend(int first, int startScale, int best) {
+    int scale = startScale;
+    int cost = cost(first + scale);
+    for (int step = -1; step <= 1 && scale == startScale; step += 2) {
+      for (int next; scale + step >= 0 && scale + step < SCALES; scale += step, cost = next) {
+        next = cost(first + scale + step);
+        if (next >= cost) {
+          break;
+        }
+      }
+    }
+    if (cost < best) {
+      distribution = first + scale;
+    }
+    return Math.min(cost, best);
+  }
+
+  private int cost(int number) {
+    int[] costs = Distribution.numbered(number).costs;
+    int sum = 0;
+    for (int symbol = 0; symbol < symbolsEnd; symbol++) {
+      sum += counts[symbol] * costs[symbol];
+    }
+    return sum;
+  }
+
+  /** Writes the residuals that were last fitted. They are coded backwards, to be read forwards. */
+  void write(long[] residuals, int count, BitWriter out) {
+    Distribution table = Distribution.numbered(distribution);
+    int state = STATES;
+    for (int index = count - 1; index >= 0; index--) {
+      int symbol = table.shares[symbols[index]] == 0 ? ESCAPE : symbols[index];
+      int share = table.shares[symbol];
+      int bits = Integer.numberOfLeadingZeros(share) - Integer.numberOfLeadingZeros(STATES);
+      bits += (state - (share << bits)) >> 31;
+      symbols[index] = (byte) symbol;
+      stateCodes[index] = (state & ((1 << bits) - 1)) << 4 | bits;
+      state = STATES + table.statesBySymbol[table.starts[symbol] + (state >>> bits) - share];
+    }
+    out.writeNumber(shift);
+    out.write(distribution, Byte.SIZE);
+    out.write(state - STATES, STATE_BITS);
+    for (int index = 0; index < count; index++) {
+      int bits = stateCodes[index] & 15;
+      int plainBits = Distribution.rawBits(symbols[index]) + shift;
+      out.write(
+          stateCodes[index] >>> 4 | (residuals[index] & mask(plainBits)) << bits, bits + plainBits);
+      if (symbols[index] == ESCAPE) {
+        out.writeNumber(residuals[index] >>> shift);
+      }
+    }
+  }
+
+  static void read(BitReader in, long[] residuals, int from, int to) {
+    int shift = in.readAtMost(SHIFT_MAX);
+    int number = (int) in.read(Byte.SIZE);
+    if (number >= Distribution.COUNT) {
+      throw new MalformedException("unknown distribution " + number);
+    }
+    int[] steps = Distribution.numbered(number).steps;
+    int state = (int) in.read(STATE_BITS);
+    long word = 0;
+    int used = 0;
+    int available = 0;
+    for (int index = from; index < to; index++) {
+      int step = steps[state & (STATES - 1)];
+      int stateBits = step & 15;
+      int plainBits = (step >>> 4 & 31) + shift;
+      if (used + stateBits + plainBits > available) {
+        in.skip(used);
+        word = in.peek();
+        used = 0;
+        available = BitWriter.STEP_BITS;
+      }
+      state = (step >>> 17) + (int) (word & mask(stateBits));
+      long plain = word >>> stateBits & mask(plainBits);
+      word >>>= stateBits + plainBits;
+      used += stateBits + plainBits;
+      int symbol = step >>> 9 & 0xFF;
+      long high = symbol < DIRECT ? symbol : 1;
+      if (symbol == ESCAPE) {
+        in.skip(used);
+        high = in.readNumber();
+        used = 0;
+        available = 0;
+      }
+      residuals[index] = high << plainBits | plain;
+    }
+    in.skip(used);
+  }
+}
