@@ -3,6 +3,8 @@ package io.skerry.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.logclient.LogMessage;
+import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.LsmSettings;
 import io.skerry.series.SeriesSnapshot;
 import java.time.Duration;
 import java.util.Set;
@@ -55,6 +57,47 @@ class FilesTest {
       awaitClean(rig);
       rig.assertWhole(0);
     }
+  }
+
+  /** A node whose merges write a file for each of the three metrics, with one merge due. */
+  private static Rig aboutToMergeInParts(long seed) {
+    LsmSettings lsm = LsmSettings.tiny().withMergeHeapBytes(6_000);
+    Rig rig = new Rig(seed, 1, StorageSettings.tiny().withLsm(lsm));
+    for (int i = 0; i < lsm.mergeFiles(); i++) {
+      rig.write(0, 2, 0);
+      rig.flush(0);
+    }
+    return rig;
+  }
+
+  private static void awaitMergedInParts(Rig rig) {
+    rig.await("the merge", () -> rig.manifest(0).files().getLast().part() > 0);
+    assertThat(rig.manifest(0).files()).extracting(FileInfo::part).containsExactly(0, 1, 2);
+    rig.runMillis(8_000);
+    awaitClean(rig);
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void aMoveBetweenAnyTwoPartsOfAMergeLeavesNoneOfThemBehind() {
+    for (int micros = 0; micros < 6_000; micros += 300) {
+      Rig rig = aboutToMergeInParts(micros);
+      rig.world.runFor(Duration.ofNanos(micros * 1_000L));
+      rig.move(0, "s2");
+      awaitMergedInParts(rig);
+    }
+  }
+
+  @Test
+  void aMergeWhoseLastPartCannotBeStoredListsNoneAndLeavesNone() {
+    Rig rig = aboutToMergeInParts(1);
+    int[] puts = {0};
+    rig.world.store().failPuts(key -> key.endsWith(".data") && ++puts[0] == 3);
+    rig.await("the failure", () -> rig.metric("s1", "store_failures_total") == 1);
+    assertThat(rig.manifest(0).files()).extracting(FileInfo::part).containsExactly(0, 0, 0);
+    rig.runMillis(8_000);
+    awaitClean(rig);
+    rig.assertWhole(0);
   }
 
   @Test
