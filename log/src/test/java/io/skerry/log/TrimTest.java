@@ -128,6 +128,22 @@ class TrimTest {
   }
 
   @Test
+  void disksThatFillWithinOneSegmentAreFreedToo() {
+    var roomy = new LogCluster(4, 4, 1, LogSettings.tiny().withTopicBudgetBytes(1 << 30));
+    roomy.awaitReady();
+    roomy.ids().forEach(id -> roomy.host(id).disk().setCapacity(200_000));
+    Client writer = new Client(roomy, new History(roomy.world), "s1");
+    Client.Lease lease = writer.takeOver(0);
+    lease.flushesWhenAsked = false;
+    while (!writer.log.congested(0)) {
+      writer.write(lease, 1, 500);
+    }
+    lease.flushesWhenAsked = true;
+    roomy.await("the pressure to end", () -> !writer.log.congested(0));
+    writer.write(lease, 10, 500);
+  }
+
+  @Test
   void oneFullDiskStopsNothingAndCatchesUpOnceThereIsRoom() {
     String full = cluster.leader(0);
     cluster.host(full).disk().setCapacity(0);

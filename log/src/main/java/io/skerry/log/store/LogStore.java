@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 public final class LogStore {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
   private static final int TICKS_PER_SPACE_CHECK = 5;
+  private static final int LEAST_SEGMENT_BYTES = 1 << 10;
 
   /** However many topics a node holds, they take no more memory than this many could. */
   private static final int TAILS = 6;
@@ -162,12 +163,23 @@ public final class LogStore {
     if (ticks++ % TICKS_PER_SPACE_CHECK == 0 && !checkingSpace) {
       checkSpace();
       topics.values().forEach(TopicLog::sortOutIndex);
-      if (catalog.imageOutdated(settings.segmentBytes())) {
+      if (catalog.imageOutdated(settings.segmentBytes()) || rollWouldFreeRoom()) {
         roll(false);
       }
     }
     trimmer.tick();
     countUncommitted();
+  }
+
+  /**
+   * Only a closed segment can be freed. When room is short, writes are refused and the open one
+   * would never fill, so a much smaller one is worth closing.
+   */
+  private boolean rollWouldFreeRoom() {
+    long worthBytes = Math.max(LEAST_SEGMENT_BYTES, settings.diskReserveBytes() / 64);
+    return room() != Room.PLENTY
+        && !failing()
+        && (journal.segment().size >= worthBytes || catalog.imageOutdated(worthBytes));
   }
 
   private void countUncommitted() {
