@@ -25,12 +25,16 @@ import org.junit.jupiter.api.io.TempDir;
  * request. None retries, so the check also shows that a refused request left no trace.
  */
 class HotRegionTest {
-  private static final int BUFFER_MIB = Integer.getInteger("skerry.buffer", 2048);
+  private static final int BUFFER_MIB = Scale.pick(24, 2048);
+  private static final long RESIDENT_BOUND_MIB = 2L * BUFFER_MIB + 1024 + 768;
+  private static final Duration LONGEST_STALL = Duration.ofSeconds(30);
   private static final String CLUSTER =
       "--storage 1 --controllers 1 --partition-by grid,zone --topic-budget 3GiB "
           + Scale.pick(
-              "--regions 16 --write-buffer 24MiB --store-upload-limit 96KiB",
-              "--regions 80 --write-buffer " + BUFFER_MIB + "MiB --store-upload-limit 2MiB");
+              "--regions 16 --store-upload-limit 96KiB", "--regions 80 --store-upload-limit 2MiB")
+          + " --write-buffer "
+          + BUFFER_MIB
+          + "MiB";
   private static final int SERIES_PER_ZONE = 20_000;
   private static final int COLD_ZONES = Scale.pick(2, 60);
   private static final int MIXED_ZONES = Scale.pick(2, 10);
@@ -56,9 +60,13 @@ class HotRegionTest {
       Bench mixed =
           sender(cluster, name(cluster, MIXED_ZONES, hotRegion, 1), MIXED_ZONES, MIXED_LOAD);
 
+      // Compilation and a fresh heap would flatter the comparison with the calm phase.
+      Phase warming = new Phase(cold, mixed);
+      Thread.sleep(CALM.dividedBy(3));
+      warming.end("warming");
       Phase calm = new Phase(cold, mixed);
       Thread.sleep(CALM);
-      calm.end("calm");
+      double calmMillis = calm.end("calm").waits().p99();
 
       Future<Report> heat = Background.call(hot::write);
       Phase filling = new Phase(cold, mixed);
@@ -79,17 +87,26 @@ class HotRegionTest {
       Report others = full.end("full");
       hot.stop();
       Report stalled = print("hot", heat.get());
+      long resident = stalled.peakResidentBytes().get("storage");
       System.out.printf(
-          "at most %,.0f requests stalled, %,.0f bytes buffered%n", mostWaiting, mostBuffered);
+          "at most %,.0f requests stalled, %,.0f bytes buffered, %,d MiB resident; longest stall %d"
+              + " ms%n",
+          mostWaiting, mostBuffered, resident >> 20, hot.tally().longestAttempt().toMillis());
 
       assertThat(others.clientErrors()).as("refusals for other regions").isZero();
       assertThat(stalled.statuses().keySet()).containsExactlyInAnyOrder("204", "503");
       assertThat(mostBuffered).isLessThan(storage.metric("skerry_storage_memory_limit_bytes"));
+      assertThat(hot.tally().longestAttempt()).isLessThan(LONGEST_STALL);
+      assertThat(resident).isLessThan(RESIDENT_BOUND_MIB << 20);
       Await.until("the hot region opens again", () -> limitedRegions(storage) == 0);
       for (Bench bench : new Bench[] {hot, cold, mixed}) {
         Verdict verdict = bench.check();
         System.out.println(verdict.text());
         assertThat(verdict.passed()).as(verdict.text()).isTrue();
+      }
+      if (Scale.full()) {
+        assertThat(mostWaiting).as("stalled requests").isGreaterThanOrEqualTo(5_000);
+        assertThat(others.waits().p99()).as("p99 of other regions").isLessThan(2 * calmMillis);
       }
     }
   }
@@ -114,6 +131,9 @@ class HotRegionTest {
       mixed.stop();
       Report ofMixed = print(name + ", mixed", mixedReport.get());
       assertThat(ofMixed.statuses().keySet()).as("none in doubt").isSubsetOf("204", "503");
+      assertThat(mixed.tally().longestAttempt()).isLessThan(LONGEST_STALL);
+      System.out.printf(
+          "longest stall of a mixed request %d ms%n", mixed.tally().longestAttempt().toMillis());
       return print(name + ", cold", coldReport.get());
     }
   }

@@ -84,6 +84,7 @@ class MemoryBoundTest {
       throws Exception {
     System.out.println(what + ":\n" + report.text());
     assertThat(report.statuses().keySet()).as("none in doubt").isSubsetOf("204", "503");
+    assertThat(bench.tally().longestAttempt()).isLessThan(Duration.ofSeconds(30));
     assertThat(report.peakResidentBytes().get("storage"))
         .isLessThan((HEAP_MIB + OUTSIDE_HEAP_MIB) * MIB);
     Verdict verdict = bench.check();

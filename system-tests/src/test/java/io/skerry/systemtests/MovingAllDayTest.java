@@ -38,9 +38,13 @@ class MovingAllDayTest {
       var load = new SteadyLoad(cluster, LOAD);
       Thread.sleep(RUN_IN);
       NodeProcess node = cluster.node("s1");
-      load.time(
-          "drain of " + cluster.regionsLedBy(node).size() + " regions",
-          () -> cluster.client().post("/admin/nodes/s1/drain"));
+      double seconds =
+          load.time(
+              "drain of " + cluster.regionsLedBy(node).size() + " regions",
+              () -> cluster.client().post("/admin/nodes/s1/drain"));
+      if (Scale.full()) {
+        assertThat(seconds).isLessThan(10);
+      }
       assertThat(cluster.regionsLedBy(node)).isEmpty();
       load.finish();
     }
@@ -59,7 +63,7 @@ class MovingAllDayTest {
       }
       load.time(
           "from one node to within 15% of the mean", () -> awaitEven(cluster, others.size() + 1));
-      if (Scale.pick(false, true)) {
+      if (Scale.full()) {
         Thread.sleep(Duration.ofSeconds(30));
         long before = epochs(cluster);
         Thread.sleep(Duration.ofMinutes(1));

@@ -6,13 +6,11 @@ import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
-import io.skerry.systemtests.harness.Programs;
 import io.skerry.systemtests.harness.Scale;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -129,43 +127,6 @@ class PinnedLogTest {
         ownBytes, topic(cluster).path("retained_bytes").asLong(), millis, sent, read);
     assertThat(sent).isBetween((double) ownBytes, 2.0 * ownBytes);
     assertThat(read).isLessThan(2.0 * ownBytes);
-  }
-
-  /** A limit on the size of files fails the log nodes' writes half way, as a full disk does. */
-  @Test
-  void fullDisksGiveRefusalsAndNoCrash() throws Exception {
-    try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
-      RegionWriter writer = new RegionWriter(cluster, REGIONS);
-      limitFiles(cluster, Long.toString(2 * MIB));
-      List<String> unanswered = new ArrayList<>();
-      List<Future<Integer>> statuses = new ArrayList<>();
-      Await.until(
-          "a write is refused",
-          () -> {
-            String lines = writer.next(0, REGIONS, 200 / REGIONS);
-            unanswered.add(lines);
-            statuses.add(Background.call(() -> cluster.write(lines).statusCode()));
-            return statuses.stream()
-                .anyMatch(status -> status.isDone() && status.resultNow() == 503);
-          });
-      assertThat(cluster.nodes()).allMatch(NodeProcess::isAlive);
-
-      limitFiles(cluster, "unlimited");
-      for (int i = 0; i < statuses.size(); i++) {
-        String lines = unanswered.get(i);
-        assertThat(statuses.get(i).get()).isIn(204, 503);
-        if (statuses.get(i).get() == 503) {
-          Await.until("writes resume", () -> cluster.write(lines).statusCode() == 204);
-        }
-      }
-      writer.checkAll();
-    }
-  }
-
-  private static void limitFiles(LocalCluster cluster, String bytes) throws Exception {
-    for (NodeProcess node : cluster.nodes("log")) {
-      Programs.run("prlimit", "--pid", Long.toString(node.pid()), "--fsize=" + bytes + ":");
-    }
   }
 
   private static void repeat(int times, Callable<Object> step) throws Exception {

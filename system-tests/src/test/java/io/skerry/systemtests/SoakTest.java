@@ -7,11 +7,14 @@ import io.skerry.bench.Report;
 import io.skerry.bench.check.Verdict;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
+import io.skerry.systemtests.harness.Programs;
 import io.skerry.systemtests.harness.Scale;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -46,6 +49,7 @@ class SoakTest {
     try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
       Bench bench = cluster.bench(LOAD + " --shuffled --moves-per-second 1 --no-flush");
       List<Sample> samples = new ArrayList<>();
+      List<Map<String, Double>> liveHeaps = new ArrayList<>();
       long points = 0;
       for (int round = 1; round <= ROUNDS; round++) {
         Report report = bench.write();
@@ -54,6 +58,10 @@ class SoakTest {
         System.out.printf(
             "round %2d: %s %s%n", round, report.statuses(), describe(samples.getLast()));
         assertThat(report.clientErrors()).isZero();
+        // A forced collection hides how the heap fills by itself, so there are only three.
+        if (round % (ROUNDS / 3) == 0) {
+          liveHeaps.add(liveHeapBesideBuffers(cluster));
+        }
       }
       cluster.client().open("POST", "/admin/flush").close();
       double flushed = sum(cluster, "skerry_storage_flushed_bytes_total");
@@ -70,6 +78,17 @@ class SoakTest {
       // The data grows throughout, so files rise in a sawtooth with the logarithm of its size.
       assertLevel("files", samples, Sample::files, 2);
       assertLevel("log size", samples, Sample::logBytes, 2);
+      liveHeaps
+          .getLast()
+          .forEach(
+              (role, bytes) ->
+                  assertThat(bytes)
+                      .as("live heap of role " + role)
+                      .isLessThan(1.25 * liveHeaps.get(1).get(role)));
+      if (Scale.full()) {
+        // The first round has the compilers' work in it, which would excuse any later wait.
+        assertLevel("p99 wait", samples.subList(1, ROUNDS), Sample::p99Millis, 2);
+      }
     }
   }
 
@@ -91,6 +110,24 @@ class SoakTest {
         sum(cluster, "skerry_storage_files "),
         topics.valueStream().mapToDouble(topic -> topic.path("retained_bytes").asDouble()).sum(),
         sum(cluster, "skerry_storage_file_bytes "));
+  }
+
+  /** By role. The resident size also rises as a fresh heap is first used; this shows leaks. */
+  private static Map<String, Double> liveHeapBesideBuffers(LocalCluster cluster)
+      throws IOException, InterruptedException {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    Map<String, Double> byRole = new TreeMap<>();
+    for (NodeProcess node : cluster.nodes()) {
+      String histogram =
+          Programs.run(jcmd, Long.toString(node.pid()), "GC.class_histogram").strip();
+      double bytes =
+          Double.parseDouble(histogram.substring(histogram.lastIndexOf(' ')))
+              - node.metric("skerry_storage_memory_bytes");
+      byRole.merge(node.role(), bytes, Double::sum);
+    }
+    byRole.forEach(
+        (role, bytes) -> System.out.printf("  live heap of %s: %.0f MB%n", role, bytes / 1e6));
+    return byRole;
   }
 
   private static String describe(Sample sample) {

@@ -22,8 +22,11 @@ final class SteadyLoad {
     Await.until("writes flow", () -> bench.tally().points() > 0);
   }
 
-  /** Prints how long an action took, and the longest wait of a write meanwhile. */
-  void time(String action, Callable<?> steps) throws Exception {
+  /**
+   * Prints how long an action took, and the longest wait of a write meanwhile. Returns the first,
+   * in seconds.
+   */
+  double time(String action, Callable<?> steps) throws Exception {
     var worstWait = bench.tally().watchWorstWait();
     long began = System.nanoTime();
     steps.call();
@@ -33,6 +36,7 @@ final class SteadyLoad {
     bench.tally().unwatch(worstWait);
     System.out.printf(
         "%s: %.2f s, worst write wait %.0f ms%n", action, seconds, worstWait.get() / 1e3);
+    return seconds;
   }
 
   /** Stops, and checks that no write failed and that every point reads back. */

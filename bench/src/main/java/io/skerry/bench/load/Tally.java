@@ -1,6 +1,7 @@
 package io.skerry.bench.load;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ public final class Tally {
   private final Map<String, LongAdder> statuses = new ConcurrentHashMap<>();
   private final Map<String, String> firstErrors = new ConcurrentHashMap<>();
   private final List<LongAccumulator> watchers = new CopyOnWriteArrayList<>();
+  private final LongAccumulator longestAttemptNanos = new LongAccumulator(Math::max, 0);
   private volatile @Nullable Trace trace;
 
   /** Starts to keep every request's wait. */
@@ -28,7 +30,8 @@ public final class Tally {
     return started;
   }
 
-  void attempt(String status, String error) {
+  void attempt(String status, String error, long nanos) {
+    longestAttemptNanos.accumulate(nanos);
     statuses.computeIfAbsent(status, _ -> new LongAdder()).increment();
     if (!error.isEmpty()) {
       firstErrors.putIfAbsent(status, error);
@@ -68,6 +71,11 @@ public final class Tally {
 
   public Percentiles waits() {
     return Percentiles.of(waits);
+  }
+
+  /** The longest time from sending a request until its answer, which leaves out any queueing. */
+  public Duration longestAttempt() {
+    return Duration.ofNanos(longestAttemptNanos.get());
   }
 
   public Map<String, Long> statuses() {

@@ -93,11 +93,13 @@ public final class Writer implements Runnable {
   }
 
   private Outcome attempt(Body body) {
+    long sentNanos = System.nanoTime();
     Connection open = null;
     try {
       open = connect();
       Connection.Reply reply = open.post(body.array(), body.length());
-      shared.tally.attempt(Integer.toString(reply.status()), reply.text());
+      shared.tally.attempt(
+          Integer.toString(reply.status()), reply.text(), System.nanoTime() - sentNanos);
       if (!reply.keepAlive()) {
         disconnect();
       }
@@ -107,7 +109,8 @@ public final class Writer implements Runnable {
         default -> reply.status() >= 500 ? Outcome.IN_DOUBT : Outcome.REJECTED;
       };
     } catch (IOException e) {
-      shared.tally.attempt(open == null ? "unreachable" : "broken", e.toString());
+      shared.tally.attempt(
+          open == null ? "unreachable" : "broken", e.toString(), System.nanoTime() - sentNanos);
       disconnect();
       urlIndex++;
       return open == null ? Outcome.REFUSED : Outcome.IN_DOUBT;

@@ -5,6 +5,11 @@ public final class Scale {
   private Scale() {}
 
   public static <T> T pick(T small, T full) {
-    return Boolean.getBoolean("skerry.full") ? full : small;
+    return full() ? full : small;
+  }
+
+  /** At full size a test is a benchmark, and may hold times to their targets. */
+  public static boolean full() {
+    return Boolean.getBoolean("skerry.full");
   }
 }
