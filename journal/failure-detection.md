@@ -37,3 +37,26 @@ save most of that and add about 0.4 s to the double fault. We kept the simpler w
   would take the new process's writes for repeats and acknowledge them unstored. We found this while writing the
   runbook, not by a test. Generations are now also reserved in the object store. Deriving them from the clock
   would have been simpler, but would add three bytes to every log entry and make safety depend on a clock.
+
+## A node that only the gateways have lost
+
+Such a node kept its heartbeats and its log, so it kept its regions, and they took no writes until the cut
+healed. The difficulty is that the witness may be the one at fault, and that the evidence vanishes with the
+cure: once the regions have left, no gateway writes to the node, nobody complains, and the balancer fills it
+again.
+
+| Option | Why not, or why |
+| --- | --- |
+| Believe a gateway's complaint | One isolated gateway complains of every node |
+| The storage node reports that no write arrives, as it does for a silent log | An idle node looks the same, and so does every neighbour while shuffled requests wait for the one that is cut off |
+| Every storage node pings a few gateways all the time | At least 2,000 more messages a second at 1,000 nodes, on top of 13,000, for a rare fault. And during an upgrade, gateways that do not yet answer pings would condemn idle nodes |
+| **A complaint starts a roll call** | Chosen. Nothing is sent in calm. Each gateway's answer covers all nodes, so it also shows whether that gateway deserves belief. The rounds go on while a node is down, so it returns on evidence |
+
+Only the last was built. The messages are a protocol of their own, because a node ignores a protocol that it
+does not speak, while a new field in the heartbeat would have needed a full stop to upgrade. The node is
+failed over, not drained, since that path existed for the silent log and its regions take no writes anyway.
+
+With real processes and packets dropped by the firewall, writers paused for 3.8 s in each of three runs.
+`RollCallTest` has the cases that must move nothing: an isolated gateway, also while its links come back one
+by one, and gateways that each miss a different node. A link that flaps every 6 s costs one failover. With
+the complaint removed, the simulator's `CUT_FROM_GATEWAYS` fails.

@@ -61,3 +61,16 @@ horizon, and only those ahead of it count toward the budget.
 The whole-cluster simulator found an idle topic holding 84 KB against a 32 KB budget with nothing pinned.
 The newest index file named a segment for entries that were not yet applied when it was written, and
 with no traffic no newer one came. An idle node now writes one.
+
+## A disk that was really full
+
+The full-disk scenario first limited the size of files, which fails writes but never shows little free space.
+On a 24 MiB file system with the object store away, the log refused writes as it should, and then went on
+refusing them after the store was back. All its entries lay in the open segment. Only regions in closed
+segments are asked to flush, and with no writes that segment would never fill. The seeded test had missed it
+because its segments are a fiftieth of its disk.
+
+Closing the open segment when room is short freed the leader and not its followers. Their index file still
+named the segment for entries that were unapplied at the time, and the rule that writes a newer one looked
+only at full-sized segments. Both rules now take any segment over a 64th of the reserve while room is short.
+With the default sizes the fault needed a disk with less than 64 MiB to spare above twice the reserve.

@@ -29,6 +29,7 @@ public final class StateWriter {
   private List<Change> changes = new ArrayList<>();
   private List<Runnable> callbacks = new ArrayList<>();
   private Checkpoint checkpoint;
+  private String failedKey = "";
   private boolean snapshotting;
   private boolean closed;
 
@@ -99,7 +100,10 @@ public final class StateWriter {
             this::publish,
             failure -> {
               snapshotting = false;
-              LOG.warn("cannot store the controller's snapshot {}: {}", key, failure.toString());
+              if (!key.equals(failedKey)) {
+                failedKey = key;
+                LOG.warn("cannot store the controller's snapshot {}: {}", key, failure.toString());
+              }
             });
   }
 
