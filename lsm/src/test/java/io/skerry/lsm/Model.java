@@ -2,6 +2,7 @@ package io.skerry.lsm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.lsm.coding.Column;
 import io.skerry.series.Labels;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
@@ -57,6 +58,10 @@ final class Model {
     var all = read(snapshot, selection);
     assertThat(all.keySet()).as("%s", selection).isEqualTo(expected.keySet());
     expected.forEach((labels, points) -> assertThat(all.get(labels)).isEqualTo(points));
+    int partPoints = all.size() % 2 == 0 ? 30 : 400;
+    assertThat(read(snapshot, selection, partPoints).equals(all))
+        .as("in parts: %s", selection)
+        .isTrue();
     var latest = read(snapshot, selection.withNeed(Selection.Need.LATEST_NUMBER));
     assertThat(latestNumbers(latest)).as("%s", selection).isEqualTo(latestNumbers(expected));
     var named = read(snapshot, selection.withNeed(Selection.Need.LABELS)).keySet();
@@ -104,16 +109,18 @@ final class Model {
 
   static Map<Labels, NavigableMap<Long, Object>> read(
       SeriesSnapshot snapshot, Selection selection) {
+    return read(snapshot, selection, Integer.MAX_VALUE);
+  }
+
+  static Map<Labels, NavigableMap<Long, Object>> read(
+      SeriesSnapshot snapshot, Selection selection, int partPoints) {
     Map<Labels, NavigableMap<Long, Object>> found = new TreeMap<>();
-    try (SeriesCursor cursor = snapshot.open(selection, ScanGuard.NONE)) {
+    try (SeriesCursor cursor = snapshot.open(selection, new PartGuard(partPoints))) {
       while (cursor.next()) {
-        Points points = cursor.points();
-        NavigableMap<Long, Object> values = new TreeMap<>();
-        for (int index = 0; index < points.size(); index++) {
-          if (index > 0 && points.timestamps()[index] <= points.timestamps()[index - 1]) {
-            throw new AssertionError("times do not ascend in " + cursor.key());
-          }
-          values.put(points.timestamps()[index], value(points, index));
+        NavigableMap<Long, Object> values = readParts(cursor, partPoints);
+        if (cursor.inParts()) {
+          cursor.rewind();
+          assertThat(readParts(cursor, partPoints).equals(values)).as("read again").isTrue();
         }
         if (found.put(cursor.key().toLabels(), values) != null) {
           throw new AssertionError(cursor.key() + " came twice");
@@ -121,6 +128,28 @@ final class Model {
       }
     }
     return found;
+  }
+
+  private record PartGuard(int partPoints) implements ScanGuard {
+    @Override
+    public void check() {}
+  }
+
+  private static NavigableMap<Long, Object> readParts(SeriesCursor cursor, int partPoints) {
+    NavigableMap<Long, Object> values = new TreeMap<>();
+    do {
+      Points points = cursor.points();
+      if (points.size() > 3L * partPoints + 2 * Column.CHUNK_POINTS) {
+        throw new AssertionError("a part of " + cursor.key() + " has " + points.size() + " points");
+      }
+      for (int index = 0; index < points.size(); index++) {
+        if (!values.isEmpty() && points.timestamps()[index] <= values.lastKey()) {
+          throw new AssertionError("times do not ascend in " + cursor.key());
+        }
+        values.put(points.timestamps()[index], value(points, index));
+      }
+    } while (cursor.nextPart());
+    return values;
   }
 
   private static Object value(Points points, int index) {

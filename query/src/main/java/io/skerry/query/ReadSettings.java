@@ -14,6 +14,11 @@ public record ReadSettings(long memoryBytes, int parallelism, int pageBytes, int
     return new ReadSettings(256 << 20, 4, 120 << 10, 1 << 22);
   }
 
+  /** An export holds a series whole up to this many points, which is about a page of values. */
+  public int partPoints() {
+    return pageBytes / Long.BYTES;
+  }
+
   /** How large one scan thread's aggregates may grow before it hands them on. */
   public long workerAggregateBytes() {
     return Math.min(memoryBytes / 8 / parallelism, 64L * pageBytes);

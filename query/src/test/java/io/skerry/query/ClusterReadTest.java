@@ -14,6 +14,7 @@ import io.skerry.query.fanout.ReadRequest;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.WholeSeries;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.Points;
@@ -33,7 +34,7 @@ import org.junit.jupiter.api.Test;
 
 class ClusterReadTest {
   private static final ReadTask EXPORT_ALL =
-      ReadTask.Export.of(
+      ReadTask.StreamPoints.of(
           Selection.of(Matcher.equal("site", "s7")), Selection.of(Matcher.metric("m")));
 
   @Test
@@ -112,34 +113,47 @@ class ClusterReadTest {
   }
 
   @Test
-  void aSeriesTooLongForMemoryIsRefusedByName() {
+  void aQueryOfASeriesTooLongForMemoryIsRefusedByName() {
     var test = new ReadWorld(1);
     Points points = test.series.values().iterator().next();
     for (long i = 1; i <= 900_000; i++) {
-      points.addFloat(100_000_000_000L + i, 1);
+      points.addFloat(150_000_000_000L + i, 1);
     }
-    ReadWorld.Outcome export = test.read(EXPORT_ALL);
-    test.await(export);
-    assertThat(export.failure).hasMessageContaining("ask for a shorter range");
+    QueryBudget budget = new QueryMemory(1 << 20).newBudget();
+    Query query =
+        Query.plan("count_over_time(m[1h])", QueryTimes.instant(200_000), 300_000, budget);
+    ReadWorld.Outcome outcome = test.read(ReadTask.Evaluate.of(query.fragments()));
+    test.await(outcome);
+    assertThat(outcome.failure).hasMessageContaining("ask for a shorter range");
   }
 
   @Test
-  void anExportHoldsOneLongSeriesAtATime() {
+  void aGatewayOfAnEarlierReleaseStillGetsWholeSeries() {
     var test = new ReadWorld(1);
-    for (int region = 0; region < ReadWorld.REGIONS; region++) {
-      test.move(region, test.nodes.getFirst(), Duration.ZERO);
+    ReadWorld.Outcome export = test.read(new ReadTask.Export(EXPORT_ALL.filters()));
+    test.await(export);
+    List<String> actual = new ArrayList<>();
+    for (Slice chunk : export.chunks) {
+      for (SeriesCursor series = Chunks.readSeries(chunk); series.next(); ) {
+        actual.add(describe(series.key().toLabels(), series.points()));
+      }
     }
-    test.world.runFor(Duration.ofMillis(1));
-    // Each fits the scan's memory alone, but no two fit together.
-    for (int region : List.of(8, 9, 10, 11)) {
+    assertAllSeries(test, actual);
+  }
+
+  @Test
+  void anExportStreamsSeriesThatAreTooLongToHold() {
+    var test = new ReadWorld(1);
+    // Regions 7 and 11 are on one node, and region 8 on another.
+    for (int region : List.of(7, 8, 11)) {
       Labels labels =
           test.series.keySet().stream()
               .filter(candidate -> test.regionOf(candidate) == region)
               .findFirst()
               .orElseThrow();
       Points points = test.series.get(labels);
-      for (long i = 1; i <= 400_000; i++) {
-        points.addFloat(100_000_000_000L + i, 1);
+      for (long i = 1; i <= (region == 8 ? 900_000 : 100_000); i++) {
+        points.addFloat(200_000_000_000L + i, (double) i);
       }
     }
     ReadWorld.Outcome export = test.read(EXPORT_ALL);
@@ -186,7 +200,7 @@ class ClusterReadTest {
     var test = new ReadWorld(1);
     ReadWorld.Outcome export = test.read(EXPORT_ALL);
     export.keepUp = false;
-    test.world.runFor(Duration.ofSeconds(30));
+    test.world.runFor(Duration.ofMinutes(10));
     assertThat(export.over()).isFalse();
     List<Slice> early = List.copyOf(export.chunks);
     export.keepUp = true;
@@ -246,11 +260,12 @@ class ClusterReadTest {
 
   private static void assertExported(ReadWorld test, ReadWorld.Outcome export) {
     List<String> actual = new ArrayList<>();
-    for (Slice chunk : export.chunks) {
-      for (SeriesCursor series = Chunks.readSeries(chunk); series.next(); ) {
-        actual.add(describe(series.key().toLabels(), series.points()));
-      }
-    }
+    export.chunks.forEach(
+        new WholeSeries((labels, points) -> actual.add(describe(labels, points)))::read);
+    assertAllSeries(test, actual);
+  }
+
+  private static void assertAllSeries(ReadWorld test, List<String> actual) {
     Collections.sort(actual);
     assertThat(actual)
         .isEqualTo(

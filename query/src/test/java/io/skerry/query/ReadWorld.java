@@ -102,6 +102,14 @@ final class ReadWorld {
         points.add(1_000_000_000L * i + id, i % 2 == 0 ? Points.INTEGER : Points.UNSIGNED, id);
       }
       points.addString(100_000_000_000L, "note " + id);
+      // Some series are long enough to go in parts, and some have more text than a page.
+      for (int i = 1; id % 15 == 0 && i <= 2 * id; i++) {
+        if (id % 2 == 0) {
+          points.addFloat(100_000_000_000L + (long) i * i, i);
+        } else {
+          points.addString(100_000_000_000L + i, "note " + i);
+        }
+      }
       series.put(Labels.of("__name__", "m", "site", "s" + id % 50, "id", "" + id), points);
     }
     for (int region = 0; region < REGIONS; region++) {

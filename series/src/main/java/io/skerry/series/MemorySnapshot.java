@@ -25,24 +25,47 @@ public final class MemorySnapshot implements SeriesSnapshot {
     Iterator<Stored> remaining = series.iterator();
     return new SeriesCursor() {
       private final Points points = new Points();
+      private final Points whole = new Points();
       private SeriesKey key = new SeriesKey();
+      private int position;
 
       @Override
       public boolean next() {
-        points.clear();
-        while (points.size() == 0 && remaining.hasNext()) {
+        whole.clear();
+        while (whole.size() == 0 && remaining.hasNext()) {
           Stored stored = remaining.next();
           key = stored.key();
           int count = selection.matches(key) ? stored.points().size() : 0;
           for (int i = 0; i < count; i++) {
             long nanos = stored.points().timestamps()[i];
             if (nanos >= selection.minNanos() && nanos <= selection.maxNanos()) {
-              points.addFrom(stored.points(), i);
+              whole.addFrom(stored.points(), i);
             }
           }
         }
+        rewind();
+        return points.size() > 0;
+      }
+
+      @Override
+      public boolean inParts() {
+        return whole.size() > guard.partPoints();
+      }
+
+      @Override
+      public boolean nextPart() {
+        points.clear();
+        while (position < whole.size() && points.size() < guard.partPoints()) {
+          points.addFrom(whole, position++);
+        }
         guard.admitPoints(points.size());
         return points.size() > 0;
+      }
+
+      @Override
+      public void rewind() {
+        position = 0;
+        nextPart();
       }
 
       @Override

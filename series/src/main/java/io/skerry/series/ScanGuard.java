@@ -17,4 +17,12 @@ public interface ScanGuard {
    * series grows, since a single long series could otherwise fill the heap. Cheap.
    */
   default void admitPoints(int count) {}
+
+  /**
+   * About how many points of one series the reader wants at once. A longer series comes {@link
+   * SeriesCursor#inParts in parts}, each at most a few times this size.
+   */
+  default int partPoints() {
+    return Integer.MAX_VALUE;
+  }
 }

@@ -90,6 +90,21 @@ final class RevocableSnapshot implements SeriesSnapshot {
     }
 
     @Override
+    public boolean inParts() {
+      return valid(cursor).inParts();
+    }
+
+    @Override
+    public boolean nextPart() {
+      return valid(cursor).nextPart();
+    }
+
+    @Override
+    public void rewind() {
+      valid(cursor).rewind();
+    }
+
+    @Override
     public void close() {
       SeriesCursor closing = cursor;
       cursor = null;

@@ -1,12 +1,10 @@
 package io.skerry.api.read;
 
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.promql.model.Grid;
-import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
-import io.skerry.series.Points;
+import io.skerry.query.protocol.SeriesStreamReader;
 import io.skerry.series.Selection;
-import io.skerry.series.SeriesCursor;
-import io.skerry.series.SeriesKey;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -32,47 +30,16 @@ final class ExportEndpoint {
     if (filters.isEmpty()) {
       throw Parameters.missing("match[]");
     }
+    var reader = new SeriesStreamReader(new ExportLines(out, nanos));
     request.stream(
-        new ReadTask.Export(filters),
+        new ReadTask.StreamPoints(filters),
         chunk -> {
-          for (SeriesCursor series = Chunks.readSeries(chunk); series.next(); ) {
-            writeLine(series.key(), series.points(), nanos, out);
+          for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
+            reader.readEntry(in);
+            out.sendIfFull();
           }
           return true;
         });
-  }
-
-  private static void writeLine(SeriesKey key, Points points, boolean nanos, JsonResponse out)
-      throws IOException {
-    out.raw("{\"metric\":").labels(key).raw(",\"values\":[");
-    for (int i = 0; i < points.size(); i++) {
-      writeValue(points, i, out.comma(i));
-      out.sendIfFull();
-    }
-    out.raw("],\"timestamps\":[");
-    long[] timestamps = points.timestamps();
-    for (int i = 0; i < points.size(); i++) {
-      out.comma(i).integer(nanos ? timestamps[i] : Grid.toMillis(timestamps[i]));
-      out.sendIfFull();
-    }
-    out.raw("]}\n");
-  }
-
-  private static void writeValue(Points points, int index, JsonWriter out) {
-    long bits = points.values()[index];
-    switch (points.kinds()[index]) {
-      case Points.INTEGER -> out.integer(bits);
-      case Points.UNSIGNED -> out.raw(Long.toUnsignedString(bits));
-      case Points.STRING -> out.string(points.string(index));
-      default -> {
-        double value = Double.longBitsToDouble(bits);
-        if (Double.isFinite(value)) {
-          out.number(value);
-        } else {
-          out.raw(Double.isNaN(value) ? "null" : value > 0 ? "\"Infinity\"" : "\"-Infinity\"");
-        }
-      }
-    }
   }
 
   private static long toNanos(BigDecimal time) {

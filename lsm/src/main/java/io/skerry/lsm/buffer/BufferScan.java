@@ -3,6 +3,7 @@ package io.skerry.lsm.buffer;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.scan.SourceScan;
+import io.skerry.lsm.scan.Stretch;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -40,11 +41,7 @@ final class BufferScan implements SourceScan {
   private final IntList members = new IntList();
   private final int[] firstMemberOfKey;
   private final int[] heads = new int[Streams.CHAINS];
-
-  /** The rows to read: an address in the high half and a field in the low. */
-  private long[] found = new long[8];
-
-  private int foundCount;
+  private final FoundRows found = new FoundRows();
 
   static Optional<SourceScan> open(BufferContents contents, Selection selection, ScanGuard guard) {
     IntList keys = contents.labels.select(contents, selection, guard);
@@ -87,9 +84,9 @@ final class BufferScan implements SourceScan {
   private boolean mayOverlap(int stream) {
     long latest = Streams.maxNanos(contents.records, stream);
     if (labelsOnly && latest > maxNanos) {
-      foundCount = 0;
-      walk(stream, 0, true);
-      return foundCount > 0;
+      found.clear();
+      walk(stream, 0, true, 0);
+      return found.count() > 0;
     }
     return latest >= minNanos;
   }
@@ -150,37 +147,50 @@ final class BufferScan implements SourceScan {
   }
 
   @Override
-  public void read(long handle, Column into) {
-    read((int) handle, false, into);
+  public boolean read(long handle, int weightMax, Column into) {
+    return read((int) handle, false, weightMax, into);
   }
 
-  private void read(int firstMember, boolean latestOnly, Column into) {
-    foundCount = 0;
+  private boolean read(int firstMember, boolean latestOnly, int weightMax, Column into) {
+    found.clear();
     boolean alone = members.get(firstMember + NEXT) == NO_MEMBER;
     for (int member = firstMember; member != NO_MEMBER; member = members.get(member + NEXT)) {
-      walk(members.get(member + STREAM), members.get(member + FIELD), latestOnly && alone);
+      walk(
+          members.get(member + STREAM),
+          members.get(member + FIELD),
+          latestOnly && alone,
+          weightMax);
     }
     if (!alone) {
-      Arrays.sort(found, 0, foundCount);
+      found.sort();
     }
-    byte[][] pages = contents.rows.pages();
-    int first = into.extend(foundCount);
-    for (int index = 0; index < foundCount; index++) {
-      long row = found[alone ? foundCount - 1 - index : index];
-      int address = (int) (row >>> Integer.SIZE);
-      byte[] page = pages[RowLog.page(address)];
-      into.times()[first + index] = RowLog.timestamp(page, RowLog.offset(address));
-      into.setValue(first + index, page, RowLog.offset(address) + RowLog.HEADER_BYTES, (int) row);
-    }
+    return found.count() <= weightMax && found.appendTo(into, contents.rows.pages(), weightMax);
   }
 
   @Override
   public void readLatest(long handle, Column into) {
-    read((int) handle, true, into);
+    read((int) handle, true, Integer.MAX_VALUE, into);
   }
 
-  /** Notes a stream's rows in the time range, newest write first. */
-  private void walk(int stream, int field, boolean latestOnly) {
+  @Override
+  public List<Stretch> split(long handle, int points) {
+    IntList series = new IntList();
+    for (int member = (int) handle; member != NO_MEMBER; member = members.get(member + NEXT)) {
+      series.add(member);
+    }
+    int[] fields = new int[series.size()];
+    int[] allHeads = new int[series.size() * Streams.CHAINS];
+    for (int index = 0; index < series.size(); index++) {
+      fields[index] = members.get(series.get(index) + FIELD);
+      findHeads(members.get(series.get(index) + STREAM));
+      System.arraycopy(heads, 0, allHeads, index * Streams.CHAINS, Streams.CHAINS);
+    }
+    return new LongRows(contents.rows.pages(), fields, found)
+        .split(allHeads, minNanos, maxNanos, points);
+  }
+
+  /** Notes a stream's rows in the time range, newest write first, until there are too many. */
+  private void walk(int stream, int field, boolean latestOnly, int rowsMax) {
     findHeads(stream);
     byte[][] pages = contents.rows.pages();
     for (int step = 0; heads[step % Streams.CHAINS] != RowLog.NO_ROW; step++) {
@@ -190,10 +200,10 @@ final class BufferScan implements SourceScan {
       heads[step % Streams.CHAINS] = RowLog.previous(page, offset);
       long nanos = RowLog.timestamp(page, offset);
       if (nanos >= minNanos && nanos <= maxNanos) {
-        if (foundCount == found.length) {
-          found = Arrays.copyOf(found, 2 * foundCount);
+        found.add(address, field);
+        if (found.count() > rowsMax) {
+          return;
         }
-        found[foundCount++] = (long) address << Integer.SIZE | field;
       }
       if ((nanos < minNanos || (latestOnly && nanos <= maxNanos)) && RowLog.isPeak(page, offset)) {
         return;

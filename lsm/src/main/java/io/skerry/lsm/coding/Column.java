@@ -4,6 +4,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A reusable list of one series' points in stored form: each value is a tag and a number as {@link
@@ -13,6 +14,9 @@ import java.util.Arrays;
 public final class Column {
   /** The most points that are coded together. */
   public static final int CHUNK_POINTS = 256;
+
+  /** Text counts against a reader's limits as the points that would take the same heap. */
+  private static final int TEXT_BYTES_PER_POINT = 8;
 
   private final ByteWriter text = new ByteWriter(0);
   private final LastWrites lastWrites = new LastWrites();
@@ -25,6 +29,16 @@ public final class Column {
 
   public int size() {
     return size;
+  }
+
+  /** The points and their text, counted in points. */
+  public int weight() {
+    return size + text.size() / TEXT_BYTES_PER_POINT;
+  }
+
+  /** Keeps only the first points. */
+  public void truncate(int count) {
+    size = count;
   }
 
   /** Like the other arrays, valid until the column grows or is resolved. */
@@ -121,6 +135,30 @@ public final class Column {
       System.arraycopy(numbers, first, numbers, from, size - first);
       System.arraycopy(tags, first, tags, from, size - first);
       size -= first - from;
+    }
+  }
+
+  /**
+   * Frees the text from an offset on that no point from an index on refers to. So a trimmed chunk
+   * weighs only what is left of it.
+   */
+  public void dropUnusedText(int from, int textFrom) {
+    long[] spans =
+        IntStream.range(from, size)
+            .filter(index -> tags[index] == Values.STRING)
+            .mapToLong(index -> numbers[index])
+            .sorted()
+            .distinct()
+            .toArray();
+    long[] moved = new long[spans.length];
+    text.setSize(textFrom);
+    for (int span = 0; span < spans.length; span++) {
+      moved[span] = addText(text.array(), textOffset(spans[span]), textLength(spans[span]));
+    }
+    for (int index = from; index < size; index++) {
+      if (tags[index] == Values.STRING) {
+        numbers[index] = moved[Arrays.binarySearch(spans, numbers[index])];
+      }
     }
   }
 

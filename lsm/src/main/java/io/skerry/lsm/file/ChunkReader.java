@@ -24,12 +24,21 @@ final class ChunkReader {
     return new ChunkCursor(index, runs, blocks, headerPages);
   }
 
+  /** A run, until another is asked for. */
+  TimeRuns times(int run) {
+    return runs.at(run);
+  }
+
   /** Appends those of a chunk's points that are in an inclusive range. */
   void read(int run, long valuesBit, long minNanos, long maxNanos, Column into) {
     int count = runs.at(run).count();
+    int textBytes = into.text().size();
     int first = into.extend(count);
     runs.read(into.times(), first);
     ValueDecoder.read(valuePages.at(valuesBit), into, first, count);
     into.trimTail(first, minNanos, maxNanos);
+    if (into.text().size() > textBytes && into.size() < first + count) {
+      into.dropUnusedText(first, textBytes);
+    }
   }
 }

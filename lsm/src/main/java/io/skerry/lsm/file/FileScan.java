@@ -2,6 +2,7 @@ package io.skerry.lsm.file;
 
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.SourceScan;
+import io.skerry.lsm.scan.Stretch;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -12,19 +13,29 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
-/** A scan of a file. A piece is a chunk, and its handle is its run above its values' position. */
+/**
+ * A scan of a file. A piece is a chunk, and its handle is its run above its values' position. After
+ * a series' first few chunks, all the rest are one piece, its <em>tail</em>, so that the list of
+ * pieces does not grow with the length of a series. A tail's handle is negative.
+ */
 final class FileScan implements SourceScan {
   /** Files are under 2 GiB. */
   private static final int POSITION_BITS = 34;
 
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
 
+  private static final int CHUNKS_BEFORE_TAIL = 8;
+
   private final FileIndex index;
+  private final ScanGuard guard;
   private final Selection selection;
   private final int[] keys;
   private final List<String> metrics;
   private final ChunkReader chunks;
   private final KeyIndex keyIndex;
+
+  /** Those of the metric that was listed last. */
+  private final List<ChunkRange> tails = new ArrayList<>();
 
   static Optional<SourceScan> open(
       FileIndex index, PageSource pages, Selection selection, ScanGuard guard) {
@@ -37,7 +48,8 @@ final class FileScan implements SourceScan {
     return keys.length == 0
         ? Optional.empty()
         : Optional.of(
-            new FileScan(index, new ChunkReader(index, pages), keyIndex, selection, keys, metrics));
+            new FileScan(
+                index, new ChunkReader(index, pages), keyIndex, selection, guard, keys, metrics));
   }
 
   private static List<String> selectMetrics(FileIndex index, Selection selection) {
@@ -60,10 +72,12 @@ final class FileScan implements SourceScan {
       ChunkReader chunks,
       KeyIndex keyIndex,
       Selection selection,
+      ScanGuard guard,
       int[] keys,
       List<String> metrics) {
     this.index = index;
     this.selection = selection;
+    this.guard = guard;
     this.keys = keys;
     this.metrics = metrics;
     this.chunks = chunks;
@@ -93,14 +107,22 @@ final class FileScan implements SourceScan {
       return;
     }
 
+    tails.clear();
+    // A search for the latest point skips pieces by their times, so it wants each chunk apart.
+    int chunksMax =
+        selection.need() == Selection.Need.LATEST_NUMBER ? Integer.MAX_VALUE : CHUNKS_BEFORE_TAIL;
     ChunkCursor cursor = chunks.cursor(blocks);
     int number = 0;
     while (number < keys.length) {
       int key = keys[number];
       cursor.seek(key, selection.minNanos());
-      while (cursor.key() == key && cursor.times().minNanos() <= selection.maxNanos()) {
-        long handle = (long) cursor.run() << POSITION_BITS | (cursor.valuesBit() & POSITION_MASK);
-        sink.accept(number, handle, cursor.times().maxNanos());
+      for (int listed = 0; isAt(cursor, key, selection.maxNanos()); listed++) {
+        if (listed == chunksMax) {
+          sink.accept(number, ~tails.size(), selection.maxNanos());
+          tails.add(new ChunkRange(blocks, key, cursor.times().minNanos(), selection.maxNanos()));
+          break;
+        }
+        sink.accept(number, handle(cursor), cursor.times().maxNanos());
         cursor.nextUpTo(key);
       }
       number++;
@@ -111,10 +133,104 @@ final class FileScan implements SourceScan {
     }
   }
 
+  private static boolean isAt(ChunkCursor cursor, int key, long maxNanos) {
+    return cursor.key() == key && cursor.times().minNanos() <= maxNanos;
+  }
+
   @Override
-  public void read(long handle, Column into) {
-    int run = (int) (handle >>> POSITION_BITS);
-    long valuesBit = handle & POSITION_MASK;
-    chunks.read(run, valuesBit, selection.minNanos(), selection.maxNanos(), into);
+  public boolean read(long handle, int weightMax, Column into) {
+    if (handle < 0) {
+      ChunkRange tail = tails.get((int) ~handle);
+      return tail.read(tail.minNanos, tail.maxNanos, weightMax, into);
+    }
+    return readChunk(handle, selection.minNanos(), selection.maxNanos(), weightMax, into);
+  }
+
+  private static long handle(ChunkCursor cursor) {
+    return (long) cursor.run() << POSITION_BITS | (cursor.valuesBit() & POSITION_MASK);
+  }
+
+  private boolean readChunk(long handle, long fromNanos, long toNanos, int weightMax, Column into) {
+    if (into.weight() > weightMax) {
+      return false;
+    }
+    chunks.read((int) (handle >>> POSITION_BITS), handle & POSITION_MASK, fromNanos, toNanos, into);
+    return true;
+  }
+
+  @Override
+  public List<Stretch> split(long handle, int points) {
+    if (handle < 0) {
+      return tails.get((int) ~handle).split(points);
+    }
+    TimeRuns times = chunks.times((int) (handle >>> POSITION_BITS));
+    return List.of(
+        new OneChunk(
+            this,
+            handle,
+            Math.max(times.minNanos(), selection.minNanos()),
+            Math.min(times.maxNanos(), selection.maxNanos())));
+  }
+
+  private record OneChunk(FileScan scan, long handle, long minNanos, long maxNanos)
+      implements Stretch {
+    @Override
+    public boolean read(long fromNanos, long toNanos, int weightMax, Column into) {
+      return scan.readChunk(handle, fromNanos, toNanos, weightMax, into);
+    }
+  }
+
+  /** One series' chunks in a range of time, which are looked up each time they are read. */
+  private final class ChunkRange implements Stretch {
+    private final Blocks blocks;
+    private final int key;
+    private final long minNanos;
+    private final long maxNanos;
+
+    ChunkRange(Blocks blocks, int key, long minNanos, long maxNanos) {
+      this.blocks = blocks;
+      this.key = key;
+      this.minNanos = minNanos;
+      this.maxNanos = maxNanos;
+    }
+
+    @Override
+    public long minNanos() {
+      return minNanos;
+    }
+
+    @Override
+    public long maxNanos() {
+      return maxNanos;
+    }
+
+    @Override
+    public boolean read(long fromNanos, long toNanos, int weightMax, Column into) {
+      ChunkCursor cursor = chunks.cursor(blocks);
+      for (cursor.seek(key, fromNanos); isAt(cursor, key, toNanos); cursor.nextUpTo(key)) {
+        if (!readChunk(handle(cursor), fromNanos, toNanos, weightMax, into)) {
+          return false;
+        }
+        guard.admitPoints(into.weight());
+      }
+      return true;
+    }
+
+    List<Stretch> split(int points) {
+      List<Stretch> stretches = new ArrayList<>();
+      ChunkCursor cursor = chunks.cursor(blocks);
+      cursor.seek(key, minNanos);
+      while (isAt(cursor, key, maxNanos)) {
+        long first = cursor.times().minNanos();
+        long last = first;
+        for (int count = 0; count < points && isAt(cursor, key, maxNanos); cursor.nextUpTo(key)) {
+          count += cursor.times().count();
+          last = cursor.times().maxNanos();
+        }
+        stretches.add(new ChunkRange(blocks, key, first, Math.min(last, maxNanos)));
+        guard.admitPoints(stretches.size());
+      }
+      return stretches;
+    }
   }
 }

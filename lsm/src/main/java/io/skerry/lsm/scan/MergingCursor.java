@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Yields each series of several sources once, a metric at a time. The sources' keys are matched up
@@ -41,9 +42,6 @@ public final class MergingCursor implements SeriesCursor {
         }
       };
 
-  /** Text counts against a query's limit as the points that would take the same heap. */
-  private static final int TEXT_BYTES_PER_POINT = 8;
-
   private final List<SourceScan> scans;
 
   private final Selection.Need need;
@@ -65,6 +63,9 @@ public final class MergingCursor implements SeriesCursor {
 
   private String metric = "";
   private int nextSeries;
+
+  /** Null unless the current series is in parts. */
+  private @Nullable Windows windows;
 
   /** Opens a scan over sources given oldest first: a later source's point replaces an earlier's. */
   public static SeriesCursor open(List<Source> sources, Selection selection, ScanGuard guard) {
@@ -143,8 +144,9 @@ public final class MergingCursor implements SeriesCursor {
   /** Fills in the points, and says whether the series is to be yielded. */
   private boolean load(int series) {
     points.clear();
+    windows = null;
     switch (need) {
-      case ALL_POINTS -> loadAll(series);
+      case ALL_POINTS -> loadAll(series, guard.partPoints());
       case LATEST_NUMBER -> loadLatest(series);
       case LABELS -> {
         return true;
@@ -153,7 +155,7 @@ public final class MergingCursor implements SeriesCursor {
     return points.size() > 0;
   }
 
-  private void loadAll(int series) {
+  private void loadAll(int series, int weightMax) {
     chain.clear();
     for (int piece = pieces.newest(series); piece != Pieces.NONE; piece = pieces.earlier(piece)) {
       chain.add(piece);
@@ -161,14 +163,50 @@ public final class MergingCursor implements SeriesCursor {
     column.clear();
     for (int index = chain.size() - 1; index >= 0; index--) {
       int piece = chain.get(index);
-      scans.get(pieces.source(piece)).read(pieces.handle(piece), column);
-      guard.admitPoints(column.size() + column.text().size() / TEXT_BYTES_PER_POINT);
+      if (!scans.get(pieces.source(piece)).read(pieces.handle(piece), weightMax, column)) {
+        loadInParts();
+        return;
+      }
+      guard.admitPoints(column.weight());
       if ((index & 63) == 63) {
         guard.check();
       }
     }
     column.resolve();
     emit(0, column.size());
+  }
+
+  private void loadInParts() {
+    List<Stretch> stretches = new ArrayList<>();
+    for (int index = chain.size() - 1; index >= 0; index--) {
+      int piece = chain.get(index);
+      SourceScan scan = scans.get(pieces.source(piece));
+      stretches.addAll(scan.split(pieces.handle(piece), Math.ceilDiv(guard.partPoints(), 2)));
+    }
+    windows = new Windows(stretches, guard);
+    nextPart();
+  }
+
+  @Override
+  public boolean inParts() {
+    return windows != null;
+  }
+
+  @Override
+  public boolean nextPart() {
+    if (windows == null || !windows.next(column)) {
+      return false;
+    }
+    emit(0, column.size());
+    return true;
+  }
+
+  @Override
+  public void rewind() {
+    if (windows != null) {
+      windows.rewind();
+      nextPart();
+    }
   }
 
   /**
@@ -187,7 +225,7 @@ public final class MergingCursor implements SeriesCursor {
       int last = column.size() - 1;
       if (last >= 0 && (!found || column.times()[last] > points.timestamps()[0])) {
         if (column.tags()[last] == Values.STRING) {
-          loadAll(series);
+          loadAll(series, Integer.MAX_VALUE);
           return;
         }
         emit(last, 1);

@@ -3,6 +3,7 @@ package io.skerry.lsm.scan;
 import io.skerry.lsm.coding.Column;
 import io.skerry.series.SeriesKey;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * One source's share of a scan. Its selected keys are numbered from 0. A <em>piece</em> is some of
@@ -23,13 +24,23 @@ public interface SourceScan {
    */
   void listPieces(String metric, PieceSink sink);
 
-  /** Appends a piece's points in the time range, so that of equal times the last write is last. */
-  void read(long handle, Column into);
+  /**
+   * Appends a piece's points in the time range, so that of equal times the last write is last.
+   * Returns false if it left some out, which it does to keep the column near this {@link
+   * Column#weight}.
+   */
+  boolean read(long handle, int weightMax, Column into);
 
   /** Like {@link #read}, but may leave out any point but the latest. */
   default void readLatest(long handle, Column into) {
-    read(handle, into);
+    read(handle, Integer.MAX_VALUE, into);
   }
+
+  /**
+   * Cuts a piece into stretches of about this many points. They come in the order in which they
+   * were written, if they can share a timestamp.
+   */
+  List<Stretch> split(long handle, int points);
 
   /** Receives pieces. */
   @FunctionalInterface

@@ -19,8 +19,8 @@ import java.util.function.Consumer;
  * Starts reads and carries their messages. Lives on a gateway's loop.
  *
  * {@snippet :
- * var request = ReadRequest.of(ReadTask.Export.of(selection), context.cluster(), false);
- * reader.start(request, memory.newBudget(), listener); // Chunks.readSeries decodes each chunk
+ * var request = ReadRequest.of(ReadTask.StreamPoints.of(selection), context.cluster(), false);
+ * reader.start(request, memory.newBudget(), listener); // SeriesStreamReader decodes each chunk
  * }
  */
 public final class ClusterReader {

@@ -5,13 +5,15 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.ReadMessage;
+import io.skerry.query.protocol.SeriesStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /**
  * A read's request to one node. Unless the read streams, nothing is passed on until the last page
- * is in, so a scan that breaks leaves no trace and all its regions can be asked for again.
+ * is in, so a scan that breaks leaves no trace and all its regions can be asked for again. A
+ * streamed chunk waits while another scan is inside a series, and counts only once it is passed on.
  */
 final class NodeScan {
   /** Silence is counted in ticks, so that a gateway which itself stalled blames no node. */
@@ -37,6 +39,7 @@ final class NodeScan {
   /** The run that page 0 came from. */
   private long run;
 
+  private boolean lastPageReceived;
   private int received;
   private int limit = ReadMessage.WINDOW_PAGES;
   private int ticksSincePage;
@@ -92,7 +95,11 @@ final class NodeScan {
 
   /** Lets the node send more, if the read has room for it. */
   void pull() {
-    if (received > 0 && read.hasRoom() && limit < received + ReadMessage.WINDOW_PAGES) {
+    if (received > 0
+        && !lastPageReceived
+        && read.hasRoom()
+        && limit < received + ReadMessage.WINDOW_PAGES
+        && !read.turns.isWaiting(this)) {
       limit = received + ReadMessage.WINDOW_PAGES;
       read.reader.send(node, new ReadMessage.Pull(open.scan(), run, received, limit, false));
     }
@@ -114,6 +121,7 @@ final class NodeScan {
   private void onPage(ReadMessage.Page page) {
     run = page.run();
     received++;
+    lastPageReceived = page.last();
     ticksSincePage = 0;
     try {
       read.budget.reserve(page.bytes().length());
@@ -138,11 +146,26 @@ final class NodeScan {
     } else {
       close();
     }
-    held.forEach(read::deliver);
-    read.onScanEnd(this);
+    read.turns.add(
+        this,
+        false,
+        () -> {
+          held.forEach(read::deliver);
+          read.onScanEnd(this);
+        });
   }
 
   private void onChunk(ReadMessage.Progress progress) {
+    Slice chunk = joinPieces();
+    if (read.request.streaming()) {
+      boolean keepsTurn = read.request.splitsSeries() && SeriesStream.endsInsideSeries(chunk);
+      read.turns.add(this, keepsTurn, () -> pass(chunk, progress));
+    } else {
+      held.add(chunk);
+    }
+  }
+
+  private Slice joinPieces() {
     Slice chunk = chunkPieces.getFirst();
     if (chunkPieces.size() > 1) {
       var joined = new ByteWriter(chunkPieces.stream().mapToInt(Slice::length).sum());
@@ -150,17 +173,20 @@ final class NodeScan {
       chunk = joined.slice();
     }
     chunkPieces.clear();
-    if (!read.request.streaming()) {
-      held.add(chunk);
-      return;
-    }
+    return chunk;
+  }
+
+  private void pass(Slice chunk, ReadMessage.Progress progress) {
     for (int region : progress.finished()) {
       owed.clear(region);
       halfDelivered.clear(region);
     }
     progress.unfinished().ifPresent(halfDelivered::set);
-    heldBytes = 0;
+    heldBytes -= chunk.length();
     read.deliver(chunk);
+    if (!read.over()) {
+      pull();
+    }
   }
 
   private void abandon(String reason) {
@@ -173,6 +199,7 @@ final class NodeScan {
       return;
     }
     close();
+    read.turns.drop(this);
     read.budget.release(heldBytes);
     read.retry(owed.stream().boxed().toList(), cause);
     read.onScanEnd(this);

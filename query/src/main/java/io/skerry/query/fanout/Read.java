@@ -5,6 +5,7 @@ import io.skerry.base.env.Address;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.ReadMessage;
+import io.skerry.query.protocol.Turns;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +31,9 @@ public final class Read {
   /** A streaming read keeps few snapshots pinned, and each of them briefly. */
   private static final int STREAMING_SCANS_MAX = 16;
 
+  /** A scan has several workers, so a second is needed only to hide the start of the next. */
+  private static final int STREAMING_SCANS_PER_NODE = 2;
+
   private static final int STREAMING_SCAN_REGIONS_MAX = 32;
   private static final int OUTSTANDING_PAGES_MAX = 16;
   private static final long REST_MILLIS_MAX = 200;
@@ -43,6 +47,7 @@ public final class Read {
   final ClusterReader reader;
   final ReadRequest request;
   final QueryBudget budget;
+  final Turns<NodeScan> turns = new Turns<>();
   private final ReadListener listener;
 
   /** By the node that is to be asked. Nodes take turns. */
@@ -50,6 +55,7 @@ public final class Read {
 
   private final List<NodeScan> scans = new ArrayList<>();
   private final Map<Integer, Trouble> troubles = new HashMap<>();
+  private int nodesSeen = 1;
   private int resting;
   private long outstandingBytes;
   private boolean over;
@@ -82,6 +88,7 @@ public final class Read {
     over = true;
     scans.forEach(NodeScan::close);
     scans.clear();
+    turns.clear();
   }
 
   boolean over() {
@@ -105,10 +112,12 @@ public final class Read {
   /** Asks for the regions that are ready, with one scan for each node. */
   private void dispatch() {
     int regionsMax = request.streaming() ? STREAMING_SCAN_REGIONS_MAX : Integer.MAX_VALUE;
-    while (!over
-        && !ready.isEmpty()
-        && hasRoom()
-        && (!request.streaming() || scans.size() < STREAMING_SCANS_MAX)) {
+    nodesSeen = Math.max(nodesSeen, ready.size());
+    int scansMax =
+        request.streaming()
+            ? Math.min(STREAMING_SCANS_MAX, STREAMING_SCANS_PER_NODE * nodesSeen)
+            : Integer.MAX_VALUE;
+    while (!over && !ready.isEmpty() && hasRoom() && scans.size() < scansMax) {
       Map.Entry<Address, Deque<Integer>> next = ready.pollFirstEntry();
       Deque<Integer> queued = next.getValue();
       List<Integer> asked = new ArrayList<>();

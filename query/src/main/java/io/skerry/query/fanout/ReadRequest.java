@@ -17,19 +17,23 @@ import org.jspecify.annotations.Nullable;
  * @param regions those that can hold what the task selects
  * @param streaming whether chunks are passed on as they come. Then only a few nodes are asked at a
  *     time, and losing one in the middle of a region fails the read.
+ * @param splitsSeries whether the chunks are a {@link io.skerry.query.protocol.SeriesStream}
  */
-public record ReadRequest(Slice task, int[] regions, boolean streaming, boolean fromFollowers) {
+public record ReadRequest(
+    Slice task, int[] regions, boolean streaming, boolean splitsSeries, boolean fromFollowers) {
   /** More combinations of partition label values than this are not worth hashing. */
   private static final int COMBINATIONS_MAX = 4096;
 
   public static ReadRequest of(ReadTask task, ClusterSpec cluster, boolean fromFollowers) {
     var regions = new BitSet();
     task.filters().forEach(filter -> addRegions(filter, cluster, regions));
-    boolean streaming = task instanceof ReadTask.Export;
+    boolean splitsSeries = task instanceof ReadTask.StreamPoints;
+    boolean streaming = splitsSeries || task instanceof ReadTask.Export;
     return new ReadRequest(
         Slice.of(ReadTask.CODEC.encode(task)),
         regions.stream().toArray(),
         streaming,
+        splitsSeries,
         fromFollowers);
   }
 

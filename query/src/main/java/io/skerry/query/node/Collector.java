@@ -6,6 +6,7 @@ import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.SeriesStreamWriter;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -28,6 +29,9 @@ sealed interface Collector {
               new FragmentRunner(evaluate.pipelines(), job.budget),
               (fragment, partial) -> Chunks.writePartial(fragment, partial, out));
       case ReadTask.Export _ -> new Exporting(job.decoded().selections(), out);
+      case ReadTask.StreamPoints _ ->
+          new Streaming(
+              job.decoded().selections(), new SeriesStreamWriter(out, job.settings.pageBytes()));
       case ReadTask.ListLabels list -> new Listing(list.label(), new HashSet<>(), job.budget, out);
     };
   }
@@ -37,7 +41,25 @@ sealed interface Collector {
     return region.open(selection, guard);
   }
 
-  default void accept(int filter, SeriesKey key, Points points) {}
+  /** Takes the cursor's series, or the next step of it. */
+  default void accept(int filter, SeriesCursor series) {}
+
+  /** Whether the cursor's series needs more steps. */
+  default boolean insideSeries() {
+    return false;
+  }
+
+  default void endChunk() {}
+
+  /** Whether an earlier filter has already yielded this series. */
+  private static boolean seenBefore(List<Selection> selections, int filter, SeriesKey key) {
+    for (int earlier = 0; earlier < filter; earlier++) {
+      if (selections.get(earlier).matches(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   /** The arithmetic done so far, in points. A few points can take a great deal of it. */
   default long work() {
@@ -53,8 +75,8 @@ sealed interface Collector {
 
   record Evaluating(ScanJob job, FragmentRunner runner, Partial.Sink sink) implements Collector {
     @Override
-    public void accept(int filter, SeriesKey key, Points points) {
-      runner.accept(filter, key, points, sink);
+    public void accept(int filter, SeriesCursor series) {
+      runner.accept(filter, series.key(), series.points(), sink);
     }
 
     @Override
@@ -82,14 +104,31 @@ sealed interface Collector {
 
   record Exporting(List<Selection> selections, ByteWriter out) implements Collector {
     @Override
-    public void accept(int filter, SeriesKey key, Points points) {
-      for (int earlier = 0; earlier < filter; earlier++) {
-        if (selections.get(earlier).matches(key)) {
-          return;
-        }
+    public void accept(int filter, SeriesCursor series) {
+      if (!seenBefore(selections, filter, series.key())) {
+        boolean labelsOnly = selections.get(filter).need() == Selection.Need.LABELS;
+        Points points = series.points();
+        Chunks.writeSeries(series.key(), points, labelsOnly ? 0 : points.size(), out);
       }
-      boolean labelsOnly = selections.get(filter).need() == Selection.Need.LABELS;
-      Chunks.writeSeries(key, points, labelsOnly ? 0 : points.size(), out);
+    }
+  }
+
+  record Streaming(List<Selection> selections, SeriesStreamWriter writer) implements Collector {
+    @Override
+    public void accept(int filter, SeriesCursor series) {
+      if (writer.insideSeries() || !seenBefore(selections, filter, series.key())) {
+        writer.step(series);
+      }
+    }
+
+    @Override
+    public boolean insideSeries() {
+      return writer.insideSeries();
+    }
+
+    @Override
+    public void endChunk() {
+      writer.endChunk();
     }
   }
 

@@ -41,6 +41,11 @@ final class PageSender {
     return unconfirmed.size() >= 2 * ReadMessage.WINDOW_PAGES;
   }
 
+  /** Whether the gateway has yet to take some page. */
+  boolean awaitsGateway() {
+    return !unconfirmed.isEmpty();
+  }
+
   void refuse(List<Refusal> refused, boolean last) {
     unconfirmed.add(new Page(scan, run, created++, refused, Slice.EMPTY, Optional.empty(), last));
     flush();

@@ -17,7 +17,7 @@ import java.util.Map;
 public final class ReadService {
   static final int SCANS_MAX = 1024;
   static final int SILENT_SECONDS_MAX = 10;
-  static final int AGE_SECONDS_MAX = 300;
+  static final int STALLED_SECONDS_MAX = 300;
 
   private final RegionSource regions;
   private final ScanRun.Shared shared;
@@ -34,7 +34,8 @@ public final class ReadService {
             context.loop(),
             settings,
             new SliceScheduler(settings.parallelism()),
-            new QueryMemory(settings.memoryBytes()));
+            new QueryMemory(settings.memoryBytes()),
+            new Allowance(settings.parallelism() - 1));
     started = context.metrics().counter("skerry_storage_scans_total", "Scans started");
     active = context.metrics().gauge("skerry_storage_scans_running", "Scans in progress");
     channel = context.network().open(ReadMessage.PROTOCOL, this::onMessage);

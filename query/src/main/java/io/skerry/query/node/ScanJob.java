@@ -53,16 +53,9 @@ final class ScanJob {
     return decoded;
   }
 
-  /**
-   * How many workers may share the scan. Each holds a whole series, and an export holds its encoded
-   * copy too, so an export of points gets one: then long series take turns in the memory.
-   */
-  int workersMax() {
-    Decoded known = decoded();
-    boolean exportsPoints =
-        known.task() instanceof ReadTask.Export
-            && known.selections().stream().anyMatch(one -> one.need() == Selection.Need.ALL_POINTS);
-    return exportsPoints ? 1 : settings.parallelism();
+  /** Whether this is an export of points. Cheap once a worker has started. */
+  boolean streamsPoints() {
+    return decoded().task() instanceof ReadTask.StreamPoints;
   }
 
   /** Takes over a worker's aggregates. Those that merging would not shrink go to its sink. */

@@ -8,6 +8,7 @@ import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadMessage;
+import io.skerry.query.protocol.Turns;
 import io.skerry.series.SeriesSnapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,8 +25,18 @@ import org.slf4j.LoggerFactory;
 final class ScanRun {
   private static final Logger LOG = LoggerFactory.getLogger(ScanRun.class);
 
-  /** What the runs of one node share. */
-  record Shared(Loop loop, ReadSettings settings, SliceScheduler scheduler, QueryMemory memory) {}
+  /**
+   * What the runs of one node share.
+   *
+   * @param exportHelpers the workers that exports may have beyond one each. They keep their memory
+   *     while clients read, so there are no more than could run at once
+   */
+  record Shared(
+      Loop loop,
+      ReadSettings settings,
+      SliceScheduler scheduler,
+      QueryMemory memory,
+      Allowance exportHelpers) {}
 
   private final Shared shared;
   private final ReadMessage.Open request;
@@ -41,9 +52,11 @@ final class ScanRun {
   /** Workers that wait for the gateway to take pages. */
   private final Deque<ScanWorker> paused = new ArrayDeque<>();
 
+  private final Turns<ScanWorker> turns = new Turns<>();
+  private int exportHelpers;
   private int runningJobs;
   private int silentSeconds;
-  private int ageSeconds;
+  private int stalledSeconds;
   private boolean ended;
 
   ScanRun(Shared shared, ReadMessage.Open request, Consumer<ReadMessage> send, Runnable onEnd) {
@@ -95,15 +108,19 @@ final class ScanRun {
     }
   }
 
-  /** Snapshots hold write buffers, so neither a dead gateway nor a slow client may keep them. */
+  /**
+   * Snapshots hold write buffers, so neither a dead gateway nor a stuck scan may keep them. A slow
+   * client is the gateway's to judge: it alone knows whether these pages merely wait their turn.
+   */
   void onSecond() {
+    stalledSeconds = pages.awaitsGateway() ? 0 : stalledSeconds + 1;
     if (++silentSeconds > ReadService.SILENT_SECONDS_MAX) {
       end();
-    } else if (++ageSeconds > ReadService.AGE_SECONDS_MAX) {
+    } else if (stalledSeconds > ReadService.STALLED_SECONDS_MAX) {
       fail(
           new QueryException(
               QueryException.Kind.TIMEOUT,
-              "a scan took more than " + ReadService.AGE_SECONDS_MAX + " s"));
+              "a scan sent nothing for " + ReadService.STALLED_SECONDS_MAX + " s"));
     }
   }
 
@@ -111,6 +128,8 @@ final class ScanRun {
     if (!ended) {
       ended = true;
       budget.close();
+      turns.clear();
+      shared.exportHelpers.giveBack(exportHelpers);
       onEnd.run();
       releaseIfIdle();
     }
@@ -152,24 +171,48 @@ final class ScanRun {
 
   private void onStep(ScanWorker worker, ScanWorker.Step step, boolean first) {
     step.released().forEach(region -> Objects.requireNonNull(snapshots.remove(region)).close());
+    if (step.chunk() == null) {
+      proceed(worker, step, first);
+    } else {
+      turns.add(worker, step.insideSeries(), () -> proceed(worker, step, first));
+    }
+  }
+
+  private void proceed(ScanWorker worker, ScanWorker.Step step, boolean first) {
     if (step.done()) {
       workers.remove(worker);
     }
     if (step.chunk() != null) {
+      stalledSeconds = 0;
       pages.add(step.chunk(), step.progress(), workers.isEmpty());
     }
     if (step.done()) {
       if (workers.isEmpty() && pages.created() == 1) {
         end();
       }
-    } else if (pages.full()) {
+      return;
+    }
+    int helpers = first ? helpers() : 0;
+    resume(worker);
+    for (int i = 0; i < helpers; i++) {
+      resume(newWorker());
+    }
+  }
+
+  private int helpers() {
+    int wanted = Math.max(0, Math.min(shared.settings.parallelism(), snapshots.size()) - 1);
+    if (!job.streamsPoints()) {
+      return wanted;
+    }
+    exportHelpers = shared.exportHelpers.takeUpTo(wanted);
+    return exportHelpers;
+  }
+
+  private void resume(ScanWorker worker) {
+    if (pages.full()) {
       paused.add(worker);
     } else {
-      int helpers = first ? Math.min(job.workersMax(), snapshots.size()) - 1 : 0;
       schedule(worker, false);
-      for (int i = 0; i < helpers; i++) {
-        schedule(newWorker(), false);
-      }
     }
   }
 

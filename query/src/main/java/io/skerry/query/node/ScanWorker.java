@@ -7,7 +7,6 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadMessage.Progress;
-import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -40,8 +39,14 @@ final class ScanWorker implements ScanGuard {
    *
    * @param released regions whose snapshots are no longer needed
    * @param chunk null if the slice completed none
+   * @param insideSeries whether the chunk stops inside a series
    */
-  record Step(List<Integer> released, @Nullable Slice chunk, Progress progress, boolean done) {}
+  record Step(
+      List<Integer> released,
+      @Nullable Slice chunk,
+      Progress progress,
+      boolean insideSeries,
+      boolean done) {}
 
   private final ScanJob job;
   private final Queue<Pinned> regions;
@@ -54,6 +59,11 @@ final class ScanWorker implements ScanGuard {
   private @Nullable Pinned region;
   private int filter;
   private long admittedPoints = 1024;
+  private int partPoints = Integer.MAX_VALUE;
+
+  /** Such a chunk ends with its series, so that other workers and nodes get their turn. */
+  private boolean chunkBeganInsideSeries;
+
   private @Nullable SeriesCursor cursor;
   private final ByteWriter out = new ByteWriter();
   private final List<Integer> finishedInChunk = new ArrayList<>();
@@ -91,12 +101,22 @@ final class ScanWorker implements ScanGuard {
         finishedInChunk.add(region.region());
         region = null;
       }
-      if (out.size() >= settings.pageBytes() * (region == null ? 1 : CHUNK_PAGES_MAX)) {
+      if (chunkIsComplete(into)) {
         return endChunk(released, false);
       }
     } while ((work < settings.sliceWork() && clock.getAsLong() < deadline)
         || (region == null && regions.isEmpty()));
-    return new Step(released, null, Progress.NONE, false);
+    return new Step(released, null, Progress.NONE, false, false);
+  }
+
+  private boolean chunkIsComplete(Collector into) {
+    return out.size() >= settings.pageBytes() * (region == null ? 1 : CHUNK_PAGES_MAX)
+        || (chunkBeganInsideSeries && !into.insideSeries());
+  }
+
+  @Override
+  public int partPoints() {
+    return partPoints;
   }
 
   @Override
@@ -131,6 +151,7 @@ final class ScanWorker implements ScanGuard {
   private Collector collector() {
     if (collector == null) {
       selections = job.decoded().selections();
+      partPoints = job.streamsPoints() ? settings.partPoints() : Integer.MAX_VALUE;
       collector = Collector.of(job, out);
     }
     return collector;
@@ -144,12 +165,10 @@ final class ScanWorker implements ScanGuard {
     SeriesCursor series = cursor;
     long work = SERIES_WORK - into.work();
     int workMax = Math.min(WORK_BETWEEN_CLOCK_READS, settings.sliceWork());
-    int bytesMax = settings.pageBytes() * CHUNK_PAGES_MAX;
-    while (series != null && series.next()) {
-      Points points = series.points();
-      work += SERIES_WORK + points.size();
-      into.accept(filter, series.key(), points);
-      if (work + into.work() >= workMax || out.size() >= bytesMax) {
+    while (series != null && (into.insideSeries() || series.next())) {
+      work += SERIES_WORK + series.points().size();
+      into.accept(filter, series);
+      if (work + into.work() >= workMax || chunkIsComplete(into)) {
         return work + into.work();
       }
     }
@@ -159,12 +178,14 @@ final class ScanWorker implements ScanGuard {
   }
 
   private Step endChunk(List<Integer> released, boolean done) {
+    collector().endChunk();
+    chunkBeganInsideSeries = collector().insideSeries();
     budget.reserve(out.size());
     Slice chunk = done ? out.slice() : Slice.of(out.toArray());
     out.reset();
     var progress =
         new Progress(List.copyOf(finishedInChunk), Optional.ofNullable(region).map(Pinned::region));
     finishedInChunk.clear();
-    return new Step(released, chunk, progress, done);
+    return new Step(released, chunk, progress, chunkBeganInsideSeries, done);
   }
 }

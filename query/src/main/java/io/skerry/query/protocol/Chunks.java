@@ -138,7 +138,7 @@ public final class Chunks {
   }
 
   /** Differences of differences, which take one byte when points are evenly spaced. */
-  private static void writeDeltas(long[] nanos, int count, ByteWriter out) {
+  static void writeDeltas(long[] nanos, int count, ByteWriter out) {
     long previous = 0;
     long gap = 0;
     for (int i = 0; i < count; i++) {
@@ -148,7 +148,7 @@ public final class Chunks {
     }
   }
 
-  private static void readDeltas(long[] nanos, int count, ByteReader in) {
+  static void readDeltas(long[] nanos, int count, ByteReader in) {
     long previous = 0;
     long gap = 0;
     for (int i = 0; i < count; i++) {

@@ -27,7 +27,10 @@ public sealed interface ReadTask {
     }
   }
 
-  /** Returns each series that passes any filter, once. The filters share one time range. */
+  /**
+   * Returns each series that passes any filter, once and whole. The filters share one time range.
+   * This lists series. Only a gateway of an earlier release, during an upgrade, asks it for points.
+   */
   @Tag(2)
   record Export(List<Filter> filters) implements ReadTask {
     public static Export of(Selection... selections) {
@@ -38,6 +41,14 @@ public sealed interface ReadTask {
   /** Returns the values of a label, or the label names if none is given. */
   @Tag(3)
   record ListLabels(List<Filter> filters, Optional<String> label) implements ReadTask {}
+
+  /** Like {@link Export} with all points, but as {@link SeriesStream}, so of any length. */
+  @Tag(4)
+  record StreamPoints(List<Filter> filters) implements ReadTask {
+    public static StreamPoints of(Selection... selections) {
+      return new StreamPoints(Stream.of(selections).map(Filter::of).toList());
+    }
+  }
 
   /** A {@link Selection} whose regular expressions are not compiled. */
   record Filter(List<Condition> conditions, long minNanos, long maxNanos, Selection.Need need) {

@@ -6,12 +6,12 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.fanout.ReadListener;
 import io.skerry.query.fanout.ReadRequest;
-import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.WholeSeries;
+import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
-import io.skerry.series.SeriesCursor;
 import io.skerry.sim.history.Cell;
 import io.skerry.sim.history.Read;
 import io.skerry.testkit.SimWorld;
@@ -28,7 +28,7 @@ final class Readers {
   private static final Slice EXPORT =
       Slice.of(
           ReadTask.CODEC.encode(
-              ReadTask.Export.of(
+              ReadTask.StreamPoints.of(
                   Selection.of(new Matcher(Matcher.Type.NOT_EQUAL, "__name__", "m_padding")))));
 
   private final SimCluster cluster;
@@ -42,7 +42,7 @@ final class Readers {
   }
 
   void read(int[] regions, boolean fromLeaders, Consumer<Boolean> onEnd) {
-    ReadRequest request = new ReadRequest(EXPORT, regions, world.chance(0.5), !fromLeaders);
+    ReadRequest request = new ReadRequest(EXPORT, regions, world.chance(0.5), true, !fromLeaders);
     QueryBudget budget = new QueryMemory(64 << 20).newBudget();
     cluster
         .anyGateway()
@@ -60,6 +60,7 @@ final class Readers {
   private final class Answer implements ReadListener {
     private final long sentNanos = world.nowNanos();
     private final Map<Integer, Map<Cell, Integer>> byRegion = new LinkedHashMap<>();
+    private final WholeSeries series = new WholeSeries(this::onSeries);
     private final boolean fromLeaders;
     private final Consumer<Boolean> onEnd;
 
@@ -73,20 +74,21 @@ final class Readers {
 
     @Override
     public boolean onChunk(Slice chunk) {
-      for (SeriesCursor series = Chunks.readSeries(chunk); series.next(); ) {
-        int device = Integer.parseInt(series.key().toLabels().get("d"));
-        Map<Cell, Integer> cells =
-            Objects.requireNonNull(
-                byRegion.get(fleet.regionOf(device)), "a region that was asked for");
-        Points points = series.points();
-        for (int i = 0; i < points.size(); i++) {
-          Cell cell = new Cell(series.key().metric(), device, points.timestamps()[i]);
-          if (cells.put(cell, (int) points.number(i)) != null) {
-            throw world.failure("EachPointShowsOnce: one read returned " + cell + " twice");
-          }
+      series.read(chunk);
+      return true;
+    }
+
+    private void onSeries(Labels labels, Points points) {
+      int device = Integer.parseInt(labels.get("d"));
+      Map<Cell, Integer> cells =
+          Objects.requireNonNull(
+              byRegion.get(fleet.regionOf(device)), "a region that was asked for");
+      for (int i = 0; i < points.size(); i++) {
+        Cell cell = new Cell(labels.metric(), device, points.timestamps()[i]);
+        if (cells.put(cell, (int) points.number(i)) != null) {
+          throw world.failure("EachPointShowsOnce: one read returned " + cell + " twice");
         }
       }
-      return true;
     }
 
     @Override

@@ -1,0 +1,21 @@
+package io.skerry.query.node;
+
+/** A count of things that the scans of one node share. Used on the loop. */
+final class Allowance {
+  private int free;
+
+  Allowance(int count) {
+    free = count;
+  }
+
+  /** Takes as many as are free, and returns that number. */
+  int takeUpTo(int wanted) {
+    int taken = Math.min(wanted, free);
+    free -= taken;
+    return taken;
+  }
+
+  void giveBack(int count) {
+    free += count;
+  }
+}
