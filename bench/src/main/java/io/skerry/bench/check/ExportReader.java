@@ -5,28 +5,20 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.databind.json.JsonMapper;
 
 /** A cursor over the JSON lines of an export. A value that is not a number reads as NaN. */
 public final class ExportReader implements AutoCloseable {
   private final InputStream body;
-  private final JsonParser parser;
+  private final JsonInput json;
   private final Map<String, String> labels = new TreeMap<>();
   private double[] values = new double[256];
   private long[] timestamps = new long[256];
   private int valueCount;
   private int timestampCount;
 
-  public ExportReader(InputStream body) throws IOException {
+  public ExportReader(InputStream body) {
     this.body = body;
-    try {
-      this.parser = JsonMapper.shared().createParser(body);
-    } catch (JacksonException e) {
-      throw brokenOff(e);
-    }
+    json = new JsonInput(body);
   }
 
   /** Moves to the next line, and returns false at the end of a complete export. */
@@ -34,22 +26,21 @@ public final class ExportReader implements AutoCloseable {
     labels.clear();
     valueCount = 0;
     timestampCount = 0;
-    try {
-      if (parser.nextToken() == null) {
-        return false;
-      }
-      for (String key = parser.nextName(); key != null; key = parser.nextName()) {
-        parser.nextToken();
-        switch (key) {
-          case "metric" -> readLabels();
-          case "values" -> readValues();
-          case "timestamps" -> readTimestamps();
-          default -> parser.skipChildren();
-        }
-      }
-    } catch (JacksonException e) {
-      throw brokenOff(e);
+    if (json.peek() == JsonInput.END) {
+      return false;
     }
+    json.expect('{');
+    do {
+      String key = json.string();
+      json.expect(':');
+      switch (key) {
+        case "metric" -> readLabels();
+        case "values" -> readValues();
+        case "timestamps" -> readTimestamps();
+        default -> throw JsonInput.brokenOff("unknown key " + key);
+      }
+    } while (json.take(','));
+    json.expect('}');
     if (valueCount != timestampCount) {
       throw new IllegalStateException(
           "%s has %d values for %d timestamps".formatted(labels, valueCount, timestampCount));
@@ -57,33 +48,36 @@ public final class ExportReader implements AutoCloseable {
     return true;
   }
 
-  private static IOException brokenOff(JacksonException cause) {
-    return new IOException("the export broke off: " + cause.getOriginalMessage(), cause);
+  private void readLabels() throws IOException {
+    json.expect('{');
+    do {
+      String name = json.string();
+      json.expect(':');
+      labels.put(name, json.string());
+    } while (json.take(','));
+    json.expect('}');
   }
 
-  private void readLabels() {
-    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      labels.put(name, parser.nextStringValue());
-    }
-  }
-
-  private void readValues() {
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
+  private void readValues() throws IOException {
+    json.expect('[');
+    for (boolean more = json.peek() != ']'; more; more = json.take(',')) {
       if (valueCount == values.length) {
         values = Arrays.copyOf(values, 2 * valueCount);
       }
-      values[valueCount++] =
-          parser.currentToken().isNumeric() ? parser.getDoubleValue() : Double.NaN;
+      values[valueCount++] = json.number();
     }
+    json.expect(']');
   }
 
-  private void readTimestamps() {
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
+  private void readTimestamps() throws IOException {
+    json.expect('[');
+    for (boolean more = json.peek() != ']'; more; more = json.take(',')) {
       if (timestampCount == timestamps.length) {
         timestamps = Arrays.copyOf(timestamps, 2 * timestampCount);
       }
-      timestamps[timestampCount++] = parser.getLongValue();
+      timestamps[timestampCount++] = json.integer();
     }
+    json.expect(']');
   }
 
   public Map<String, String> labels() {
