@@ -22,6 +22,7 @@ final class ExportLines implements SeriesStreamReader.Listener {
   /** The text of the latest timestamps, which the next series may well share. */
   private final ByteWriter timestampText = new ByteWriter();
 
+  private long[] shown = new long[0];
   private boolean hasValues;
   private boolean hasTimestamps;
 
@@ -44,14 +45,40 @@ final class ExportLines implements SeriesStreamReader.Listener {
 
   @Override
   public void numbers(byte kind, long[] bits, int count) {
-    for (int i = 0; i < count; i++) {
-      beginValue();
-      switch (kind) {
-        case Points.INTEGER -> out.integer(bits[i]);
-        case Points.UNSIGNED -> out.raw(Long.toUnsignedString(bits[i]));
-        default -> writeFloat(Double.longBitsToDouble(bits[i]));
+    beginValue();
+    ByteWriter bytes = out.bytes();
+    for (int i = putShortNumbers(kind, bits, 0, count);
+        i < count;
+        i = putShortNumbers(kind, bits, i + 1, count)) {
+      if (kind == Points.UNSIGNED) {
+        out.raw(Long.toUnsignedString(bits[i]));
+      } else {
+        writeFloat(Double.longBitsToDouble(bits[i]));
       }
+      out.raw(',');
     }
+    bytes.setSize(bytes.size() - 1);
+  }
+
+  /** Writes numbers, each with a comma after it, and returns the first that needs a slower way. */
+  private int putShortNumbers(byte kind, long[] bits, int from, int to) {
+    ByteWriter bytes = out.bytes();
+    byte[] array = bytes.reserve((to - from) * Digits.ROOM);
+    int position = bytes.size();
+    int index = from;
+    for (; index < to && kind != Points.UNSIGNED; index++) {
+      int end =
+          kind == Points.INTEGER
+              ? Digits.putInteger(array, position, bits[index])
+              : Digits.putShortDecimal(array, position, Double.longBitsToDouble(bits[index]));
+      if (end == Digits.NOT_SHORT) {
+        break;
+      }
+      array[end] = ',';
+      position = end + 1;
+    }
+    bytes.setSize(position);
+    return index;
   }
 
   private void writeFloat(double value) {
@@ -78,14 +105,13 @@ final class ExportLines implements SeriesStreamReader.Listener {
   @Override
   public void timestamps(long[] nanos, int count, boolean repeated) {
     if (!repeated) {
-      timestampText.reset();
-      byte[] array = timestampText.reserve(count * Digits.ROOM);
-      int position = 0;
+      shown = shown.length < count ? new long[nanos.length] : shown;
       for (int i = 0; i < count; i++) {
-        position = Digits.putInteger(array, position, inNanos ? nanos[i] : Grid.toMillis(nanos[i]));
-        array[position++] = ',';
+        shown[i] = inNanos ? nanos[i] : Grid.toMillis(nanos[i]);
       }
-      timestampText.setSize(position - 1);
+      timestampText.reset();
+      timestampText.setSize(
+          Digits.putIntegers(timestampText.reserve(count * Digits.ROOM), 0, shown, count) - 1);
     }
     if (hasTimestamps) {
       out.raw(',');

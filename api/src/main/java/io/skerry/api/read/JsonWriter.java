@@ -104,12 +104,12 @@ class JsonWriter {
 
   /** The shortest text that reads back as this value. NaN and infinities are not valid JSON. */
   final JsonWriter number(double value) {
-    double millionths = Math.rint(value * 1e6);
-    if (Math.abs(millionths) < 1e15 && millionths / 1e6 == value && value != 0) {
-      out.setSize(Digits.putMillionths(out.reserve(Digits.ROOM), out.size(), (long) millionths));
-      return this;
+    int end = Digits.putShortDecimal(out.reserve(Digits.ROOM), out.size(), value);
+    if (end == Digits.NOT_SHORT) {
+      return raw(Numbers.format(value));
     }
-    return raw(Numbers.format(value));
+    out.setSize(end);
+    return this;
   }
 
   final JsonWriter seconds(long millis) {

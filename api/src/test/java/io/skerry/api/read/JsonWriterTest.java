@@ -1,9 +1,11 @@
 package io.skerry.api.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.promql.model.Numbers;
+import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
@@ -39,6 +41,21 @@ class JsonWriterTest {
           0, -1, 10, 999_999_999_999_999_999L, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE + 1
         }) {
       assertThat(text(new JsonWriter().integer(value))).isEqualTo(Long.toString(value));
+    }
+  }
+
+  @Test
+  void aRunOfIntegersReadsLikeEachAlone() {
+    var random = new Random(3);
+    for (int round = 0; round < 2000; round++) {
+      long[] values = new long[50];
+      values[0] = round == 0 ? Long.MAX_VALUE - 9 : random.nextLong() >> random.nextInt(64);
+      for (int i = 1; i < values.length; i++) {
+        values[i] = values[i - 1] + random.nextLong(-2, 1L << (round % 24));
+      }
+      byte[] text = new byte[values.length * Digits.ROOM];
+      assertThat(new String(text, 0, Digits.putIntegers(text, 0, values, values.length), UTF_8))
+          .isEqualTo(Arrays.stream(values).mapToObj(value -> value + ",").collect(joining()));
     }
   }
 

@@ -71,7 +71,7 @@ record GridDay(int devices, long startSeconds, long seed) {
     }
   }
 
-  private static void send(HttpClient http, URI store, String lines)
+  static void send(HttpClient http, URI store, String lines)
       throws IOException, InterruptedException {
     var request =
         HttpRequest.newBuilder(store.resolve("/write?precision=s"))
