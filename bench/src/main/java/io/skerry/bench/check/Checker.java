@@ -59,7 +59,7 @@ public final class Checker {
     for (int attempt = 1; ; attempt++) {
       var check = new ZoneCheck(grid, outcomes, store == StoreKind.VICTORIA_METRICS, zone);
       String path = "/api/v1/export?match%5B%5D=" + StoreClient.escape(check.selector());
-      try (ExportReader export = new ExportReader(client.open("GET", path))) {
+      try (ExportReader export = new ExportReader(client.download(path))) {
         return check.check(export);
       } catch (IOException e) {
         if (attempt == ATTEMPTS) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -88,10 +90,36 @@ public final class StoreClient {
     }
     try (InputStream body = response.body()) {
       String text = new String(body.readNBytes(500), UTF_8);
-      throw new IOException(
-          "%s %s answered %d: %s"
-              .formatted(method, url.getPath(), response.statusCode(), text.strip()));
+      throw failure(method, url, response.statusCode(), text);
     }
+  }
+
+  /**
+   * Like {@link #open} for a large body. It reads the socket on the caller's thread, where the
+   * other client hands every 16 KiB from one thread to the next, which costs more than checking
+   * them.
+   */
+  public InputStream download(String path) throws IOException {
+    URI url = urls.get(Math.floorMod(turn.getAndIncrement(), urls.size())).resolve(path);
+    var connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout(5000);
+    connection.setReadTimeout((int) TIMEOUT.toMillis());
+    if (token != null) {
+      connection.setRequestProperty("Authorization", "Bearer " + token);
+    }
+    int status = connection.getResponseCode();
+    if (status / 100 == 2) {
+      return connection.getInputStream();
+    }
+    try (InputStream body = connection.getErrorStream()) {
+      String text = body == null ? "" : new String(body.readNBytes(500), UTF_8);
+      throw failure("GET", url, status, text);
+    }
+  }
+
+  private static IOException failure(String method, URI url, int status, String text) {
+    return new IOException(
+        "%s %s answered %d: %s".formatted(method, url.getPath(), status, text.strip()));
   }
 
   private static JsonNode json(InputStream body) throws IOException {

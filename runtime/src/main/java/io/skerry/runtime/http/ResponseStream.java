@@ -1,9 +1,10 @@
 package io.skerry.runtime.http;
 
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.skerry.base.bytes.ByteWriter;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -20,14 +21,14 @@ import java.util.Objects;
  */
 public final class ResponseStream extends OutputStream {
   private static final int CHUNK_BYTES = 64 << 10;
-  private static final int CHUNKS_IN_FLIGHT = 4;
+  private static final int LARGE_CHUNK_BYTES = 2 * CHUNK_BYTES;
+  private static final int CHUNKS_IN_FLIGHT = 2;
 
   private final Channel channel;
   private final Duration patience;
   private final Runnable end;
   private final ArrayDeque<ChannelFuture> inFlight = new ArrayDeque<>();
-  private byte[] chunk = new byte[CHUNK_BYTES];
-  private int length;
+  private final ByteWriter held = new ByteWriter();
   private boolean over;
 
   ResponseStream(Channel channel, Duration patience, Runnable end) {
@@ -38,38 +39,47 @@ public final class ResponseStream extends OutputStream {
 
   @Override
   public void write(int value) throws IOException {
-    if (length == CHUNK_BYTES) {
-      flush();
-    }
-    chunk[length++] = (byte) value;
+    held.writeByte(value);
+    flushIfFull();
   }
 
   @Override
   public void write(byte[] bytes, int offset, int count) throws IOException {
     Objects.checkFromIndexSize(offset, count, bytes.length);
+    if (count < CHUNK_BYTES) {
+      held.write(bytes, offset, count);
+      flushIfFull();
+      return;
+    }
+    flush();
     for (int done = 0; done < count; ) {
-      if (length == CHUNK_BYTES) {
-        flush();
-      }
-      int step = Math.min(count - done, CHUNK_BYTES - length);
-      System.arraycopy(bytes, offset + done, chunk, length, step);
-      length += step;
+      int step = count - done < 2 * LARGE_CHUNK_BYTES ? count - done : LARGE_CHUNK_BYTES;
+      send(bytes, offset + done, step);
       done += step;
+    }
+  }
+
+  private void flushIfFull() throws IOException {
+    if (held.size() >= CHUNK_BYTES) {
+      flush();
     }
   }
 
   @Override
   public void flush() throws IOException {
-    if (length == 0) {
-      return;
+    if (held.size() > 0) {
+      send(held.array(), 0, held.size());
+      held.reset();
     }
+  }
+
+  /** Copies straight into a buffer that the socket can send, which spares its thread a copy. */
+  private void send(byte[] bytes, int offset, int count) throws IOException {
     if (over || !channel.isActive()) {
       throw new IOException("the connection is closed");
     }
-    inFlight.add(
-        channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk, 0, length))));
-    chunk = new byte[CHUNK_BYTES];
-    length = 0;
+    ByteBuf content = channel.alloc().directBuffer(count).writeBytes(bytes, offset, count);
+    inFlight.add(channel.writeAndFlush(new DefaultHttpContent(content)));
     if (inFlight.size() > CHUNKS_IN_FLIGHT) {
       await(inFlight.remove());
     }
