@@ -14,6 +14,8 @@ final class BufferFlush {
   /** Rows are brought into the cache this many at a time, so that their misses overlap. */
   private static final int WARM_ROWS = 256;
 
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final byte[][] pages;
   private final FileWriter file;
 
@@ -108,14 +110,28 @@ final class BufferFlush {
     for (int from = 0; from < count; from += Column.CHUNK_POINTS) {
       int points = Math.min(Column.CHUNK_POINTS, count - from);
       int run = file.addTimes(times, from, points);
-      for (int row = 0; row < points; row++) {
-        cursors[row] = addresses[start + from + row] + RowLog.HEADER_BYTES;
-      }
+      startRows(start + from, points);
       for (int metric : metrics(place)) {
         readField(points);
         file.addChunk(metric, rank, run, column, 0, points);
       }
     }
+  }
+
+  /** Puts the cursors on a chunk's rows, and touches what lies between the ends of wide ones. */
+  private void startRows(int from, int rows) {
+    int sum = 0;
+    for (int row = 0; row < rows; row++) {
+      int address = addresses[from + row];
+      cursors[row] = address + RowLog.HEADER_BYTES;
+      byte[] page = pages[RowLog.page(address)];
+      int offset = RowLog.offset(address);
+      int end = offset + RowLog.rowBytes(page, offset);
+      for (int at = offset + CACHE_LINE_BYTES; at < end; at += CACHE_LINE_BYTES) {
+        sum += page[at];
+      }
+    }
+    cursors[Column.CHUNK_POINTS] = sum;
   }
 
   /** Reads into the column the value at each row's cursor, and moves the cursors on. */
@@ -155,8 +171,7 @@ final class BufferFlush {
   /** Touches both ends of each row, taking all to be as long as the first. */
   private void warm(int from, int to) {
     int first = addresses[from];
-    int reach =
-        RowLog.HEADER_BYTES + RowLog.valuesLength(pages[RowLog.page(first)], RowLog.offset(first));
+    int reach = RowLog.rowBytes(pages[RowLog.page(first)], RowLog.offset(first));
     int sum = 0;
     for (int row = from; row < to; row++) {
       byte[] page = pages[RowLog.page(addresses[row])];

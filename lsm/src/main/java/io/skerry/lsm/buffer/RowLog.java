@@ -9,12 +9,16 @@ import java.util.Arrays;
  * row's <em>address</em> is its page and offset, so a later row has a higher address.
  *
  * <pre>
- * row = link:u32 (stream + 1):u23 valuesLength:u9 timestamp:i64 values
+ * row = link:u32 (stream + 1):u23 room:u9 timestamp:i64 values padding
  * </pre>
  *
  * <p>The link is the address of the previous row in its {@link Streams chain}. Its top bit marks a
  * <em>peak</em>: a row that is no older than any before it in its stream, so a walk back in search
  * of later rows can stop there.
+ *
+ * <p>The room for the values is their length rounded up to six significant bits, and is stored as a
+ * tiny float. So a row of any size can be stepped over without being read, for at most 3% in
+ * padding.
  */
 final class RowLog {
   /** Ends a chain. Below every address, since pages are numbered from 1. */
@@ -22,12 +26,10 @@ final class RowLog {
 
   static final int HEADER_BYTES = 16;
 
-  /** The stored length of values that are this long or longer, and have to be measured. */
-  static final int LONG_VALUES = (1 << 9) - 1;
-
   static final int STREAMS_MAX = (1 << 23) - 1;
 
-  private static final int LENGTH_BITS = 9;
+  private static final int ROOM_BITS = 9;
+  private static final int MANTISSA_BITS = 5;
   private static final int OFFSET_BITS = 19;
   private static final int PAGES_MAX = (1 << (31 - OFFSET_BITS)) - 1;
   private static final int PAGE_BYTES_MIN = 128;
@@ -44,17 +46,19 @@ final class RowLog {
   /** Appends a row and returns its address. */
   int append(
       int stream, int previous, boolean peak, long nanos, byte[] source, int values, int length) {
+    int roomCode = roomCode(length);
+    int rowBytes = HEADER_BYTES + room(roomCode);
     // The slack lets any value be read with one 8-byte load.
-    if (current.length - used < HEADER_BYTES + length + Long.BYTES) {
-      addPage(HEADER_BYTES + length + Long.BYTES);
+    if (current.length - used < rowBytes + Long.BYTES) {
+      addPage(rowBytes + Long.BYTES);
     }
     int offset = used;
     long link = Integer.toUnsignedLong(peak ? previous | Integer.MIN_VALUE : previous);
-    long framing = (stream + 1L) << LENGTH_BITS | Math.min(length, LONG_VALUES);
+    long framing = (stream + 1L) << ROOM_BITS | roomCode;
     Bytes.putLong(current, offset, framing << Integer.SIZE | link);
     Bytes.putLong(current, offset + Long.BYTES, nanos);
     System.arraycopy(source, values, current, offset + HEADER_BYTES, length);
-    used = offset + HEADER_BYTES + length;
+    used = offset + rowBytes;
     return address(pageCount - 1, offset);
   }
 
@@ -107,11 +111,22 @@ final class RowLog {
   static int stream(byte[] page, int offset) {
     return offset > page.length - HEADER_BYTES
         ? -1
-        : (Bytes.getInt(page, offset + Integer.BYTES) >>> LENGTH_BITS) - 1;
+        : (Bytes.getInt(page, offset + Integer.BYTES) >>> ROOM_BITS) - 1;
   }
 
-  static int valuesLength(byte[] page, int offset) {
-    return Bytes.getInt(page, offset + Integer.BYTES) & LONG_VALUES;
+  /** The distance to the next row. */
+  static int rowBytes(byte[] page, int offset) {
+    return HEADER_BYTES + room(Bytes.getInt(page, offset + Integer.BYTES) & ((1 << ROOM_BITS) - 1));
+  }
+
+  private static int roomCode(int length) {
+    int shift = Math.max(0, 31 - MANTISSA_BITS - Integer.numberOfLeadingZeros(length));
+    return (shift << MANTISSA_BITS) + ((length + (1 << shift) - 1) >> shift);
+  }
+
+  private static int room(int code) {
+    int shift = Math.max(0, (code >> MANTISSA_BITS) - 1);
+    return (code - (shift << MANTISSA_BITS)) << shift;
   }
 
   static long timestamp(byte[] page, int offset) {

@@ -1,7 +1,5 @@
 package io.skerry.lsm.buffer;
 
-import io.skerry.rows.ValueReader;
-
 /**
  * The addresses of a buffer's rows, grouped by stream and in order of arrival within each. A
  * counting sort over one pass through the pages, since following the links would miss the cache at
@@ -41,22 +39,9 @@ record RowsByStream(int[] addresses, int[] starts) {
         }
         arrivals[row++] = (long) stream << Integer.SIZE | RowLog.address(pageNumber, offset);
         counts[stream]++;
-        int length = RowLog.valuesLength(page, offset);
-        offset += RowLog.HEADER_BYTES;
-        offset =
-            length < RowLog.LONG_VALUES ? offset + length : end(contents, stream, page, offset);
+        offset += RowLog.rowBytes(page, offset);
       }
     }
     return arrivals;
-  }
-
-  private static int end(BufferContents contents, int stream, byte[] page, int valuesOffset) {
-    ValueReader values = new ValueReader();
-    values.reset(page, valuesOffset);
-    int fields = contents.metricsOfSchema[Streams.schema(contents.records, stream)].length;
-    for (int field = 0; field < fields; field++) {
-      values.next();
-    }
-    return values.position();
   }
 }
