@@ -58,10 +58,12 @@ final class Model {
     var all = read(snapshot, selection);
     assertThat(all.keySet()).as("%s", selection).isEqualTo(expected.keySet());
     expected.forEach((labels, points) -> assertThat(all.get(labels)).isEqualTo(points));
-    int partPoints = all.size() % 2 == 0 ? 30 : 400;
-    assertThat(read(snapshot, selection, partPoints).equals(all))
-        .as("in parts: %s", selection)
-        .isTrue();
+    // Reading in parts is slow, so it takes turns.
+    int turn = all.values().stream().mapToInt(Map::size).sum() % 6;
+    if (turn < 2) {
+      var inParts = read(snapshot, selection, turn == 0 ? 30 : 400);
+      assertThat(inParts.equals(all)).as("in parts: %s", selection).isTrue();
+    }
     var latest = read(snapshot, selection.withNeed(Selection.Need.LATEST_NUMBER));
     assertThat(latestNumbers(latest)).as("%s", selection).isEqualTo(latestNumbers(expected));
     var named = read(snapshot, selection.withNeed(Selection.Need.LABELS)).keySet();

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scan of a buffer. A piece is a whole series: one field of each of the key's streams that has
@@ -42,18 +43,24 @@ final class BufferScan implements SourceScan {
   private final int[] firstMemberOfKey;
   private final int[] heads = new int[Streams.CHAINS];
   private final FoundRows found = new FoundRows();
+  private final ScanGuard guard;
+  private boolean triedDecoding;
+
+  /** Set if the scan is for most fields of a single stream. */
+  private @Nullable DecodedRows decoded;
 
   static Optional<SourceScan> open(BufferContents contents, Selection selection, ScanGuard guard) {
     IntList keys = contents.labels.select(contents, selection, guard);
     if (keys.size() == 0) {
       return Optional.empty();
     }
-    BufferScan scan = new BufferScan(contents, selection, keys);
+    BufferScan scan = new BufferScan(contents, selection, keys, guard);
     return scan.fieldsOfMetric.isEmpty() ? Optional.empty() : Optional.of(scan);
   }
 
-  private BufferScan(BufferContents contents, Selection selection, IntList keys) {
+  private BufferScan(BufferContents contents, Selection selection, IntList keys, ScanGuard guard) {
     this.contents = contents;
+    this.guard = guard;
     this.minNanos = selection.minNanos();
     this.maxNanos = selection.maxNanos();
     this.keys = keys;
@@ -148,7 +155,32 @@ final class BufferScan implements SourceScan {
 
   @Override
   public boolean read(long handle, int weightMax, Column into) {
-    return read((int) handle, false, weightMax, into);
+    if (!triedDecoding) {
+      triedDecoding = true;
+      decoded = decodeOnlyStream();
+    }
+    return decoded != null
+        ? decoded.appendTo(into, members.get((int) handle + FIELD), weightMax)
+        : read((int) handle, false, weightMax, into);
+  }
+
+  private @Nullable DecodedRows decodeOnlyStream() {
+    if (keys.size() > 1 || fieldsOfMetric.size() < 2) {
+      return null;
+    }
+    int stream = contents.firstStreamOfKey[keys.get(0)];
+    int fields = contents.metricsOfSchema[Streams.schema(contents.records, stream)].length;
+    if (contents.nextStream(stream) >= 0 || 2 * fieldsOfMetric.size() < fields) {
+      return null;
+    }
+    found.clear();
+    walk(stream, 0, false, DecodedRows.rowsMax(fields));
+    if (found.count() > DecodedRows.rowsMax(fields)) {
+      return null;
+    }
+    // A decoded value takes about a quarter of what a point of the current series does.
+    guard.admitPoints(found.count() * (1 + fields / 4));
+    return DecodedRows.of(found, contents.rows.pages(), fields);
   }
 
   private boolean read(int firstMember, boolean latestOnly, int weightMax, Column into) {

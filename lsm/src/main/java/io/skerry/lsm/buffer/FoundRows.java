@@ -25,6 +25,11 @@ final class FoundRows {
     found[count++] = (long) address << Integer.SIZE | field;
   }
 
+  /** The address of a row, counting from the oldest write. */
+  int address(int index) {
+    return (int) (found[count - 1 - index] >>> Integer.SIZE);
+  }
+
   /** Restores the order after several streams were walked one after another. */
   void sort() {
     Arrays.sort(found, 0, count);

@@ -51,6 +51,9 @@ public final class QueryLatency implements Callable<Integer> {
   @Option(names = "--cold", description = "Instead, time first reads from S3 (a local MinIO).")
   private boolean cold;
 
+  @Option(names = "--exports", description = "Instead, time exports of short and long series.")
+  private boolean exports;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new QueryLatency()).execute(arguments));
   }
@@ -77,6 +80,10 @@ public final class QueryLatency implements Callable<Integer> {
     try (LocalCluster cluster = LocalCluster.start(dir, upOptions);
         var _ = Programs.start(dir.resolve("peer.log"), peerCommand(dir, peer))) {
       Await.until("VictoriaMetrics is up", () -> get(peer, "/health").body().length > 0);
+      if (exports) {
+        timeExports(cluster, peer);
+        return;
+      }
       Future<Integer> loadingPeer =
           Background.call(
               () -> {
@@ -107,11 +114,29 @@ public final class QueryLatency implements Callable<Integer> {
     }
   }
 
+  private void timeExports(LocalCluster cluster, URI peer) throws Exception {
+    List<SeriesSet> sets = ExportSpeed.shapes(seed);
+    for (SeriesSet set : sets) {
+      set.write(cluster.url(), _ -> true, 0);
+      set.write(peer, _ -> true, 0);
+    }
+    cluster.client().post("/admin/flush");
+    Await.until(
+        "VictoriaMetrics shows every point",
+        () -> {
+          get(peer, "/internal/force_flush");
+          return ExportSpeed.countPoints(peer, sets.getLast()) == sets.getLast().allPoints();
+        });
+    awaitMerges(peer);
+    ExportSpeed.compare(sets, cluster.url(), peer);
+  }
+
   private static List<String> peerCommand(Path dir, URI url) {
     return List.of(
         "victoria-metrics",
         "-storageDataPath=" + dir.resolve("peer"),
         "-httpListenAddr=" + url.getAuthority(),
+        "-retentionPeriod=20y",
         "-search.disableCache",
         "-search.maxUniqueTimeseries=100000000",
         "-search.maxQueryDuration=5m");
