@@ -10,7 +10,7 @@ import java.time.Duration;
  *     free, and new writes are refused from twice as much.
  * @param tailBytes the memory in which a topic keeps entries for a lagging replica; also the most
  *     that it has uncommitted
- * @param syncInterval the least time between two group commits
+ * @param syncInterval the least time between group commits, on average
  */
 public record LogSettings(
     long topicBudgetBytes, long diskReserveBytes, int tailBytes, Duration syncInterval) {

@@ -30,7 +30,7 @@ public final class LogOptions implements RoleOptions {
   @Option(
       names = "--sync-interval",
       paramLabel = "TIME",
-      description = "The least time between a log node's syncs (default: ${DEFAULT-VALUE}).")
+      description = "The least mean time between a log node's syncs (default: ${DEFAULT-VALUE}).")
   TimeSpan syncInterval = new TimeSpan(DEFAULTS.syncInterval());
 
   @Override
