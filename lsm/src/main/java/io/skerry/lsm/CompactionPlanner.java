@@ -37,7 +37,14 @@ public final class CompactionPlanner {
    * @param window that of the file with the most points
    */
   private record Group(
-      int first, int end, long bytes, long indexBytes, long points, long series, long window) {
+      int first,
+      int end,
+      long bytes,
+      long indexBytes,
+      long points,
+      long series,
+      long window,
+      boolean provisional) {
 
     static Group of(List<FileInfo> files, int first, int end, LsmSettings settings) {
       List<FileInfo> parts = files.subList(first, end);
@@ -49,7 +56,8 @@ public final class CompactionPlanner {
           parts.stream().mapToLong(FileInfo::indexBytes).max().orElseThrow(),
           parts.stream().mapToLong(FileInfo::points).sum(),
           parts.stream().mapToLong(FileInfo::series).sum(),
-          Math.floorDiv(largest.medianNanos(), settings.window().toNanos()));
+          Math.floorDiv(largest.medianNanos(), settings.window().toNanos()),
+          largest.provisional());
     }
   }
 
@@ -104,6 +112,7 @@ public final class CompactionPlanner {
     long points = 0;
     long series = 0;
     long largest = 0;
+    long longProvisional = 0;
     int best = 0;
     for (int count = 1; count <= Math.min(GROUPS_MAX, groups.size() - first); count++) {
       Group group = groups.get(first + count - 1);
@@ -113,23 +122,32 @@ public final class CompactionPlanner {
       points += group.points;
       series += group.series;
       largest = Math.max(largest, group.points);
+      longProvisional +=
+          group.provisional && !isShort(group.points, group.series) ? group.points : 0;
       if (!fits(bytes, indexBytes, heap) || (!oneWindow && bytes > heap / ACROSS_WINDOWS_DIVISOR)) {
         break;
       }
       Group next = first + count < groups.size() ? groups.get(first + count) : null;
       // Long series hardly shrink, so their merge is worth its cost only if it makes one file.
-      boolean shrinks = points < SHORT_SERIES_POINTS * series;
+      boolean shrinks = isShort(points, series);
       // Each merge multiplies the size of a point's group, so a point is rewritten few times.
       boolean alike =
           count >= settings.mergeFiles() && 4 * points >= 3 * largest * settings.mergeFiles();
+      // A smaller file will be merged with those of other windows, and can be recoded then.
+      boolean recode =
+          2 * longProvisional > points
+              && bytes * settings.mergeFiles() > heap / ACROSS_WINDOWS_DIVISOR;
       boolean windowEnded =
-          oneWindow && next != null && next.window > window && 7 * points >= 8 * largest;
+          oneWindow
+              && next != null
+              && next.window > window
+              && (7 * points >= 8 * largest || recode);
       boolean allThatFit =
           shrinks
               && next != null
               && !fits(bytes + next.bytes, indexBytes + next.indexBytes, heap)
               && 2 * points >= 3 * largest;
-      if (count > 1
+      if ((count > 1 || recode)
           && (shrinks || bytes <= heap / ONE_FILE_DIVISOR)
           && (alike || windowEnded || allThatFit)) {
         best = count;
@@ -144,9 +162,15 @@ public final class CompactionPlanner {
     long bytes = inputs.stream().mapToLong(Group::bytes).sum();
     long points = inputs.stream().mapToLong(Group::points).sum();
     long series = inputs.stream().mapToLong(Group::series).max().orElseThrow();
+    boolean oneWindow = inputs.stream().allMatch(group -> group.window == groups.get(first).window);
+    long limit =
+        settings.mergeHeapBytes() / (oneWindow ? ONE_FILE_DIVISOR : ACROSS_WINDOWS_DIVISOR);
     return (end < groups.size() && groups.get(end).window > groups.get(end - 1).window)
-        || (bytes * settings.mergeFiles() > settings.mergeHeapBytes() / ONE_FILE_DIVISOR
-            && points >= SHORT_SERIES_POINTS * series);
+        || (bytes * settings.mergeFiles() > limit && !isShort(points, series));
+  }
+
+  private static boolean isShort(long points, long series) {
+    return points < SHORT_SERIES_POINTS * series;
   }
 
   private static boolean fits(long bytes, long indexBytes, long heapBytes) {

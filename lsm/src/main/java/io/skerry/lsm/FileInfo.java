@@ -11,6 +11,7 @@ import java.util.List;
  * @param name the key in the object store, never used for other content
  * @param indexBytes the length of the index, which ends the file
  * @param part zero, unless the file follows others of the same merge, and then their count
+ * @param provisional whether it has the quick coding, in the expectation of being rewritten
  * @param medianNanos about half of the points are older than this
  * @param spans up to three stretches of time, ascending, that cover all the points
  */
@@ -22,6 +23,7 @@ public record FileInfo(
     long points,
     long series,
     int part,
+    boolean provisional,
     long medianNanos,
     List<Span> spans) {
 
@@ -39,15 +41,18 @@ public record FileInfo(
       long medianNanos,
       List<Span> spans) {
 
-    /** An index has about a byte for eight chunks, and only plans depend on the count of series. */
+    /**
+     * An index has about a byte for eight chunks, and only plans depend on the count of series. The
+     * file is not provisional, so that an upgrade does not rewrite all history.
+     */
     public FileInfo upgrade() {
       long series = Math.min(points, 8L * indexBytes);
       return new FileInfo(
-          name, bytes, indexBytes, indexChecksum, points, series, 0, medianNanos, spans);
+          name, bytes, indexBytes, indexChecksum, points, series, 0, false, medianNanos, spans);
     }
   }
 
-  static FileInfo of(String name, FileImage image, int part) {
+  static FileInfo of(String name, FileImage image, int part, boolean provisional) {
     Span[] spans = new Span[image.spans().length / 2];
     Arrays.setAll(spans, index -> new Span(image.spans()[2 * index], image.spans()[2 * index + 1]));
     return new FileInfo(
@@ -58,6 +63,7 @@ public record FileInfo(
         image.points(),
         image.series(),
         part,
+        provisional,
         image.medianNanos(),
         List.of(spans));
   }

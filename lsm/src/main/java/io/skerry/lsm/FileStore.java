@@ -50,16 +50,14 @@ public final class FileStore {
 
   /** Writes a buffer as one file. Blocks. */
   public FileInfo flush(BufferSnapshot buffer, String name) throws IOException {
-    return store(buffer.contents().toFile(), name, 0, flushed);
+    FileImage image = buffer.contents().toFile();
+    return store(FileInfo.of(name, image, 0, true), image, flushed);
   }
 
   /** Prepares a compaction, of which nothing is read or written yet. */
   public Merge merge(Compaction compaction) {
     return new Merge(
-        compaction,
-        objects,
-        mergeHeapBytes,
-        (image, name, part) -> store(image, name, part, compacted));
+        compaction, objects, mergeHeapBytes, (file, image) -> store(file, image, compacted));
   }
 
   /** Drops the cached copies of a file. Blocks. */
@@ -82,11 +80,11 @@ public final class FileStore {
         files, List.copyOf(regionFiles), List.copyOf(buffers), retainFromNanos, onClose);
   }
 
-  private FileInfo store(FileImage image, String name, int part, Output output) throws IOException {
-    objects.put(name, image.content());
+  private FileInfo store(FileInfo file, FileImage image, Output output) throws IOException {
+    objects.put(file.name(), image.content());
     output.files.increment();
     output.bytes.add(image.content().length());
     output.points.add(image.points());
-    return FileInfo.of(name, image, part);
+    return file;
   }
 }

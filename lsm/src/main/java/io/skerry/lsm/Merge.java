@@ -18,7 +18,7 @@ public final class Merge {
   /** Stores one of the outputs. */
   @FunctionalInterface
   interface Sink {
-    FileInfo store(FileImage image, String name, int part) throws IOException;
+    FileInfo store(FileInfo file, FileImage image) throws IOException;
   }
 
   /** This fraction of the heap is a cache of its own, so that it evicts nothing that reads use. */
@@ -64,7 +64,8 @@ public final class Merge {
     if (image.isEmpty()) {
       return Optional.empty();
     }
-    outputs.add(sink.store(image.get(), name, outputs.size()));
-    return Optional.of(outputs.getLast());
+    FileInfo file = FileInfo.of(name, image.get(), outputs.size(), !compaction.dense());
+    outputs.add(sink.store(file, image.get()));
+    return Optional.of(file);
   }
 }

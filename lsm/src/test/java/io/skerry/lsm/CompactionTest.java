@@ -175,6 +175,16 @@ final class CompactionTest {
     assertThat(CompactionPlanner.plan(ended, 0, SETTINGS).orElseThrow().dense()).isTrue();
   }
 
+  @Test
+  void aWindowsOnlyFileIsRecodedOnceWhenTheWindowHasEnded() {
+    List<FileInfo> files = List.of(file(1_000_000, 0, 0, 0), file(1000, DAY, DAY, DAY));
+    assertThat(CompactionPlanner.plan(files.subList(0, 1), 0, SETTINGS)).isEmpty();
+    Compaction plan = CompactionPlanner.plan(files, 0, SETTINGS).orElseThrow();
+    assertThat(plan).isEqualTo(new Compaction(files.subList(0, 1), 0, true));
+    assertThat(CompactionPlanner.plan(plan.applyTo(files, List.of(merged(plan))), 0, SETTINGS))
+        .isEmpty();
+  }
+
   private FileInfo merged(Compaction plan) {
     List<FileInfo> inputs = plan.inputs();
     long bytes = inputs.stream().mapToLong(FileInfo::bytes).sum();
@@ -185,12 +195,20 @@ final class CompactionTest {
     if (plan.retainFromNanos() > min) {
       long from = plan.retainFromNanos();
       return file(
-          1 + (long) ((double) bytes * (max - from) / (max - min)), (from + max) / 2, from, max);
+          1 + (long) ((double) bytes * (max - from) / (max - min)),
+          (from + max) / 2,
+          from,
+          max,
+          !plan.dense());
     }
-    return file(bytes, (long) median, min, max);
+    return file(bytes, (long) median, min, max, !plan.dense());
   }
 
   private FileInfo file(long bytes, long median, long min, long max) {
+    return file(bytes, median, min, max, true);
+  }
+
+  private FileInfo file(long bytes, long median, long min, long max, boolean provisional) {
     return new FileInfo(
         "f" + nextName++,
         bytes,
@@ -199,6 +217,7 @@ final class CompactionTest {
         bytes,
         1 + bytes / 200,
         0,
+        provisional,
         median,
         List.of(new FileInfo.Span(min, max)));
   }

@@ -139,6 +139,23 @@ public final class BitWriter {
     }
   }
 
+  /** Writes values that each fit in their own width, at most {@link #STEP_BITS}. */
+  void writeCodes(long[] codes, byte[] widths, int from, int to) {
+    reserve((to - from) * Long.BYTES);
+    long gathered = 0;
+    int gatheredBits = 0;
+    for (int index = from; index < to; index++) {
+      if (gatheredBits + widths[index] > STEP_BITS) {
+        put(gathered, gatheredBits);
+        gathered = 0;
+        gatheredBits = 0;
+      }
+      gathered |= codes[index] << gatheredBits;
+      gatheredBits += widths[index];
+    }
+    put(gathered, gatheredBits);
+  }
+
   /** The bits needed for an unsigned value. */
   public static int width(long value) {
     return Long.SIZE - Long.numberOfLeadingZeros(value);

@@ -24,9 +24,8 @@ final class DenseEncoder implements ChunkEncoder {
   private static final int SHORT_DECIMAL_BITS = 16;
 
   private final ChunkEncoder quick = ChunkEncoder.quick();
-  private final DenseIntegers integers = new DenseIntegers();
-  private final ValueEncoder byTag = new ValueEncoder(integers::write);
-  private final NearDecimals nearDecimals = new NearDecimals(integers);
+  private final ValueEncoder byTag = new ValueEncoder(new DenseIntegers()::write);
+  private final NearDecimals nearDecimals = new NearDecimals();
   private final long[] floatBits = new long[Column.CHUNK_POINTS];
   private final BitWriter trial = new BitWriter();
 

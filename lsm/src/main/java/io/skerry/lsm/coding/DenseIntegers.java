@@ -17,6 +17,8 @@ final class DenseIntegers {
   private static final int SKETCH_BITS = 10;
 
   private final PredictedIntegers predicted = new PredictedIntegers();
+  private final PredictedIntegers predictedDistinct = new PredictedIntegers();
+  private final PredictedIntegers predictedRanks = new PredictedIntegers();
   private final long[] quotients = new long[Column.CHUNK_POINTS];
   private final long[] distinct = new long[Column.CHUNK_POINTS];
   private final long[] sketch = new long[(1 << SKETCH_BITS) / Long.SIZE];
@@ -90,8 +92,8 @@ final class DenseIntegers {
     trial.reset();
     trial.write(1, 1);
     trial.writeNumber(size - 1);
-    predicted.write(distinct, size, range, trial);
-    predicted.write(quotients, count, size, trial);
+    predictedDistinct.write(distinct, size, range, trial);
+    predictedRanks.write(quotients, count, size, trial);
   }
 
   static void read(BitReader in, long[] values, int from, int count) {

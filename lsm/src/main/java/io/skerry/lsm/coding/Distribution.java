@@ -58,10 +58,15 @@ final class Distribution {
   /** For each symbol, how many states it has; none if it must be escaped. */
   final int[] shares = new int[SYMBOLS];
 
-  /** For each symbol, where its states start in {@link #statesBySymbol}. */
-  final int[] starts = new int[SYMBOLS];
-
+  /** Each symbol's states, ascending and plus {@link #STATES}, one symbol after another. */
   final short[] statesBySymbol = new short[STATES];
+
+  /**
+   * For each symbol, or the escape in its stead: {@code offset:s24 rawBits:u8 bias:u32}. A state
+   * plus the bias has, above its low 16 bits, how many bits it sheds. What is left of it plus the
+   * offset is the next state's place in {@link #statesBySymbol}.
+   */
+  final long[] encodings = new long[SYMBOLS];
 
   /** For each symbol, what it takes with its raw bits. */
   final int[] costs = new int[SYMBOLS];
@@ -132,6 +137,7 @@ final class Distribution {
   /** Scatters each symbol's states over the table with an odd stride. */
   private void spread() {
     int[] symbolOfState = new int[STATES];
+    int[] starts = new int[SYMBOLS];
     int dealt = 0;
     for (int symbol = 0; symbol < SYMBOLS; symbol++) {
       starts[symbol] = dealt;
@@ -142,11 +148,18 @@ final class Distribution {
     int[] seen = new int[SYMBOLS];
     for (int state = 0; state < STATES; state++) {
       int symbol = symbolOfState[state];
-      statesBySymbol[starts[symbol] + seen[symbol]] = (short) state;
+      statesBySymbol[starts[symbol] + seen[symbol]] = (short) (STATES + state);
       int reduced = shares[symbol] + seen[symbol]++;
       int stateBits = STATE_BITS + 1 - BitWriter.width(reduced);
       int nextBase = (reduced << stateBits) - STATES;
       steps[state] = nextBase << 17 | symbol << 9 | rawBits(symbol) << 4 | stateBits;
+    }
+    for (int symbol = 0; symbol < SYMBOLS; symbol++) {
+      int coded = shares[symbol] == 0 ? ESCAPE : symbol;
+      int mostBits = STATE_BITS + 1 - BitWriter.width(shares[coded]);
+      long bias = ((long) mostBits << 16) - ((long) shares[coded] << mostBits);
+      long offset = (long) starts[coded] - shares[coded];
+      encodings[symbol] = offset << 40 | (long) rawBits(coded) << 32 | bias;
     }
   }
 }

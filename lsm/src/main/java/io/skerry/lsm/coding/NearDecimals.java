@@ -20,16 +20,13 @@ final class NearDecimals {
   /** If the corrections are wider than this on average, these floats were never decimals. */
   private static final int CORRECTION_BITS_MAX = 24;
 
-  private final DenseIntegers integers;
+  private final DenseIntegers mantissaCoder = new DenseIntegers();
+  private final DenseIntegers correctionCoder = new DenseIntegers();
   private final long[] mantissas = new long[Column.CHUNK_POINTS];
   private final long[] corrections = new long[Column.CHUNK_POINTS];
   private int scale;
   private boolean single;
   private int sampleCorrectionBits;
-
-  NearDecimals(DenseIntegers integers) {
-    this.integers = integers;
-  }
 
   /** Chooses a scale and precision by a sample of the floats, and says whether any suits. */
   boolean fit(long[] floatBits, int count) {
@@ -71,8 +68,8 @@ final class NearDecimals {
     }
     out.writeNumber(scale);
     out.write(single ? 1 : 0, 1);
-    integers.write(mantissas, 0, count, out);
-    integers.write(corrections, 0, count, out);
+    mantissaCoder.write(mantissas, 0, count, out);
+    correctionCoder.write(corrections, 0, count, out);
   }
 
   /** The nearest decimal's digits, or {@code otherwise} for a NaN or a float too large. */

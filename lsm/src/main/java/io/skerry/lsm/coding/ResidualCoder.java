@@ -30,7 +30,9 @@ final class ResidualCoder {
   private static final double LOG_TWO = StrictMath.log(2);
 
   private final int[] counts = new int[Distribution.SYMBOLS];
-  private final int[] stateCodes = new int[Column.CHUNK_POINTS];
+  private final long[] codes = new long[Column.CHUNK_POINTS];
+  private final byte[] widths = new byte[Column.CHUNK_POINTS];
+  private final int[] escaped = new int[Column.CHUNK_POINTS];
   private final byte[] symbols = new byte[Column.CHUNK_POINTS];
   private int symbolsEnd;
   private int shift;
@@ -92,28 +94,33 @@ final class ResidualCoder {
   /** Writes the residuals that were last fitted. They are coded backwards, to be read forwards. */
   void write(long[] residuals, int count, BitWriter out) {
     Distribution table = Distribution.numbered(distribution);
+    long[] encodings = table.encodings;
+    short[] states = table.statesBySymbol;
+    int lowBits = shift;
+    int escapes = 0;
     int state = STATES;
     for (int index = count - 1; index >= 0; index--) {
-      int symbol = table.shares[symbols[index]] == 0 ? ESCAPE : symbols[index];
-      int share = table.shares[symbol];
-      int bits = Integer.numberOfLeadingZeros(share) - Integer.numberOfLeadingZeros(STATES);
-      bits += (state - (share << bits)) >> 31;
-      symbols[index] = (byte) symbol;
-      stateCodes[index] = (state & ((1 << bits) - 1)) << 4 | bits;
-      state = STATES + table.statesBySymbol[table.starts[symbol] + (state >>> bits) - share];
+      long encoding = encodings[symbols[index]];
+      if (encoding == encodings[ESCAPE]) {
+        escaped[escapes++] = index;
+      }
+      int bits = (state + (int) encoding) >>> 16;
+      int plainBits = (byte) (encoding >>> 32) + lowBits;
+      codes[index] = (state & mask(bits)) | (residuals[index] & mask(plainBits)) << bits;
+      widths[index] = (byte) (bits + plainBits);
+      state = states[(int) (encoding >> 40) + (state >>> bits)];
     }
     out.writeNumber(shift);
     out.write(distribution, Byte.SIZE);
     out.write(state - STATES, STATE_BITS);
-    for (int index = 0; index < count; index++) {
-      int bits = stateCodes[index] & 15;
-      int plainBits = Distribution.rawBits(symbols[index]) + shift;
-      out.write(
-          stateCodes[index] >>> 4 | (residuals[index] & mask(plainBits)) << bits, bits + plainBits);
-      if (symbols[index] == ESCAPE) {
-        out.writeNumber(residuals[index] >>> shift);
-      }
+    int written = 0;
+    while (escapes > 0) {
+      int index = escaped[--escapes];
+      out.writeCodes(codes, widths, written, index + 1);
+      out.writeNumber(residuals[index] >>> shift);
+      written = index + 1;
     }
+    out.writeCodes(codes, widths, written, count);
   }
 
   static void read(BitReader in, long[] residuals, int from, int to) {

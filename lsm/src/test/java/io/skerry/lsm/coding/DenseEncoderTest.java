@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 final class DenseEncoderTest {
   private final Random random = new Random(1);
-  private final ChunkEncoder dense = ChunkEncoder.dense();
+  private ChunkEncoder dense = ChunkEncoder.dense();
 
   @Test
   void integersOfEveryShapeAtEveryWidthComeBack() {
@@ -96,7 +96,9 @@ final class DenseEncoderTest {
     return random.nextInt(4) == 0 ? 0 : random.nextLong() >> random.nextInt(64);
   }
 
+  /** Starts afresh, since an encoder expects a chunk to be like the one before. */
   private double bitsEach(IntFunction<Object> shape) {
+    dense = ChunkEncoder.dense();
     long bits = 0;
     for (int chunk = 0; chunk < 20; chunk++) {
       bits += roundTrip(Column.CHUNK_POINTS, shape);
