@@ -44,7 +44,7 @@ class HotRegionTest {
       Scale.pick("--rate 2k --batch 20 --connections 4", "--rate 50k --batch 100 --connections 16")
           + " --shuffled";
   private static final String HOT_LOAD =
-      Scale.pick("--rate 600k --connections 300", "--rate 1300k --connections 5000")
+      Scale.pick("--rate 600k --connections 300", "--rate 1300k --connections 5200")
           + " --batch 100";
   private static final Duration CALM = Duration.ofSeconds(Scale.pick(3, 90));
   private static final Duration HOT = Duration.ofSeconds(Scale.pick(6, 90));

@@ -53,6 +53,7 @@ class SlowClientsTest {
           cluster.bench(
               Scale.pick("--series 10k --rate 20k --batch 100", "--series 1M --rate 1M")
                   + " --no-retry --duration 1h");
+      warmUp(bench);
       Future<Report> writing = Background.call(bench::write);
       var address = new InetSocketAddress(cluster.url().getHost(), cluster.url().getPort());
       for (int client = 0; client < CLIENTS; client++) {
@@ -84,6 +85,14 @@ class SlowClientsTest {
         channel.close();
       }
     }
+  }
+
+  /** Keeps a fresh cluster's compilation out of the waits that are reported. */
+  private static void warmUp(Bench bench) throws Exception {
+    Future<Report> writing = Background.call(bench::write);
+    Thread.sleep(Scale.pick(1_000, 20_000));
+    bench.stop();
+    writing.get();
   }
 
   private static void trickle(List<SocketChannel> slow) throws InterruptedException {
