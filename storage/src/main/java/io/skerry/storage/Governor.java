@@ -35,6 +35,10 @@ final class Governor {
   private final List<Region> led = new ArrayList<>();
   private final List<Region> followed = new ArrayList<>();
   private final Map<Integer, Long> pacedUntilNanos = new HashMap<>();
+
+  /** The least that each region has held since it was slowed. */
+  private Map<Integer, Long> slowedAtBytes = new HashMap<>();
+
   private long liveBytes;
   private long followerBytes;
   private long askedNanos;
@@ -180,12 +184,17 @@ final class Governor {
     List<Room.Limit> limits = new ArrayList<>();
     long now = services.loop().nowNanos();
     pacedUntilNanos.values().removeIf(until -> until - now < 0);
+    Map<Integer, Long> slowedBefore = slowedAtBytes;
+    slowedAtBytes = new HashMap<>();
     for (Region region : led) {
       long bytes = region.data().bytes();
+      long grownBytes = 0;
       if (bytes > slowAbove) {
         pacedUntilNanos.put(region.id(), now + PACED_NANOS);
+        grownBytes = Math.max(0, bytes - slowedBefore.getOrDefault(region.id(), bytes));
+        slowedAtBytes.put(region.id(), bytes - grownBytes);
       }
-      if (bytes > closeAbove
+      if ((bytes > closeAbove && grownBytes > memory.slowedGrowthBytes())
           || ((Leader) region.role()).intake().deferredBytes() > memory.limit() / 4
           || services.log().congested(services.context().cluster().topicOf(region.id()))) {
         limits.add(new Room.Limit(region.id(), 0));

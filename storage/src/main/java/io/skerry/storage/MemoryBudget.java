@@ -99,6 +99,14 @@ final class MemoryBudget {
     return limit / 5;
   }
 
+  /**
+   * How much a slowed region may still grow before it can be closed. Its share also shrinks as its
+   * neighbours grow, and closing it then would refuse every mixed request and save next to nothing.
+   */
+  long slowedGrowthBytes() {
+    return limit / 64;
+  }
+
   long creditLevel() {
     return limit * 9 / 10;
   }

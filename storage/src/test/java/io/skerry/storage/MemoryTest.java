@@ -136,6 +136,26 @@ class MemoryTest {
   }
 
   @Test
+  void aSlowedRegionIsClosedForItsOwnGrowthAndNotForItsNeighbours() {
+    Rig rig = new Rig(10, 40, SETTINGS);
+    rig.world.store().failPuts(_ -> true);
+    while (rig.memory("s1").used() < BUDGET * 4 / 10) {
+      rig.write(0, 1, 10_000);
+    }
+    for (int i = 0; rig.memory("s1").used() < BUDGET * 3 / 4; i++) {
+      rig.write(1 + i % 39, 1, 1_000);
+    }
+    long before = rig.node("s1").regions().get(0).data().bytes();
+    List<Boolean> admitted = new ArrayList<>();
+    rig.keepWriting(200, () -> admitted.add(rig.sender.offer(0, 1_000)));
+    rig.runMillis(20_000);
+    rig.stopWriting();
+    assertThat(admitted).startsWith(true, true, true).endsWith(false);
+    assertThat(rig.node("s1").regions().get(0).data().bytes()).isLessThan(before + BUDGET / 16);
+    rig.assertWhole(0);
+  }
+
+  @Test
   void aLagInFlushingDoesNotLimitTheLargerColdRegionsAlongWithAHotOne() {
     Rig rig = new Rig(8, 40, SETTINGS);
     rig.world.store().failPuts(_ -> true);
