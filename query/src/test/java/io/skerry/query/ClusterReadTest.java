@@ -117,7 +117,7 @@ class ClusterReadTest {
     var test = new ReadWorld(1);
     Points points = test.series.values().iterator().next();
     for (long i = 1; i <= 900_000; i++) {
-      points.addFloat(150_000_000_000L + i, 1);
+      points.addFloat(180_000_000_000L + i, 1);
     }
     QueryBudget budget = new QueryMemory(1 << 20).newBudget();
     Query query =
@@ -153,7 +153,7 @@ class ClusterReadTest {
               .orElseThrow();
       Points points = test.series.get(labels);
       for (long i = 1; i <= (region == 8 ? 900_000 : 100_000); i++) {
-        points.addFloat(200_000_000_000L + i, (double) i);
+        points.addFloat(300_000_000_000L + i, (double) i);
       }
     }
     ReadWorld.Outcome export = test.read(EXPORT_ALL);

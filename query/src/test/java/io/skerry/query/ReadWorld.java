@@ -107,7 +107,7 @@ final class ReadWorld {
         if (id % 2 == 0) {
           points.addFloat(100_000_000_000L + (long) i * i, i);
         } else {
-          points.addString(100_000_000_000L + i, "note " + i);
+          points.addString(100_000_000_000L + 1_000_000L * i * i, "note " + i);
         }
       }
       series.put(Labels.of("__name__", "m", "site", "s" + id % 50, "id", "" + id), points);

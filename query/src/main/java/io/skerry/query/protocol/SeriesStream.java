@@ -9,7 +9,8 @@ import io.skerry.base.bytes.Slice;
  * <pre>
  * series     = [METRIC name] BEGIN key values+ timestamps+ END
  * values     = NUMBERS kind:u8 count bits:i64* | TEXT string
- * timestamps = TIMESTAMPS count differenceOfDifferences* | SAME_TIMESTAMPS
+ * timestamps = MILLI_STEPS count first:i64 step:i32* | TIMESTAMPS count differenceOfDifferences*
+ *            | SAME_TIMESTAMPS
  * </pre>
  *
  * <p>A chunk may stop between any two entries, and then ends in {@code MORE}. The next chunk that
@@ -25,6 +26,9 @@ public final class SeriesStream {
   static final int SAME_TIMESTAMPS = 6;
   static final int END = 7;
   static final int MORE = 8;
+  static final int MILLI_STEPS = 9;
+
+  static final long NANOS_PER_MILLI = 1_000_000;
 
   /** Bounds the text that one entry turns into. */
   static final int NUMBERS_MAX = 1024;

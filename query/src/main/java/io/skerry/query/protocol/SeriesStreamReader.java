@@ -46,18 +46,36 @@ public final class SeriesStreamReader {
       case SeriesStream.NUMBERS -> readNumbers(in);
       case SeriesStream.TEXT -> listener.text(in.readSized());
       case SeriesStream.TIMESTAMPS -> {
-        nanosCount = in.readCount();
-        if (nanos.length < nanosCount) {
-          nanos = new long[2 * nanosCount];
-        }
+        readTimestampCount(in);
         Chunks.readDeltas(nanos, nanosCount, in);
         listener.timestamps(nanos, nanosCount, false);
       }
+      case SeriesStream.MILLI_STEPS -> readMilliSteps(in);
       case SeriesStream.SAME_TIMESTAMPS -> listener.timestamps(nanos, nanosCount, true);
       case SeriesStream.END -> listener.end();
       case SeriesStream.MORE -> {}
       default -> throw new MalformedException("unknown entry " + entry + " in an export");
     }
+  }
+
+  private void readTimestampCount(ByteReader in) {
+    nanosCount = in.readCount();
+    if (nanos.length < nanosCount) {
+      nanos = new long[2 * nanosCount];
+    }
+  }
+
+  private void readMilliSteps(ByteReader in) {
+    readTimestampCount(in);
+    long time = in.readLong();
+    int start = in.skip((nanosCount - 1) * Integer.BYTES);
+    byte[] array = in.array();
+    nanos[0] = time;
+    for (int i = 1; i < nanosCount; i++) {
+      time += Bytes.getInt(array, start + (i - 1) * Integer.BYTES) * SeriesStream.NANOS_PER_MILLI;
+      nanos[i] = time;
+    }
+    listener.timestamps(nanos, nanosCount, false);
   }
 
   private void readNumbers(ByteReader in) {

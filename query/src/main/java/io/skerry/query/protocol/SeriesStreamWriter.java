@@ -123,13 +123,39 @@ public final class SeriesStreamWriter {
       out.writeByte(SeriesStream.SAME_TIMESTAMPS);
       return;
     }
-    out.writeByte(SeriesStream.TIMESTAMPS);
-    out.writeVarInt(count);
-    Chunks.writeDeltas(points.timestamps(), count, out);
+    int start = out.size();
+    if (!writeMilliSteps(points.timestamps(), count)) {
+      out.setSize(start);
+      out.writeByte(SeriesStream.TIMESTAMPS);
+      out.writeVarInt(count);
+      Chunks.writeDeltas(points.timestamps(), count, out);
+    }
     if (lastTimestamps.length < count) {
       lastTimestamps = new long[points.timestamps().length];
     }
     System.arraycopy(points.timestamps(), 0, lastTimestamps, 0, count);
     lastCount = count;
+  }
+
+  /**
+   * Returns false unless every step is whole milliseconds that fit an int. Uneven steps as varints
+   * defeat branch prediction at both ends, which a fixed width does not.
+   */
+  private boolean writeMilliSteps(long[] nanos, int count) {
+    out.writeByte(SeriesStream.MILLI_STEPS);
+    out.writeVarInt(count);
+    out.writeLong(nanos[0]);
+    byte[] array = out.reserve(count * Integer.BYTES);
+    int start = out.size();
+    for (int i = 1; i < count; i++) {
+      long step = nanos[i] - nanos[i - 1];
+      int millis = (int) (step / SeriesStream.NANOS_PER_MILLI);
+      if (millis * SeriesStream.NANOS_PER_MILLI != step) {
+        return false;
+      }
+      Bytes.putInt(array, start + (i - 1) * Integer.BYTES, millis);
+    }
+    out.setSize(start + (count - 1) * Integer.BYTES);
+    return true;
   }
 }
