@@ -75,8 +75,7 @@ final class OutageScenarios {
     restartTogether(logs);
   }
 
-  private static void restartTogether(List<NodeProcess> nodes)
-      throws IOException, InterruptedException {
+  static void restartTogether(List<NodeProcess> nodes) throws IOException, InterruptedException {
     nodes.forEach(NodeProcess::sendKill);
     for (NodeProcess node : nodes) {
       node.kill();

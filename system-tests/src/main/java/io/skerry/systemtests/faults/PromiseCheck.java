@@ -16,9 +16,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,6 +34,20 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false)
 public final class PromiseCheck implements Callable<Integer> {
+  private static final String UP =
+      "--log 3 --storage 4 --gateways 2 --controllers 2 --regions 32 --topics 2 --followers 1"
+          + " --write-buffer 32MiB --topic-budget 32MiB --partition-by device";
+  private static final String LOAD =
+      "--series 100k --rate 200k --batch 200 --shuffled --moves-per-second 3";
+
+  /** A small heap splits merges, a slow store draws them out, and nothing moves unasked. */
+  private static final String UP_FOR_FILES =
+      "--small --storage 3 --gateways 2 --regions 8 --followers 1 --balance off"
+          + " --write-buffer 64MiB --deletion-delay 2s --store-upload-limit 8MiB"
+          + " --query-parallelism 2 --partition-by device";
+
+  private static final String LOAD_FOR_FILES = "--series 10k --rate 10k --batch 100 --shuffled";
+
   @Option(names = "--only", description = "Run the scenarios whose names match this expression.")
   private String only = ".*";
 
@@ -47,15 +63,23 @@ public final class PromiseCheck implements Callable<Integer> {
           "Add partitions and power loss. The script passes this, once in its namespaces.")
   private boolean isolated;
 
+  @Option(
+      names = "--files",
+      description = "Run the scenarios of long exports and merges instead, on small nodes.")
+  private boolean files;
+
+  @Option(
+      names = "--upgrade-from",
+      description = "Start with this bin/skerry of an earlier release, and upgrade first.")
+  private @Nullable String earlierRelease;
+
   @Option(names = "--up", description = "Options of `skerry up`.")
-  private String up =
-      "--log 3 --storage 4 --gateways 2 --controllers 2 --regions 32 --topics 2 --followers 1"
-          + " --write-buffer 32MiB --topic-budget 32MiB --partition-by device";
+  private @Nullable String up;
 
   @Option(
       names = "--load",
       description = "Options of `skerry bench`, for the load beside the recorder.")
-  private String load = "--series 100k --rate 200k --batch 200 --shuffled --moves-per-second 3";
+  private @Nullable String load;
 
   @Option(
       names = "--url",
@@ -87,8 +111,12 @@ public final class PromiseCheck implements Callable<Integer> {
     return passed ? 0 : 1;
   }
 
+  private String load() {
+    return Objects.requireNonNullElse(load, files ? LOAD_FOR_FILES : LOAD);
+  }
+
   private boolean watchOtherCluster(Path dir) throws Exception {
-    Audit audit = new Audit(urls, load, seed);
+    Audit audit = new Audit(urls, load(), seed);
     Thread.sleep(Duration.ofSeconds(seconds));
     audit
         .recorder()
@@ -99,8 +127,10 @@ public final class PromiseCheck implements Callable<Integer> {
   }
 
   private boolean breakOwnCluster(Path dir) throws Exception {
-    try (LocalCluster cluster = LocalCluster.start(dir, up)) {
-      if (!isolated) {
+    String skerry = Objects.requireNonNullElseGet(earlierRelease, Programs::skerry);
+    String options = Objects.requireNonNullElse(up, files ? UP_FOR_FILES : UP);
+    try (LocalCluster cluster = LocalCluster.startWith(skerry, dir, options)) {
+      if (!isolated || files) {
         System.out.println("partitions and power loss are left out");
         return audit(cluster, dir, (_, _) -> List.of());
       }
@@ -134,16 +164,29 @@ public final class PromiseCheck implements Callable<Integer> {
       throws Exception {
     cluster.awaitHealthy();
     Await.until("writes are taken", () -> cluster.write("started n=1").statusCode() == 204);
-    Audit audit = new Audit(cluster.client().urls(), load, seed);
+    Audit audit = new Audit(cluster.client().urls(), load(), seed);
     Recorder recorder = audit.recorder();
     recorder.awaitWrites();
 
     Random random = new Random(seed);
     NodeScenarios nodes = new NodeScenarios(cluster, recorder, random);
-    List<Scenario> scenarios = new ArrayList<>(new MoveScenarios(cluster, recorder, random).all());
-    scenarios.addAll(nodes.ofProcesses());
-    scenarios.addAll(new OutageScenarios(cluster).all());
-    scenarios.addAll(privileged.apply(nodes, random));
+    List<Scenario> scenarios = new ArrayList<>();
+    if (earlierRelease != null) {
+      scenarios.addAll(new UpgradeScenarios(cluster, recorder).all());
+    }
+    if (files) {
+      ExportScenarios exports = new ExportScenarios(cluster, recorder, random);
+      if (earlierRelease != null) {
+        exports.prepare();
+      }
+      scenarios.addAll(exports.all());
+      scenarios.addAll(new MergeScenarios(cluster, recorder, random).all());
+    } else {
+      scenarios.addAll(new MoveScenarios(cluster, recorder, random).all());
+      scenarios.addAll(nodes.ofProcesses());
+      scenarios.addAll(new OutageScenarios(cluster).all());
+      scenarios.addAll(privileged.apply(nodes, random));
+    }
     scenarios.removeIf(scenario -> !scenario.name().matches(only));
     if (scenarios.isEmpty()) {
       throw new IllegalArgumentException("no scenario matches " + only);

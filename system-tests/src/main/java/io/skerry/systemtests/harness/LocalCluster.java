@@ -42,9 +42,10 @@ public final class LocalCluster implements AutoCloseable {
 
   private record Launch(Programs.Running up, StoreClient client, List<NodeProcess> nodes) {}
 
-  private LocalCluster(Path dir, String options) throws IOException, InterruptedException {
+  private LocalCluster(String skerry, Path dir, String options)
+      throws IOException, InterruptedException {
     this.dir = Files.createDirectories(dir);
-    upCommand.addAll(List.of(Programs.skerry(), "up", "--dir", dataDir().toString()));
+    upCommand.addAll(List.of(skerry, "up", "--dir", dataDir().toString()));
     upCommand.addAll(words(options));
     this.launch = launch(0);
   }
@@ -52,7 +53,13 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts a cluster under {@code dir}, with options of {@code skerry up} split at spaces. */
   public static LocalCluster start(Path dir, String options)
       throws IOException, InterruptedException {
-    return new LocalCluster(dir, options);
+    return startWith(Programs.skerry(), dir, options);
+  }
+
+  /** Like {@link #start}, with the {@code bin/skerry} of any release. */
+  public static LocalCluster startWith(String skerry, Path dir, String options)
+      throws IOException, InterruptedException {
+    return new LocalCluster(skerry, dir, options);
   }
 
   private Launch launch(int port) throws IOException, InterruptedException {
@@ -110,6 +117,10 @@ public final class LocalCluster implements AutoCloseable {
 
   public NodeProcess topicLeader(int topic) throws IOException {
     return node(client().get("/admin/topics").path(topic).path("leader").asString(""));
+  }
+
+  public NodeProcess regionLeader(int region) throws IOException {
+    return node(client().get("/admin/regions").path(region).path("leader").asString(""));
   }
 
   public NodeProcess activeController() throws IOException {

@@ -19,10 +19,12 @@ public final class NodeProcess {
   private volatile Path dir;
   private volatile ProcessHandle process;
   private volatile List<String> launcher = List.of();
+  private volatile List<String> program;
 
   NodeProcess(ClusterFile.Node node, Path log) {
     this.node = node;
     this.log = log;
+    this.program = node.command();
     this.dir = Path.of(node.dir());
     this.client = new StoreClient(List.of(node.url()), null);
     this.process = ProcessHandle.of(node.pid()).orElseThrow();
@@ -65,6 +67,11 @@ public final class NodeProcess {
     awaitExit();
   }
 
+  /** Sends SIGTERM without waiting. */
+  public void sendTerminate() {
+    process.destroy();
+  }
+
   /** Sends SIGKILL without waiting, so that several nodes can die at one instant. */
   public void sendKill() {
     process.destroyForcibly();
@@ -87,6 +94,12 @@ public final class NodeProcess {
     this.launcher = List.copyOf(launcher);
   }
 
+  /** Makes later starts use this checkout's build, with the same options. */
+  public void useThisRelease() {
+    Stream<String> arguments = node.command().stream().dropWhile(word -> !word.equals(role()));
+    program = Stream.concat(Stream.of(Programs.skerry()), arguments).toList();
+  }
+
   /** Makes later starts use another directory. */
   public void useDirectory(Path directory) {
     dir = directory;
@@ -95,7 +108,7 @@ public final class NodeProcess {
   /** Starts the stopped node again, with any further options, and returns at once. */
   public void start(String... options) throws IOException {
     List<String> command =
-        Stream.of(launcher, node.command(), List.of(options))
+        Stream.of(launcher, program, List.of(options))
             .flatMap(List::stream)
             .map(word -> word.equals(node.dir()) ? dir.toString() : word)
             .toList();
