@@ -11,9 +11,18 @@ import java.util.List;
  * @param inputs neighbours in a region's list of files, oldest first. Merging across a file that is
  *     left out could lift an old value over that file's correction of it.
  * @param retainFromNanos earlier points are dropped
- * @param dense whether the output is likely to stay, and so is worth the slower coding
  */
-public record Compaction(List<FileInfo> inputs, long retainFromNanos, boolean dense) {
+public record Compaction(List<FileInfo> inputs, long retainFromNanos, Coding coding) {
+  /** How much CPU the output's size is worth. */
+  public enum Coding {
+    /** For files that a later merge will replace. */
+    QUICK,
+    /** For files that stay because they are large. All points of a busy region come this way. */
+    THRIFTY,
+    /** For the end of a window, which comes once however fast a region is written. */
+    DENSE
+  }
+
   public Compaction {
     inputs = List.copyOf(inputs);
   }

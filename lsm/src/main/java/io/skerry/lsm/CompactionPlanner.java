@@ -1,5 +1,6 @@
 package io.skerry.lsm;
 
+import io.skerry.lsm.Compaction.Coding;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -73,22 +74,22 @@ public final class CompactionPlanner {
       List<FileInfo> files, long retainFromNanos, LsmSettings settings) {
     List<Group> groups = groups(files, settings);
     List<Group> best = List.of();
-    boolean dense = false;
+    Coding coding = Coding.QUICK;
     for (int first = 0; first < groups.size(); first++) {
       int count = worthwhileCount(groups, first, settings);
       if (count > best.size()) {
         best = groups.subList(first, first + count);
-        dense = isLastMerge(groups, first, first + count, settings);
+        coding = coding(groups, first, first + count, settings);
       }
     }
     if (!best.isEmpty()) {
       List<FileInfo> inputs = files.subList(best.getFirst().first, best.getLast().end);
-      return Optional.of(new Compaction(inputs, retainFromNanos, dense));
+      return Optional.of(new Compaction(inputs, retainFromNanos, coding));
     }
     return files.stream()
         .filter(file -> isPinnedByOutliers(file, retainFromNanos, settings))
         .findFirst()
-        .map(file -> new Compaction(List.of(file), retainFromNanos, true));
+        .map(file -> new Compaction(List.of(file), retainFromNanos, Coding.THRIFTY));
   }
 
   private static List<Group> groups(List<FileInfo> files, LsmSettings settings) {
@@ -156,8 +157,13 @@ public final class CompactionPlanner {
     return best;
   }
 
-  /** Whether the window has ended, or the output is too large and long to merge with its like. */
-  private static boolean isLastMerge(List<Group> groups, int first, int end, LsmSettings settings) {
+  /**
+   * An output stays if its window has ended, or it is too large and long to merge with its like.
+   */
+  private static Coding coding(List<Group> groups, int first, int end, LsmSettings settings) {
+    if (end < groups.size() && groups.get(end).window > groups.get(end - 1).window) {
+      return Coding.DENSE;
+    }
     List<Group> inputs = groups.subList(first, end);
     long bytes = inputs.stream().mapToLong(Group::bytes).sum();
     long points = inputs.stream().mapToLong(Group::points).sum();
@@ -165,8 +171,9 @@ public final class CompactionPlanner {
     boolean oneWindow = inputs.stream().allMatch(group -> group.window == groups.get(first).window);
     long limit =
         settings.mergeHeapBytes() / (oneWindow ? ONE_FILE_DIVISOR : ACROSS_WINDOWS_DIVISOR);
-    return (end < groups.size() && groups.get(end).window > groups.get(end - 1).window)
-        || (bytes * settings.mergeFiles() > limit && !isShort(points, series));
+    return bytes * settings.mergeFiles() > limit && !isShort(points, series)
+        ? Coding.THRIFTY
+        : Coding.QUICK;
   }
 
   private static boolean isShort(long points, long series) {

@@ -54,7 +54,12 @@ public final class Merge {
     Optional<FileImage> image;
     try {
       if (merge == null) {
-        ChunkEncoder encoder = compaction.dense() ? ChunkEncoder.dense() : ChunkEncoder.quick();
+        ChunkEncoder encoder =
+            switch (compaction.coding()) {
+              case QUICK -> ChunkEncoder.quick();
+              case THRIFTY -> ChunkEncoder.thrifty();
+              case DENSE -> ChunkEncoder.dense();
+            };
         merge = new FileMerge(inputs, compaction.retainFromNanos(), heapBytes, encoder);
       }
       image = merge.next();
@@ -64,7 +69,9 @@ public final class Merge {
     if (image.isEmpty()) {
       return Optional.empty();
     }
-    FileInfo file = FileInfo.of(name, image.get(), outputs.size(), !compaction.dense());
+    FileInfo file =
+        FileInfo.of(
+            name, image.get(), outputs.size(), compaction.coding() == Compaction.Coding.QUICK);
     outputs.add(sink.store(file, image.get()));
     return Optional.of(file);
   }

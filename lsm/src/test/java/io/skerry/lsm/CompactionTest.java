@@ -3,6 +3,7 @@ package io.skerry.lsm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.lsm.Compaction.Coding;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
@@ -42,11 +43,13 @@ final class CompactionTest {
     model.put(named("b"), 6, 4L);
     for (int first = 0; first < 3; first++) {
       for (int end = first + 1; end <= 3; end++) {
-        List<FileInfo> merged = compact(files, new Compaction(files.subList(first, end), 0, false));
+        List<FileInfo> merged =
+            compact(files, new Compaction(files.subList(first, end), 0, Coding.QUICK));
         model.check(store.view(merged, List.of(), 0, () -> {}), Selection.of());
       }
     }
-    Compaction acrossTheCorrection = new Compaction(List.of(files.get(0), files.get(2)), 0, false);
+    Compaction acrossTheCorrection =
+        new Compaction(List.of(files.get(0), files.get(2)), 0, Coding.QUICK);
     assertThatThrownBy(() -> compact(files, acrossTheCorrection))
         .hasMessageContaining("neighbours");
   }
@@ -133,7 +136,7 @@ final class CompactionTest {
     assertThat(files.stream().mapToLong(FileInfo::bytes).sum()).isLessThan(flushedBytes / 4);
     model.check(store.view(files, List.of(), 0, () -> {}), Selection.of());
 
-    List<FileInfo> again = compact(files, new Compaction(files, 0, true));
+    List<FileInfo> again = compact(files, new Compaction(files, 0, Coding.DENSE));
     assertThat(again).hasSizeLessThan(files.size());
     model.check(store.view(again, List.of(), 0, () -> {}), Selection.of());
     model.checkLabels(store.view(again, List.of(), 0, () -> {}), true);
@@ -155,7 +158,7 @@ final class CompactionTest {
       }
       files.add(flush(batch));
     }
-    List<FileInfo> parts = compact(files, new Compaction(files, 0, true));
+    List<FileInfo> parts = compact(files, new Compaction(files, 0, Coding.DENSE));
     assertThat(parts).hasSizeGreaterThan(SETTINGS.mergeFiles());
     assertThat(parts).allMatch(file -> file.bytes() < SMALL_HEAP.mergeHeapBytes() / 3);
     model.check(store.view(parts, List.of(), 0, () -> {}), Selection.of());
@@ -168,11 +171,14 @@ final class CompactionTest {
     for (int flush = 0; flush < SETTINGS.mergeFiles(); flush++) {
       files.add(file(1000, flush, flush, flush));
     }
-    assertThat(CompactionPlanner.plan(files, 0, SETTINGS).orElseThrow().dense()).isFalse();
+    assertThat(CompactionPlanner.plan(files, 0, SETTINGS).orElseThrow().coding())
+        .isEqualTo(Coding.QUICK);
     LsmSettings outgrown = SETTINGS.withMergeHeapBytes(40_000);
-    assertThat(CompactionPlanner.plan(files, 0, outgrown).orElseThrow().dense()).isTrue();
+    assertThat(CompactionPlanner.plan(files, 0, outgrown).orElseThrow().coding())
+        .isEqualTo(Coding.THRIFTY);
     List<FileInfo> ended = List.of(files.get(0), files.get(1), file(1000, DAY, DAY, DAY));
-    assertThat(CompactionPlanner.plan(ended, 0, SETTINGS).orElseThrow().dense()).isTrue();
+    assertThat(CompactionPlanner.plan(ended, 0, SETTINGS).orElseThrow().coding())
+        .isEqualTo(Coding.DENSE);
   }
 
   @Test
@@ -180,7 +186,7 @@ final class CompactionTest {
     List<FileInfo> files = List.of(file(1_000_000, 0, 0, 0), file(1000, DAY, DAY, DAY));
     assertThat(CompactionPlanner.plan(files.subList(0, 1), 0, SETTINGS)).isEmpty();
     Compaction plan = CompactionPlanner.plan(files, 0, SETTINGS).orElseThrow();
-    assertThat(plan).isEqualTo(new Compaction(files.subList(0, 1), 0, true));
+    assertThat(plan).isEqualTo(new Compaction(files.subList(0, 1), 0, Coding.DENSE));
     assertThat(CompactionPlanner.plan(plan.applyTo(files, List.of(merged(plan))), 0, SETTINGS))
         .isEmpty();
   }
@@ -199,9 +205,9 @@ final class CompactionTest {
           (from + max) / 2,
           from,
           max,
-          !plan.dense());
+          plan.coding() == Coding.QUICK);
     }
-    return file(bytes, (long) median, min, max, !plan.dense());
+    return file(bytes, (long) median, min, max, plan.coding() == Coding.QUICK);
   }
 
   private FileInfo file(long bytes, long median, long min, long max) {

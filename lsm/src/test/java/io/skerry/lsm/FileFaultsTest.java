@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.Compaction.Coding;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
@@ -42,7 +43,8 @@ final class FileFaultsTest {
           .isInstanceOf(MalformedException.class)
           .hasMessageContaining("r/1 is damaged");
       assertThatThrownBy(
-              () -> Fixtures.merge(store, new Compaction(files, Long.MIN_VALUE, false), "r/2"))
+              () ->
+                  Fixtures.merge(store, new Compaction(files, Long.MIN_VALUE, Coding.QUICK), "r/2"))
           .isInstanceOf(MalformedException.class);
       content[offset] ^= 0x10;
     }
@@ -65,7 +67,7 @@ final class FileFaultsTest {
     assertThatThrownBy(() -> readAll(store, files)).isInstanceOf(UncheckedIOException.class);
     fixtures.objects.delete("a");
     assertThatThrownBy(() -> readAll(store, files)).hasMessageContaining("cannot read file a");
-    assertThatThrownBy(() -> Fixtures.merge(store, new Compaction(files, 0, false), "c"))
+    assertThatThrownBy(() -> Fixtures.merge(store, new Compaction(files, 0, Coding.QUICK), "c"))
         .isInstanceOf(IOException.class);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Codec;
+import io.skerry.lsm.Compaction.Coding;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesSnapshot;
 import java.io.IOException;
@@ -71,7 +72,7 @@ final class RegionModelTest {
     model.checkLabels(view(), retainFromNanos == Long.MIN_VALUE);
     freeze();
     flush();
-    compact(new Compaction(files, retainFromNanos, true));
+    compact(new Compaction(files, retainFromNanos, Coding.DENSE));
     model.check(view(), Selection.of());
     model.checkLabels(view(), true);
     for (int query = 0; query < 5; query++) {
@@ -104,7 +105,9 @@ final class RegionModelTest {
     if (!files.isEmpty()) {
       int first = random.nextInt(files.size());
       int end = random.nextInt(first, files.size()) + 1;
-      compact(new Compaction(files.subList(first, end), retainFromNanos, random.nextBoolean()));
+      compact(
+          new Compaction(
+              files.subList(first, end), retainFromNanos, Coding.values()[random.nextInt(3)]));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.Compaction.Coding;
 import io.skerry.lsm.FileInfo.Span;
 import io.skerry.series.Selection;
 import java.io.IOException;
@@ -42,7 +43,7 @@ final class SavedFilesTest {
 
     List<FileInfo> files = List.of(listed.upgrade());
     model.check(store.view(files, List.of(), 0, () -> {}), Selection.of());
-    List<FileInfo> merged = Fixtures.merge(store, new Compaction(files, 0, true), "merged");
+    List<FileInfo> merged = Fixtures.merge(store, new Compaction(files, 0, Coding.DENSE), "merged");
     model.check(store.view(merged, List.of(), 0, () -> {}), Selection.of());
   }
 }

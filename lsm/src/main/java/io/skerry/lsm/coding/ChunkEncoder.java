@@ -1,13 +1,17 @@
 package io.skerry.lsm.coding;
 
 /** Codes the values of one chunk, for {@link ValueDecoder}. */
-public sealed interface ChunkEncoder permits ValueEncoder, DenseEncoder {
-  /** For files that a merge will replace. */
+public sealed interface ChunkEncoder permits ValueEncoder, ThriftyEncoder, DenseEncoder {
   static ChunkEncoder quick() {
     return new ValueEncoder(new IntegerCodec()::write);
   }
 
-  /** For files that stay. It writes less, and takes several times the CPU. */
+  /** Dense where that saves a bit a value, and otherwise quick. */
+  static ChunkEncoder thrifty() {
+    return new ThriftyEncoder();
+  }
+
+  /** It writes less, and takes several times the CPU. */
   static ChunkEncoder dense() {
     return new DenseEncoder();
   }

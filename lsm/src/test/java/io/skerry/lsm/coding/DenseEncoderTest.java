@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 final class DenseEncoderTest {
   private final Random random = new Random(1);
-  private ChunkEncoder dense = ChunkEncoder.dense();
+  private ChunkEncoder encoder = ChunkEncoder.dense();
 
   @Test
   void integersOfEveryShapeAtEveryWidthComeBack() {
@@ -75,6 +75,16 @@ final class DenseEncoderTest {
     assertThat(bitsEach(_ -> (double) (random.nextInt(256) / 1000f))).isLessThan(8 + 0.45);
   }
 
+  @Test
+  void theThriftyEncoderIsDenseOnlyWhereThatSavesABitAValue() {
+    IntFunction<Object> pages = _ -> 4096L * random.nextInt(8);
+    assertThat(bitsEach(ChunkEncoder.quick(), pages)).isGreaterThan(14);
+    assertThat(bitsEach(ChunkEncoder.thrifty(), pages)).isLessThan(3.5);
+    IntFunction<Object> noise = _ -> (long) random.nextInt(40);
+    assertThat(bitsEach(ChunkEncoder.dense(), noise)).isLessThan(5.9);
+    assertThat(bitsEach(ChunkEncoder.thrifty(), noise)).isBetween(5.95, 6.15);
+  }
+
   /** Stored chunks can be read only with the very tables that wrote them. */
   @Test
   void theDistributionsNeverChange() {
@@ -98,7 +108,11 @@ final class DenseEncoderTest {
 
   /** Starts afresh, since an encoder expects a chunk to be like the one before. */
   private double bitsEach(IntFunction<Object> shape) {
-    dense = ChunkEncoder.dense();
+    return bitsEach(ChunkEncoder.dense(), shape);
+  }
+
+  private double bitsEach(ChunkEncoder fresh, IntFunction<Object> shape) {
+    encoder = fresh;
     long bits = 0;
     for (int chunk = 0; chunk < 20; chunk++) {
       bits += roundTrip(Column.CHUNK_POINTS, shape);
@@ -125,7 +139,7 @@ final class DenseEncoderTest {
     BitWriter out = new BitWriter();
     int before = random.nextInt(1, 20);
     out.write(BitReader.mask(before), before);
-    dense.write(column, from, count, out);
+    encoder.write(column, from, count, out);
     long bits = out.bitCount() - before;
     out.writeNumber(12345);
 
