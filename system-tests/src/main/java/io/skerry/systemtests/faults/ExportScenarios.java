@@ -31,7 +31,8 @@ final class ExportScenarios {
   /** Odd, so that an amendment both corrects rows and adds rows between them, in one request. */
   private static final int AMENDMENT_STEP = 997;
 
-  private static final int FILES_OF_A_MERGE = 8;
+  private static final int LARGE_FILE_BYTES = 250_000;
+  private static final Duration PAST_THE_DELETION_DELAY = Duration.ofSeconds(3);
   private static final Duration DOWNTIME = Duration.ofSeconds(3);
 
   private final LocalCluster cluster;
@@ -55,7 +56,7 @@ final class ExportScenarios {
     return List.of(
         during("move", INVISIBLE, Outcome.WHOLE, this::moveEveryRegion),
         during("flush", INVISIBLE, Outcome.WHOLE, this::amendAndFlush),
-        during("merge", INVISIBLE, Outcome.WHOLE_OR_BROKEN, this::mergeAndDelete),
+        new Scenario("export-merge", INVISIBLE, this::exportThroughMerge),
         during("kill-storage", RESUMES_IN_10_S, Outcome.WHOLE_OR_BROKEN, this::killStorage),
         during("freeze-storage", RESUMES_IN_10_S, Outcome.WHOLE_OR_BROKEN, this::freezeStorage),
         during("terminate-storage", INVISIBLE, Outcome.WHOLE_OR_BROKEN, this::terminateStorage),
@@ -132,20 +133,33 @@ final class ExportScenarios {
     }
   }
 
-  /** Makes files like the first, until one of those that the exports read has been deleted. */
-  private void mergeAndDelete() throws IOException, InterruptedException {
+  /**
+   * The first file may be too large ever to be merged. So the exports also get two to read that are
+   * like those which follow.
+   */
+  private void exportThroughMerge() throws Exception {
+    prepare();
+    flushQuarter(0);
+    flushQuarter(3);
+    exportThrough(this::mergeAndDelete, Outcome.WHOLE_OR_BROKEN);
+  }
+
+  /** Adds files until one of the large ones that the exports read has been deleted. */
+  private void mergeAndDelete() throws InterruptedException {
+    Thread.sleep(PAST_THE_DELETION_DELAY);
     StoredFiles store = new StoredFiles(cluster);
-    List<StoredFiles.File> read = store.ofAtLeast(ROWS / 4);
+    List<StoredFiles.File> read = store.ofAtLeast(LARGE_FILE_BYTES);
     Await.until(
         "a large file is merged and deleted",
         () -> {
-          for (int file = 0; file < FILES_OF_A_MERGE; file++) {
-            int from = random.nextInt(ROWS / 2);
-            ledger.repeat(new Rows(from, from + ROWS / 4, 1));
-            cluster.client().open("POST", "/admin/flush").close();
-          }
+          flushQuarter(random.nextInt(4));
           return !store.ofAtLeast(0).containsAll(read);
         });
+  }
+
+  private void flushQuarter(int quarter) throws IOException, InterruptedException {
+    ledger.repeat(new Rows(quarter * ROWS / 4, (quarter + 1) * ROWS / 4, 1));
+    cluster.client().open("POST", "/admin/flush").close();
   }
 
   private void killStorage() throws IOException, InterruptedException {
@@ -180,7 +194,7 @@ final class ExportScenarios {
 
   /** The leader of a region that has long series, as the size of its files shows. */
   private NodeProcess leaderOfLongSeries() throws IOException {
-    List<StoredFiles.File> files = new StoredFiles(cluster).ofAtLeast(ROWS / 4);
+    List<StoredFiles.File> files = new StoredFiles(cluster).ofAtLeast(LARGE_FILE_BYTES);
     return cluster.regionLeader(files.get(random.nextInt(files.size())).region());
   }
 }

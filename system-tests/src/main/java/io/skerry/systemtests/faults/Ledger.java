@@ -87,7 +87,8 @@ final class Ledger {
     int[] versions = states.getLast();
     StringBuilder lines = new StringBuilder();
     int points = 0;
-    for (int row : rows.stream().filter(row -> versions[row] > 0).toArray()) {
+    for (int row :
+        rows.stream().filter(row -> row < versions.length && versions[row] > 0).toArray()) {
       for (int key = 0; key < shape.devices * shape.channels; key++) {
         appendLine(lines, key, row, versions[row]);
       }
