@@ -19,7 +19,6 @@ import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
-import io.skerry.series.SeriesCursor;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
@@ -107,7 +106,7 @@ class ClusterReadTest {
     test.move(test.regionOf(Labels.of("site", "s7")), node, Duration.ZERO);
     test.world.runFor(Duration.ofMillis(1));
     ReadWorld.Outcome outcome =
-        test.read(ReadTask.Export.of(Selection.of(Matcher.equal("site", "s7"))));
+        test.read(ReadTask.StreamPoints.of(Selection.of(Matcher.equal("site", "s7"))));
     test.await(outcome);
     assertThat(outcome.chunks).containsExactly(Slice.of(new byte[] {1}), Slice.of(new byte[] {1}));
   }
@@ -128,17 +127,12 @@ class ClusterReadTest {
   }
 
   @Test
-  void aGatewayOfAnEarlierReleaseStillGetsWholeSeries() {
+  void aListOfSeriesHasEachOnce() {
     var test = new ReadWorld(1);
-    ReadWorld.Outcome export = test.read(new ReadTask.Export(EXPORT_ALL.filters()));
-    test.await(export);
-    List<String> actual = new ArrayList<>();
-    for (Slice chunk : export.chunks) {
-      for (SeriesCursor series = Chunks.readSeries(chunk); series.next(); ) {
-        actual.add(describe(series.key().toLabels(), series.points()));
-      }
-    }
-    assertAllSeries(test, actual);
+    ReadWorld.Outcome listed = test.read(new ReadTask.ListSeries(EXPORT_ALL.filters()));
+    test.await(listed);
+    assertThat(listed.chunks.stream().flatMap(chunk -> Chunks.readLabels(chunk).stream()))
+        .containsExactlyInAnyOrderElementsOf(test.series.keySet());
   }
 
   @Test
@@ -174,12 +168,13 @@ class ClusterReadTest {
   @Test
   void prunesToTheRegionsOfThePartitionLabelsValues() {
     var test = new ReadWorld(1);
-    var task = ReadTask.Export.of(Selection.of(new Matcher(Matcher.Type.REGEX, "site", "s1|s2")));
+    var task =
+        ReadTask.StreamPoints.of(Selection.of(new Matcher(Matcher.Type.REGEX, "site", "s1|s2")));
     assertThat(ReadRequest.of(task, test.world.cluster(), false).regions())
         .containsOnly(
             test.regionOf(Labels.of("site", "s1")), test.regionOf(Labels.of("site", "s2")));
     var negated =
-        ReadTask.Export.of(Selection.of(new Matcher(Matcher.Type.NOT_EQUAL, "site", "s1")));
+        ReadTask.StreamPoints.of(Selection.of(new Matcher(Matcher.Type.NOT_EQUAL, "site", "s1")));
     assertThat(ReadRequest.of(negated, test.world.cluster(), false).regions())
         .hasSize(ReadWorld.REGIONS);
   }
@@ -262,10 +257,6 @@ class ClusterReadTest {
     List<String> actual = new ArrayList<>();
     export.chunks.forEach(
         new WholeSeries((labels, points) -> actual.add(describe(labels, points)))::read);
-    assertAllSeries(test, actual);
-  }
-
-  private static void assertAllSeries(ReadWorld test, List<String> actual) {
     Collections.sort(actual);
     assertThat(actual)
         .isEqualTo(

@@ -6,7 +6,6 @@ import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Labels;
 import io.skerry.series.Selection;
-import io.skerry.series.SeriesCursor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,12 +25,13 @@ final class LabelEndpoints {
     int limit = request.parameters().limit();
     List<Labels> found = new ArrayList<>();
     request.stream(
-        new ReadTask.Export(filters),
+        new ReadTask.ListSeries(filters),
         chunk -> {
-          for (SeriesCursor series = Chunks.readSeries(chunk);
-              series.next() && found.size() <= limit; ) {
-            found.add(series.key().toLabels());
-            request.budget().reserve(found.getLast().heapBytes());
+          for (Labels series : Chunks.readLabels(chunk)) {
+            if (found.size() <= limit) {
+              found.add(series);
+              request.budget().reserve(series.heapBytes());
+            }
           }
           return found.size() <= limit;
         });

@@ -28,7 +28,7 @@ public record ReadRequest(
     var regions = new BitSet();
     task.filters().forEach(filter -> addRegions(filter, cluster, regions));
     boolean splitsSeries = task instanceof ReadTask.StreamPoints;
-    boolean streaming = splitsSeries || task instanceof ReadTask.Export;
+    boolean streaming = splitsSeries || task instanceof ReadTask.ListSeries;
     return new ReadRequest(
         Slice.of(ReadTask.CODEC.encode(task)),
         regions.stream().toArray(),

@@ -7,7 +7,6 @@ import io.skerry.promql.pipeline.Partial;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.SeriesStreamWriter;
-import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -28,7 +27,7 @@ sealed interface Collector {
               job,
               new FragmentRunner(evaluate.pipelines(), job.budget),
               (fragment, partial) -> Chunks.writePartial(fragment, partial, out));
-      case ReadTask.Export _ -> new Exporting(job.decoded().selections(), out);
+      case ReadTask.ListSeries _ -> new ListingSeries(job.decoded().selections(), out);
       case ReadTask.StreamPoints _ ->
           new Streaming(
               job.decoded().selections(), new SeriesStreamWriter(out, job.settings.pageBytes()));
@@ -102,13 +101,11 @@ sealed interface Collector {
     }
   }
 
-  record Exporting(List<Selection> selections, ByteWriter out) implements Collector {
+  record ListingSeries(List<Selection> selections, ByteWriter out) implements Collector {
     @Override
     public void accept(int filter, SeriesCursor series) {
       if (!seenBefore(selections, filter, series.key())) {
-        boolean labelsOnly = selections.get(filter).need() == Selection.Need.LABELS;
-        Points points = series.points();
-        Chunks.writeSeries(series.key(), points, labelsOnly ? 0 : points.size(), out);
+        Chunks.writeLabels(series.key(), out);
       }
     }
   }

@@ -6,8 +6,6 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.series.Labels;
-import io.skerry.series.Points;
-import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,51 +59,19 @@ public final class Chunks {
     return outputs;
   }
 
-  /** An entry of {@link ReadTask.Export}, with the first {@code count} points. */
-  public static void writeSeries(SeriesKey key, Points points, int count, ByteWriter out) {
+  /** An entry of {@link ReadTask.ListSeries}. */
+  public static void writeLabels(SeriesKey key, ByteWriter out) {
     out.writeString(key.metric());
     out.writeVarInt(key.length());
     out.write(key.bytes(), key.offset(), key.length());
-    out.writeVarInt(count);
-    writeDeltas(points.timestamps(), count, out);
-    out.write(points.kinds(), 0, count);
-    for (int i = 0; i < count; i++) {
-      if (points.kinds()[i] == Points.STRING) {
-        out.writeString(points.string(i));
-      } else {
-        out.writeLong(points.values()[i]);
-      }
-    }
   }
 
-  /** The series in one chunk of an export. */
-  public static SeriesCursor readSeries(Slice chunk) {
-    var in = new ByteReader(chunk);
-    var key = new SeriesKey();
-    var points = new Points();
-    return new SeriesCursor() {
-      @Override
-      public boolean next() {
-        if (!in.hasRemaining()) {
-          return false;
-        }
-        String metric = in.readString();
-        int keyLength = in.readCount();
-        key.set(metric, in.array(), in.skip(keyLength), keyLength);
-        readPoints(in, points);
-        return true;
-      }
-
-      @Override
-      public SeriesKey key() {
-        return key;
-      }
-
-      @Override
-      public Points points() {
-        return points;
-      }
-    };
+  public static List<Labels> readLabels(Slice chunk) {
+    List<Labels> series = new ArrayList<>();
+    for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
+      series.add(Labels.wrap(in.readString(), in.readSized().toArray()));
+    }
+    return series;
   }
 
   /** The distinct entries of {@link ReadTask.ListLabels}, which are plain strings, in order. */
@@ -120,21 +86,6 @@ public final class Chunks {
       }
     }
     return texts;
-  }
-
-  private static void readPoints(ByteReader in, Points points) {
-    int count = in.readCount();
-    points.reserve(count);
-    points.setSize(count);
-    readDeltas(points.timestamps(), count, in);
-    System.arraycopy(in.array(), in.skip(count), points.kinds(), 0, count);
-    for (int i = 0; i < count; i++) {
-      if (points.kinds()[i] == Points.STRING) {
-        points.setString(i, in.readString());
-      } else {
-        points.values()[i] = in.readLong();
-      }
-    }
   }
 
   /** Differences of differences, which take one byte when points are evenly spaced. */

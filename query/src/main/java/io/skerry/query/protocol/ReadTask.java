@@ -27,22 +27,18 @@ public sealed interface ReadTask {
     }
   }
 
-  /**
-   * Returns each series that passes any filter, once and whole. The filters share one time range.
-   * This lists series. Only a gateway of an earlier release, during an upgrade, asks it for points.
-   */
+  /** Returns the labels of each series that passes any filter, once. */
   @Tag(2)
-  record Export(List<Filter> filters) implements ReadTask {
-    public static Export of(Selection... selections) {
-      return new Export(Stream.of(selections).map(Filter::of).toList());
-    }
-  }
+  record ListSeries(List<Filter> filters) implements ReadTask {}
 
   /** Returns the values of a label, or the label names if none is given. */
   @Tag(3)
   record ListLabels(List<Filter> filters, Optional<String> label) implements ReadTask {}
 
-  /** Like {@link Export} with all points, but as {@link SeriesStream}, so of any length. */
+  /**
+   * Returns each series that passes any filter, once, as a {@link SeriesStream}. The filters share
+   * one time range.
+   */
   @Tag(4)
   record StreamPoints(List<Filter> filters) implements ReadTask {
     public static StreamPoints of(Selection... selections) {
