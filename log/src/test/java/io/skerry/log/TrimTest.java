@@ -48,17 +48,17 @@ class TrimTest {
   void regionsThatBeganTogetherFlushInTurnsAndNoMoreOften() {
     List<Client.Lease> leases = IntStream.range(0, 4).mapToObj(client::claim).toList();
     int rounds = 400;
-    int asked = 0;
+    long flushes = 0;
     for (int round = 0; round < rounds; round++) {
       client.run(() -> leases.forEach(lease -> lease.append(100)));
       world.runFor(Duration.ofMillis(200));
-      int before = asked;
-      asked = leases.stream().mapToInt(lease -> lease.flushRequests).sum();
-      assertThat(asked - before).as("regions asked in round %d", round).isLessThanOrEqualTo(2);
+      long before = flushes;
+      flushes = leases.stream().mapToLong(lease -> lease.checkpoint.version()).sum();
+      assertThat(flushes - before).as("flushes in round %d", round).isLessThanOrEqualTo(1);
       assertThat(cluster.leaderStatus(0).pinnedBy()).isEmpty();
     }
     long budgetsFilled = rounds * 4L * 100 / BUDGET;
-    assertThat((long) asked / 4).isBetween(budgetsFilled, 3 * budgetsFilled);
+    assertThat(flushes / 4).isBetween(budgetsFilled, 3 * budgetsFilled);
   }
 
   @Test

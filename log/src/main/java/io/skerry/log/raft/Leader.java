@@ -197,9 +197,6 @@ final class Leader implements Phase {
     if (replica.stopping() || store.failing() || store.backlogged()) {
       handOverToAny();
     }
-    if (established()) {
-      replica.askToFlush(store.takeFlushTurns(log));
-    }
     requests.tick();
     reconfiguration.proceed();
     inviteSuccessor();

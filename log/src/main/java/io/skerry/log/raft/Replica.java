@@ -60,6 +60,7 @@ public final class Replica {
     phase.tick();
     backfill.tick();
     askForFlushes();
+    giveFlushTurns();
   }
 
   public void onRelease() {
@@ -200,6 +201,13 @@ public final class Replica {
     }
   }
 
+  /** Followers give turns too, since another topic may fill their journal faster. */
+  private void giveFlushTurns() {
+    if (phase.waiting().isEmpty()) {
+      askToFlush(host.store().takeFlushTurns(log));
+    }
+  }
+
   /** Every replica speaks for its own disk, unless it lags and so may not know of a flush. */
   private void askForFlushes() {
     long horizon = host.store().horizon();
@@ -213,7 +221,7 @@ public final class Replica {
     }
   }
 
-  void askToFlush(List<Integer> regions) {
+  private void askToFlush(List<Integer> regions) {
     Map<Address, List<Integer>> byOwner = new LinkedHashMap<>();
     for (int region : regions) {
       Address owner = log.state().region(region).owner().address();
