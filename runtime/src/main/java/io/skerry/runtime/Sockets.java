@@ -30,8 +30,14 @@ public final class Sockets {
 
   private Sockets() {}
 
-  /** Daemon event loops that batch their wake-ups when busy, each started when first used. */
+  /** Daemon event loops, each started when first used. */
   public static EventLoopGroup newEventLoops(String name, int threads) {
+    return new MultiThreadIoEventLoopGroup(
+        threads, new DefaultThreadFactory(name, true), handlers());
+  }
+
+  /** The same, but they batch their wake-ups when busy. */
+  public static EventLoopGroup newPacedEventLoops(String name, int threads) {
     return new MultiThreadIoEventLoopGroup(
         threads, new DefaultThreadFactory(name, true), handlers()) {
       @Override

@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -27,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Listens on one port and serves a list of routes on I/O threads of its own. */
 public final class HttpServer implements AutoCloseable {
   private static final int MAX_READ_BYTES = 256 << 10;
-
-  /** A busy loop's turns are long, so a crowd of new clients must not need many of them. */
-  private static final int ACCEPTS_PER_TURN = 256;
 
   /** How to listen. Port 0 picks a free one. */
   public record Options(
@@ -52,6 +48,10 @@ public final class HttpServer implements AutoCloseable {
   private final Options options;
   private final BodyBudget bodyBudget;
   private final EventLoopGroup threads;
+
+  /** A loop accepts one client a turn, so one that naps would keep a crowd of them waiting. */
+  private final EventLoopGroup acceptor = Sockets.newEventLoops("accept", 1);
+
   private final Channel listener;
   private final AtomicInteger connections = new AtomicInteger();
   private final AtomicInteger requests = new AtomicInteger();
@@ -68,14 +68,11 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(Options options) {
     this.options = options;
     this.bodyBudget = new BodyBudget(options.limits());
-    this.threads = Sockets.newEventLoops("http", options.threads());
+    this.threads = Sockets.newPacedEventLoops("http", options.threads());
     ServerBootstrap bootstrap =
         new ServerBootstrap()
-            .group(threads)
+            .group(acceptor, threads)
             .option(ChannelOption.AUTO_READ, false)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES))
@@ -126,6 +123,7 @@ public final class HttpServer implements AutoCloseable {
   /** Closes every connection at once. */
   @Override
   public void close() {
+    acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
