@@ -1,6 +1,7 @@
 package io.skerry.controller;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.Role;
 import io.skerry.controller.BalancePlan.Step;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +32,15 @@ final class Balancer {
   private static final int REGROUP_RETRY_TICKS = 10 * Ticks.PER_SECOND;
   private static final int MAX_SOURCES = 128;
   private static final int MAX_STEPS = 1024;
+
+  /**
+   * A round's moves are spread out, since a shuffled write waits for the slowest node, and a burst
+   * of replays always makes one slow.
+   */
+  private static final int MIN_MOVES_PER_SECOND = 20;
+
+  private static final int NODES_PER_MOVE_A_SECOND = 8;
+  private static final int MAX_ROUND_SECONDS = 20;
 
   /** Followers shift, a few a second, once a node has this many times as many as another. */
   private static final double UNEVEN_FOLLOWERS = 1.25;
@@ -132,7 +142,9 @@ final class Balancer {
     surveying = false;
     if (!steps.isEmpty()) {
       LOG.info("planning {} moves to {}", steps.size(), purpose);
-      queue.addAll(steps);
+      int bySize = roster.withRole(Role.STORAGE).size() / NODES_PER_MOVE_A_SECOND;
+      int byPlan = steps.size() / MAX_ROUND_SECONDS;
+      queue.addAll(steps, Math.max(MIN_MOVES_PER_SECOND, Math.max(bySize, byPlan)));
       settledAt = around.ticks().now() + SETTLE_TICKS + Ticks.PER_SECOND;
     }
     return !steps.isEmpty();

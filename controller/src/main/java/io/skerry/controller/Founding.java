@@ -93,7 +93,7 @@ final class Founding {
       // There is load to go by now, which is the balancer's business.
       openUntil = 0;
     } else if (nodes.stream().allMatch(this::allAtRest)) {
-      queue.addAll(evenCounts(nodes));
+      queue.addAll(evenCounts(nodes), Integer.MAX_VALUE);
       if (queue.isEmpty()) {
         founders = roster.withRole(Role.STORAGE).size();
       }

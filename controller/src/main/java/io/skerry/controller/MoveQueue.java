@@ -19,13 +19,19 @@ final class MoveQueue {
   private final Moves moves;
   private final Set<Step> waiting = new LinkedHashSet<>();
 
+  private int startsPerTick;
+  private int startsLeft;
+  private long startsTick = -1;
+
   MoveQueue(Ticks ticks, Moves moves) {
     this.ticks = ticks;
     this.moves = moves;
   }
 
-  void addAll(List<Step> steps) {
+  /** Queues moves, and sets the pace of all that wait. */
+  void addAll(List<Step> steps, int perSecond) {
     waiting.addAll(steps);
+    startsPerTick = Math.ceilDiv(perSecond, Ticks.PER_SECOND);
   }
 
   boolean isEmpty() {
@@ -34,8 +40,12 @@ final class MoveQueue {
 
   /** Starts as many moves as the limits allow, and forgets those that events have overtaken. */
   void pump() {
+    if (startsTick != ticks.now()) {
+      startsTick = ticks.now();
+      startsLeft = startsPerTick;
+    }
     Iterator<Step> steps = waiting.iterator();
-    for (int seen = 0; seen < LOOK_AHEAD && steps.hasNext() && moves.count() < MAX_MOVES; seen++) {
+    for (int seen = 0; seen < LOOK_AHEAD && steps.hasNext() && mayStart(); seen++) {
       Step step = steps.next();
       if (!step.region().atRest()
           || !step.from().equals(step.region().holder)
@@ -45,8 +55,13 @@ final class MoveQueue {
       } else if (step.from().movesOut < MAX_MOVES_PER_NODE
           && step.to().movesIn < MAX_MOVES_PER_NODE) {
         steps.remove();
+        startsLeft--;
         moves.start(step.region(), step.to(), Change.Reason.BALANCE, 0);
       }
     }
+  }
+
+  private boolean mayStart() {
+    return startsLeft > 0 && moves.count() < MAX_MOVES;
   }
 }

@@ -60,7 +60,9 @@ public final class JvmOptions {
               "-XX:ActiveProcessorCount=1"));
     } else {
       options.add("-Xms" + heapMib + "m");
-      options.add("-Xmn" + Math.min(heapMib / 4, 128) + "m");
+      // A range, so that on slow cores the collector can shrink it to meet its pause goal.
+      options.add("-XX:NewSize=" + Math.min(heapMib / 4, 16) + "m");
+      options.add("-XX:MaxNewSize=" + Math.min(heapMib / 4, 128) + "m");
       options.add("-XX:CICompilerCount=2");
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
