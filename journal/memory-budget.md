@@ -44,8 +44,44 @@ half of them were empty.
 
 Now a region under an eighth of the budget is slowed only at 80%, and no region takes a second flush
 slot while another waits. The price shows in run 3: the cold regions hold more, so the hot one reaches
-the closing level, and mixed requests were refused (192 of 5,061) where in run 2 none was. Closing
-later would spare them, at the cost of the cold regions' margin. That was not tried.
+the closing level, and mixed requests were refused (192 of 5,061) where in run 2 none was. 
+
+## Closed for its neighbours' growth
+
+A slowed region whose senders use large batches has already stopped growing. It was closed all the same,
+because its share shrank as the cold regions grew. That saved no memory, and refused every request with a
+row for it, which with shuffled traffic is every request. Now a region is closed only once it has itself grown
+by a 64th of the budget since it was slowed (94466cd).
+
+| One run each, on a busy machine | Mixed requests refused while full | Their p99 | Peak of buffers |
+| --- | --- | --- | --- |
+| Before | 48 of 4,821 | 10.4 s | 1.56 GB |
+| After | 0 of 4,974 | 103 ms | 1.62 GB |
+
+## The p99 within twice that of calm
+
+Run 3 above seemed to meet this easily, but its calm phase included the JVMs' first seconds, and the test
+asserted nothing about it. It now warms up first, and asserts the ratio at full size. These are all the runs since.
+
+| Cores | Heaps | Calm | Full | Ratio |
+| --- | --- | --: | --: | --: |
+| 14, busy with other work; before 94466cd | Untouched | 87 ms | 95 ms | 1.1 |
+| The same, with 94466cd | Untouched | 69 ms | 103 ms | 1.5 |
+| 4 of its own | Untouched | 74 ms | 154 ms | **2.1** |
+| 4 of its own | Touched at start | 23 ms | 52 ms | **2.3** |
+| 6 of its own, but for a build during the full phase | Touched | 18 ms | 29 ms | 1.6 |
+| 6 of its own | Touched | 16 ms | 24 ms | 1.5 |
+| 6 of its own | Touched | 17 ms | 26 ms | 1.6 |
+
+The first three rows measure page faults. The storage node's young collections took about 8 ms when they
+copied into pages that had been used before, and 60 to 200 ms when the heap grew. Deployed nodes touch their heap
+at start, so the later runs did too, which makes calm four times faster and the ratio harder to meet.
+
+On four cores the six processes and the generator's 5,200 threads were on average 40% busy when sampled, but the
+storage node's collections grew from 6 ms to as much as 43, and the gateway's, which copy the stalled requests, to 39.
+We take that to be bursts competing for cores, since two more cores removed the miss. Nothing in the system
+was changed for it. While the buffer filled, that run's p99 was 213 ms, and the second row's 278 ms, with
+no refusal. Neither was traced; the log's disk was shared with other work.
 
 ## Slow readers
 
