@@ -60,3 +60,29 @@ the same, and replay pages are 256 KiB.
 
 The second row also explains why the peak had seemed to cost twice as much a point as 3M series do. Ten
 moves a second among 192 regions replay several times as many bytes as clients write.
+
+## On 150 nodes
+
+The same trace, on 150 storage processes crowded onto 26 machines of two cores, with the rota in place.
+Each row is one run of 40 to 120 s, so only large differences mean anything.
+
+| Guess | Tried | p99 of the shuffled senders | Cores |
+| --- | --- | --: | --: |
+| | Defaults | 112 to 123 ms | 14.7 |
+| Young collections, which took 20 to 60 ms on these cores | Let G1 shrink the young generation. Median pause 5 ms | 123 to 128 ms | 15.4 |
+| The 40 ms tick | That, and `--coalesce 5ms` | 107 to 111 ms | 17.9 |
+| Cold compilers | The same JVMs, minutes later, at the default tick | 184 to 187 ms | 12.3 |
+| The machines stall | A sleeper and a pinger on each | 166 to 174 ms, with no stall seen | |
+
+None was the cause. The slow requests came in episodes of about a second, in which many machines
+collected at once. The controller's log matched some episodes, and we inferred the rest:
+
+- **The balancer ran each round flat out**, up to 800 moves in ten seconds. It now starts 20 a second
+  at this size (4a6c48d).
+- **Only a topic's leader gave flush turns.** A log node's topics share one journal, so the fullest of them
+  sets the horizon for all. On a follower that could be a topic which the leader did not hold, and
+  it then asked for the regions of a dozen topics at once. Every replica now gives turns (6d3b8df).
+
+[The next run](separate-machines.md) had both changes, and also less crowded machines, so it does not
+say how much each gave. The shrinkable young generation was kept too: a shuffled request meets the pauses of
+all 150 nodes.

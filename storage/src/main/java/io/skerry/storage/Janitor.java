@@ -10,8 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes objects that no manifest will list again, after readers have had time. The delay is a
- * courtesy: a reader that finds its file gone fails, and never answers short.
+ * Deletes objects that no manifest will list again, once this node's readers are done with them and
+ * those on other nodes have had time. A reader that finds its file gone fails, and never answers
+ * short.
  *
  * <p>The queue is only in memory. What a crash loses, and what it has no room for, is found by a
  * sweep, in which a leader compares its region's objects with its manifest.
@@ -24,12 +25,14 @@ final class Janitor {
   private record Sweep(Checkpointer region, long dueNanos) {}
 
   private final Services services;
+  private final Snapshots snapshots;
   private final SequencedMap<String, Long> dueNanos = new LinkedHashMap<>();
   private final SequencedMap<Integer, Sweep> sweeps = new LinkedHashMap<>();
   private boolean busy;
 
-  Janitor(Services services) {
+  Janitor(Services services, Snapshots snapshots) {
     this.services = services;
+    this.snapshots = snapshots;
   }
 
   void deleteLater(String key) {
@@ -51,13 +54,7 @@ final class Janitor {
       return;
     }
     long now = services.loop().nowNanos();
-    List<String> due = new ArrayList<>();
-    for (Map.Entry<String, Long> entry : dueNanos.entrySet()) {
-      if (entry.getValue() - now > 0 || due.size() == DELETES_PER_JOB) {
-        break;
-      }
-      due.add(entry.getKey());
-    }
+    List<String> due = deletable(now);
     if (!due.isEmpty()) {
       delete(due);
       return;
@@ -68,6 +65,24 @@ final class Janitor {
         sweep(region);
       }
     }
+  }
+
+  /** The next objects that are due. Those still being read wait for another delay. */
+  private List<String> deletable(long now) {
+    List<String> due = new ArrayList<>();
+    for (Map.Entry<String, Long> entry : dueNanos.entrySet()) {
+      if (entry.getValue() - now > 0 || due.size() == DELETES_PER_JOB) {
+        break;
+      }
+      due.add(entry.getKey());
+    }
+    if (due.isEmpty()) {
+      return due;
+    }
+    List<String> inUse = due.stream().filter(snapshots.filesInUse()::contains).toList();
+    inUse.forEach(key -> dueNanos.putLast(key, afterDelay()));
+    due.removeAll(inUse);
+    return due;
   }
 
   private void delete(List<String> keys) {

@@ -1,16 +1,19 @@
 package io.skerry.storage;
 
+import io.skerry.lsm.FileInfo;
 import io.skerry.series.SeriesSnapshot;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The snapshots that readers hold. Buffers that they keep alive after a flush do not count against
  * writers; once those pass an allowance of their own, the oldest readers are ended.
  */
 final class Snapshots {
-  private record Held(RevocableSnapshot snapshot, List<Buffer> buffers) {}
+  private record Held(RevocableSnapshot snapshot, List<Buffer> buffers, List<FileInfo> files) {}
 
   private final Services services;
   private final Map<Long, Held> held = new LinkedHashMap<>();
@@ -34,8 +37,15 @@ final class Snapshots {
     long id = nextId++;
     RevocableSnapshot snapshot = new RevocableSnapshot(view, () -> release(id));
     buffers.forEach(Buffer::pin);
-    held.put(id, new Held(snapshot, buffers));
+    held.put(id, new Held(snapshot, buffers, data.manifest().files()));
     return snapshot;
+  }
+
+  /** The keys of the files that readers on this node may still open. */
+  Set<String> filesInUse() {
+    Set<String> keys = new HashSet<>();
+    held.values().forEach(reader -> reader.files.forEach(file -> keys.add(file.name())));
+    return keys;
   }
 
   void revokeExcess() {

@@ -49,6 +49,7 @@ public final class StorageNode implements Node {
             new StorageMetrics(context.metrics()),
             new PartEntry(),
             new BatchUnpacker());
+    snapshots = new Snapshots(services);
     link = new StorageLink(context, new Orders());
     workers =
         new Workers(
@@ -58,9 +59,8 @@ public final class StorageNode implements Node {
             new ReplaySlots(),
             new Flusher(services),
             new Compactor(services),
-            new Janitor(services));
+            new Janitor(services, snapshots));
     governor = new Governor(services, workers, regions);
-    snapshots = new Snapshots(services);
     reads = new Reads(services, regions, snapshots);
     new ReadService(context, reads, settings.reads());
     roundNanos = loop.nowNanos();

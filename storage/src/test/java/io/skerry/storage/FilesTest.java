@@ -7,6 +7,7 @@ import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.series.SeriesSnapshot;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,23 @@ class FilesTest {
       awaitClean(rig);
       rig.assertWhole(0);
     }
+  }
+
+  @Test
+  void mergedFilesStayForAsLongAsAReaderHoldsThem() {
+    Rig rig = aboutToCompact(1, flushesUntilCompaction() - 1);
+    List<String> read = rig.manifest(0).files().stream().map(FileInfo::name).toList();
+    long written = rig.sender.written(0);
+    SeriesSnapshot snapshot = rig.pin("s1", 0, false).orElseThrow();
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    rig.runMillis(60_000);
+    assertThat(Content.parts(snapshot, rig.sender)).isEqualTo(written);
+    assertThat(rig.listedObjects(0)).doesNotContainAnyElementsOf(read);
+    assertThat(rig.storedObjects(0)).containsAll(read);
+
+    snapshot.close();
+    awaitClean(rig);
   }
 
   /** A node whose merges write a file for each of the three metrics, with one merge due. */
@@ -116,15 +134,16 @@ class FilesTest {
   }
 
   @Test
-  void aSlowScanThroughACompactionAndItsCleanUpIsRightOrFails() {
+  void aSlowScanThroughAnotherNodesCompactionAndCleanUpIsRightOrFails() {
     Rig rig = aboutToCompact(2, flushesUntilCompaction() - 1);
     long written = rig.sender.written(0);
     SeriesSnapshot inTime = rig.pin("s1", 0, false).orElseThrow();
     SeriesSnapshot late = rig.pin("s1", 0, false).orElseThrow();
+    rig.move(0, "s2");
     rig.write(0, 2, 0);
     rig.flush(0);
     rig.runMillis(1_000);
-    assertThat(rig.metric("s1", "compactions_total")).isPositive();
+    assertThat(rig.metric("s2", "compactions_total")).isPositive();
     assertThat(Content.parts(inTime, rig.sender)).isEqualTo(written);
     awaitClean(rig);
     try {
