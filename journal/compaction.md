@@ -36,7 +36,7 @@ The first limit was 64 MiB of input. Working through the memory bound showed the
 was found by arithmetic, not by a crash. Each file now records an estimate of its share (`0893aa4`).
 
 The estimate adds up over inputs although they usually hold the same keys, so regions with very many keys
-merge two or three files at a time, or none.
+merged two or three files at a time, or none. [Ranges of keys](merge-by-key-range.md) later replaced this limit.
 
 Matching the inputs' keys through a hash table was a third of compaction in one profile of a real cluster.
 Merging the sorted key lists instead changed compaction by +3%, −2% and −7% in three paired runs of

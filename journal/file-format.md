@@ -53,8 +53,6 @@ more than the noise.
 ## Half of VictoriaMetrics
 
 The aim was half of VictoriaMetrics' bytes a point. It is met for short series and missed for long ones; [the manual](../docs/files.md#size) has
-the table. The generator's noise alone is about 0.47 bytes a point, by adding up the logarithms of its
-ranges. VictoriaMetrics reaches 0.96 on long series after a forced merge, so half of that is all but
-the floor. Skerry's 0.63 loses mainly to whole-bit widths and to lines that do not follow a turning
-wave. Packing to fractional widths and fitting shorter lines might reach 0.57 by my estimate, for more
-CPU in each flush. Neither was built.
+the table. The generator's noise alone is about 0.47 bytes a point. This coding's 0.63 loses mainly to whole-bit
+widths and to lines that do not follow a turning wave. I estimated that a heavier one might reach 0.57. When
+[it was built](dense-coding.md), it reached 0.59.
