@@ -25,8 +25,33 @@ We considered two ways round it, and built neither:
   at most the scan, about half a millisecond here, which still misses the aim. It would also add a state to
   the code that keeps a deposed leader from answering.
 
-From buffers, ten fields of one substation spend half of the node's time walking the same rows once for
-each field. That is the next thing to fix.
+## A second look
+
+We profiled both substation queries again, on 200,000 series and 4 shared cores.
+
+**Ten fields from buffers had one cost worth removing.** A scan goes a metric at a time, so it walked the
+stream's rows ten times, and to reach a row's tenth value it parsed the nine before. That was 41% of the
+storage node's samples. A scan that selects most fields of a single stream now decodes them all in one pass,
+up to 128K values. Ratios to VictoriaMetrics, with the old and new builds run alternately on seeds 1 to 3:
+
+| Substation, a day | Before | After |
+| --- | --- | --- |
+| Ten fields, buffers | 2.53, 2.21, 2.22 | 1.52, 1.56, 1.56 |
+| Ten fields, files | 1.58, 1.57, 1.44 | 1.38, 1.43, 1.27 |
+| One field, buffers | 3.14, 3.22, 3.18 | 3.05, 3.05, 3.06 |
+| One field, files | 3.05, 2.52, 2.76 | 2.58, 2.79, 2.85 |
+
+The files row has only the [cheaper digits](export-speed.md) to thank. **One field has not moved, and both
+still miss the aim.** The ratios are worse than the first ones even for the old build: in this smaller
+set-up the peer answers in about half the time, and Skerry's floor stays where it is.
+
+A selector that matches nothing still took 1.16 ms at the median, which is more than the peer's whole query.
+The request passes between threads or processes about fourteen times. Scanning was 18% of the storage nodes'
+samples for one field.
+
+A wrong guess: a busy event loop naps for 1 ms between turns, and we thought that back-to-back queries might
+set that off at every hop. Wall-clock sampling of seven nodes under such queries found naps in one log node
+only, in 23 of its 1,978 event-loop samples.
 
 ## Wrong turns in measuring
 

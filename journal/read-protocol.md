@@ -20,6 +20,8 @@ If a node dies, regions that are complete or untouched are no trouble, and a hal
 response. We considered resuming it by skipping the series already sent, and did not: the two halves would
 come from different snapshots, and could show part of a batch.
 
+A series may be cut across chunks: see [Streaming a series](streaming-exports.md).
+
 **The store is read through a cursor.** The first plan was a visitor. A visitor cannot stop for a slow
 client without blocking a thread, which the simulator forbids, and cannot give way to other queries.
 
