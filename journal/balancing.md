@@ -34,3 +34,12 @@ saw no move.
 Log replicas were evened out by first picking the voter to leave, the one on the fullest node, and then its
 successor. With three equally full nodes in three zones and a new node in zone *b*, it picked the voter in zone
 *a*, found that the swap would cost a zone, and did nothing for ever. It now tries each voter in turn.
+
+## One run that did not even out
+
+At 815751a, the first full-size run with three added nodes did not come within 15% in its two minutes. A
+script deleted its logs before they were read. Eight more runs of the same build all took 14.6 to 15.4 s, and one
+before the moves were paced had taken 14.4. One guess is that an added node never started: the test takes
+its ports from the kernel's range for outgoing connections, and waits for nine nodes without looking whether
+they run. That is only a guess, and a fault of the balancer is not ruled out. The test now says how many of
+the added nodes are running when it fails.

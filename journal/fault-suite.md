@@ -78,3 +78,9 @@ On two overloaded cores the suite reported a pause of 11 s during moves. The his
 four patient writers had all 163 of their requests acknowledged, within 1.3 s each. The impatient ones
 had kept hanging up at 600 ms, and such a streak counted as one pause. Commit 3f45f34 changed how
 they hang up, and left the rule and its limits alone.
+
+## The balancer in the ingest test
+
+`DurableIngestTest` turned the balancer off (5a70f98), because its moves rightly made one of the test's own fail
+with 409. A later review found no assertion weakened, and the count of moves had only ever been the test's own.
+What the test lost is the balancer's moves racing with its kills. The fault suite has those, with the balancer on.

@@ -95,9 +95,36 @@ The first run took 100M series within the bound, and then could not be checked: 
 a second, and there were 50,000. It passed after the files' index was paged, but the scenario was also
 changed to partition by zone so that an export reads one region, so it does not show which helped.
 
-## Two soaks
+It was later run both ways at 78e6d36, and passed both. Partitioned by zone, on six cores, the read-back took 69 s.
+With the default partitioning, on four cores, it took 404 s, and the storage node peaked at 3,550 MiB with an
+untouched heap. The series spread over all 80 regions either way, so the change spares the check and not the memory.
+
+## The soaks
 
 The first, at 4a8fe1d with the serial collector and the first file format, levelled off at 5.9 to 6.0 GB
 from minute 18 on, had a write amplification of 1.91, and read back all 1.32 billion points. The second,
 at 9982181, wrote as smoothly, but its resident size crept from 4.8 to 5.3 GB, and its read-back broke
-off at the 128 MiB limit of a query. The cause of neither was looked into.
+off at the 128 MiB limit of a query.
+
+The third, at 0d4ed46, was watched from outside to tell a leak from a heap coming into use. It passed, with
+every point read back, and its resident size crept just the same.
+
+| | Minute 12 | Minute 44 |
+| --- | --: | --: |
+| Resident, all processes | 4.25 GB | 5.19 GB |
+| Live heap of three storage nodes, buffers included | 148 MB | 158 MB |
+| Live heap of three log nodes | 46 MB | 44 MB |
+| Live heap of the gateway | 25 MB | 24 MB |
+| Memory that each JVM had committed, heap and native | | Within 2 MB of minute 12 |
+| Open files of a process | 114 to 372 | The same, within 2 |
+
+Nothing leaked. Nearly all the growth lay in the storage nodes' heaps, where flushed buffers stay until G1
+marks the old generation, and it lets more of them gather as it goes on. The resident size stood at 4.85 to
+4.91 GB from minute 21 to 36, which we took for the plateau, and then stepped up again. A fixed threshold for marking would
+flatten it sooner. We did not try that, since deployed nodes touch their whole heap at start anyway.
+
+So the resident size alone cannot show a leak smaller than a heap. The test now also counts the live heap
+three times, and holds the p99 level. The fourth soak, at 78e6d36 with heaps touched, is the one in the manual.
+
+The suspect had been the log's index, with its extent for each region in each retained file. It follows the
+retained log, which the budget bounds, and not time. Behind 8 GB and 200 regions it took 5 MB. We left it.

@@ -86,6 +86,9 @@ class MovingAllDayTest {
       int nodes = cluster.nodes("storage").size() + count;
       load.time(count + " added, to within 15% of the mean", () -> awaitEven(cluster, nodes));
       load.finish();
+    } catch (AssertionError uneven) {
+      long alive = added.stream().filter(node -> node.process().isAlive()).count();
+      throw new AssertionError(alive + " of " + added.size() + " added nodes are running", uneven);
     } finally {
       added.forEach(Programs.Running::close);
     }
