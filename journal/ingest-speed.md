@@ -56,3 +56,5 @@ At 12.6M points/s and 4.4M per CPU-second the profile is flat, with a third each
 - Shuffled remote write has one point a row, so it costs about eight times as much a point. Half of that is on the storage nodes, finding
   and flushing series.
 - Wide rows and one-field rows were timed in the parser alone (14 and 108 ns a point), and back-fill was not profiled.
+
+[The slowest shapes](ingest-shapes.md) and [measuring the table](measuring-the-table.md) carry on from here.
