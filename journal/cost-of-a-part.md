@@ -47,5 +47,5 @@ each, at half size on the busy machine:
 | A young generation of 32 MB | 47 ms, with three times the total | 129 ms |
 | `-XX:+AlwaysPreTouch`, with a smaller heap and buffer | 20 ms | 35 ms |
 
-Pre-touching became the default for nodes started by themselves. It has not been confirmed at full
-size on a quiet machine.
+Pre-touching became the default for nodes started by themselves. At full size it did not remove the
+tail, whose [main cause](tail-latency.md) was another.
