@@ -2,6 +2,7 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.logclient.LogMessage;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +47,22 @@ class TrimTest {
 
   @Test
   void regionsThatBeganTogetherFlushInTurnsAndNoMoreOften() {
+    assertFlushInTurns(IntStream.range(0, 4).mapToObj(client::claim).toList());
+  }
+
+  @Test
+  void followersGiveTurnsForTheirOwnDisks() {
     List<Client.Lease> leases = IntStream.range(0, 4).mapToObj(client::claim).toList();
+    String leader = cluster.leader(0);
+    world
+        .network()
+        .addFilter(
+            (from, _, message) ->
+                !(from.equals(leader) && message instanceof LogMessage.FlushWanted));
+    assertFlushInTurns(leases);
+  }
+
+  private void assertFlushInTurns(List<Client.Lease> leases) {
     int rounds = 400;
     long flushes = 0;
     for (int round = 0; round < rounds; round++) {
@@ -59,6 +75,8 @@ class TrimTest {
     }
     long budgetsFilled = rounds * 4L * 100 / BUDGET;
     assertThat(flushes / 4).isBetween(budgetsFilled, 3 * budgetsFilled);
+    long requests = leases.stream().mapToLong(lease -> lease.flushRequests).sum();
+    assertThat(requests).as("one from each replica at most").isLessThanOrEqualTo(3 * flushes);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.logclient.LogMessage;
 import io.skerry.lsm.FileInfo;
@@ -151,6 +152,21 @@ class FilesTest {
     } catch (RuntimeException e) {
       assertThat(e).hasMessageContaining(ObjectKeys.prefix(0));
     }
+  }
+
+  @Test
+  void aScanWhoseUncachedFilesAnotherNodeDeletedFailsAndNamesOne() {
+    Rig rig = aboutToCompact(2, flushesUntilCompaction() - 1);
+    rig.move(0, "s2");
+    SeriesSnapshot late = rig.pin("s2", 0, false).orElseThrow();
+    rig.move(0, "s1");
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    rig.runMillis(1_000);
+    assertThat(rig.metric("s1", "compactions_total")).isPositive();
+    awaitClean(rig);
+    assertThatThrownBy(() -> Content.parts(late, rig.sender))
+        .hasMessageContaining(ObjectKeys.prefix(0));
   }
 
   @Test

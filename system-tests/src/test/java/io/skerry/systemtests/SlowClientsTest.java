@@ -92,7 +92,7 @@ class SlowClientsTest {
     Future<Report> writing = Background.call(bench::write);
     Thread.sleep(Scale.pick(1_000, 20_000));
     bench.stop();
-    writing.get();
+    assertThat(writing.get().statuses()).containsOnlyKeys("204");
   }
 
   private static void trickle(List<SocketChannel> slow) throws InterruptedException {
