@@ -43,3 +43,6 @@ before the moves were paced had taken 14.4. One guess is that an added node neve
 its ports from the kernel's range for outgoing connections, and waits for nine nodes without looking whether
 they run. That is only a guess, and a fault of the balancer is not ruled out. The test now says how many of
 the added nodes are running when it fails.
+
+Twenty more runs at a6dc008, two at a time on eight cores and with their logs kept, all took 14.7 to 20.7 s. So it has
+happened once in 29, and is still unexplained.

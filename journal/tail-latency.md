@@ -86,3 +86,10 @@ collected at once. The controller's log matched some episodes, and we inferred t
 [The next run](separate-machines.md) had both changes, and also less crowded machines, so it does not
 say how much each gave. The shrinkable young generation was kept too: a shuffled request meets the pauses of
 all 150 nodes.
+
+## An hour
+
+An hour at the peak, on a busy machine, had no episode like the first, through 3,559 compactions. Reading its
+17.8G points back took 41 minutes, at a ninth of the speed of a short run. Thread dumps showed scans writing to the disk
+cache, which we had cut to 256 MiB a node for 18 GB of files. An export of one zone needs a little of every file,
+and a miss fetches 1 MiB. We left that.
