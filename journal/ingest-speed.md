@@ -58,3 +58,16 @@ At 12.6M points/s and 4.4M per CPU-second the profile is flat, with a third each
 - Wide rows and one-field rows were timed in the parser alone (14 and 108 ns a point), and back-fill was not profiled.
 
 [The slowest shapes](ingest-shapes.md) and [measuring the table](measuring-the-table.md) carry on from here.
+
+## Short of twice QuestDB without sync
+
+Over runs long enough to compact, the lead with 1,000 lines a request is 1.8 to 2.0 in two sittings. The 2.3 that we first
+published came from runs of 12 s. A profile at 8M shuffled points/s (e2ae2fe, after 60 s, on a busy machine) has no single cost left to remove:
+
+| Role | Share of the CPU | Its largest parts |
+| --- | --: | --- |
+| Storage | 41% | The compiler 15% and the flush threads 17%; no method of ours over 4% |
+| Gateway | 32% | Socket calls and waits about a quarter; no method of ours over 6% |
+| Log | 25% | On a follower, syncs 17% and writes 12%; on the leader, sending 20% |
+
+The log's quarter is the price of three synced copies, which that peer does not pay.
