@@ -63,3 +63,14 @@ all seven.
 One dead replica and one restart stop a topic until the dead one returns, even empty. A log node cannot
 start while the object store is down. And damage is found only by reading, so a flipped bit in a cold
 file counts as the one bad disk for as long as that file is retained.
+
+## Open: a recovery that does not end
+
+At 61e3349, `sim/simulate 4018214` fails with `NoProgress`. It was the one failure in over 40,000 new seeds. `l1` came back
+with an old disk, and `l2` and `l3` then lost power while it was recovering. `l3` recovered at once. `l1` and `l2` both stayed in
+"copying the log of l3" for the 40 s that the run waits, so the topic had no leader. The run saw no wrong answer, but it
+ended before its final read-back.
+
+The cause is not known, nor whether 0.1.0 has it. A place to start: in `Adoption`, each offer of a snapshot resets the
+timeout, so a snapshot that is never taken would never fail the attempt. Any change to random draws loses this seed, so
+debug it at that commit.

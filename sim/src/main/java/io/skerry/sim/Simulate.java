@@ -60,6 +60,7 @@ public final class Simulate {
   }
 
   private synchronized void failed(Failure failure) {
+    System.err.println("seed " + failure.seed + " failed");
     failures.add(failure);
   }
 
