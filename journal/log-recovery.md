@@ -64,13 +64,16 @@ One dead replica and one restart stop a topic until the dead one returns, even e
 start while the object store is down. And damage is found only by reading, so a flipped bit in a cold
 file counts as the one bad disk for as long as that file is retained.
 
-## Open: a recovery that does not end
+## A recovery that did not end
 
-At 61e3349, `sim/simulate 4018214` fails with `NoProgress`. It was the one failure in over 40,000 new seeds. `l1` came back
-with an old disk, and `l2` and `l3` then lost power while it was recovering. `l3` recovered at once. `l1` and `l2` both stayed in
-"copying the log of l3" for the 40 s that the run waits, so the topic had no leader. The run saw no wrong answer, but it
-ended before its final read-back.
+At 61e3349, seed 4018214 was the one failure in over 40,000. `l1` came back with an old disk, and `l2` and `l3` then lost power
+while it was recovering. `l3` recovered at once, but the other two stayed in "copying the log of l3" for good.
 
-The cause is not known, nor whether 0.1.0 has it. A place to start: in `Adoption`, each offer of a snapshot resets the
-timeout, so a snapshot that is never taken would never fail the attempt. Any change to random draws loses this seed, so
-debug it at that commit.
+We first suspected the timeout in `Adoption`, and then that entries were lost. Printing the gaps showed neither. Both were
+fetching the entries of a snapshot at index 349, while the restarted `l3` knew only 348 to be committed. It held entry 349, but
+serves only what it knows to be committed, and could learn no more without a quorum. A replica kept the first snapshot that it was
+offered, so it ignored `l3`'s later offers.
+
+An earlier snapshot now replaces a later one that is still being fetched. That is the state that the two offers would have left had
+they arrived in the other order. The seed passes, with its read-back. The case has no scripted test yet, and any change to random
+draws loses the seed.

@@ -85,7 +85,11 @@ final class Backfill {
     reach(snapshot, leader);
   }
 
-  /** Fetches a snapshot's entries and then takes it, unless an earlier one is under way. */
+  /**
+   * Fetches a snapshot's entries and then takes it, unless an earlier one is under way. It replaces
+   * a later one, since a peer that has restarted may no longer know that much to be committed, and
+   * serves only what it does.
+   */
   void reach(Snapshot snapshot, String offeredBy) {
     long before = log.committed();
     log.learnFrom(snapshot);
@@ -93,7 +97,7 @@ final class Backfill {
       if (log.committed() > before) {
         replica.onCaughtUpToSnapshot();
       }
-    } else if (target == null) {
+    } else if (target == null || snapshot.position().index() < target.position().index()) {
       target = snapshot;
       source = offeredBy;
     }
