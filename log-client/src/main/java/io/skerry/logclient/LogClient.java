@@ -17,7 +17,9 @@ import java.util.function.Consumer;
 
 /** A process's one client of the log. It paces appends and hands each topic to its own link. */
 public final class LogClient implements Log {
-  private static final Duration DEFAULT_PACE = Duration.ofMillis(2);
+  /** Appends leave at most this often, all topics together; after a lull, at once. */
+  private static final long PACE_NANOS = 2_000_000;
+
   private static final Duration TICK = Duration.ofMillis(50);
   private static final int TAIL_WAIT_MILLIS = 2_000;
 
@@ -27,7 +29,7 @@ public final class LogClient implements Log {
   private final NodeContext context;
   private final Loop loop;
   private final Owner self;
-  private final long paceNanos;
+  private final Runnable onPressure;
   private final LogNodes nodes;
   private final Map<Integer, TopicLink> links = new TreeMap<>();
 
@@ -40,16 +42,16 @@ public final class LogClient implements Log {
   private int unansweredTicks;
 
   public LogClient(NodeContext context) {
-    this(context, DEFAULT_PACE);
+    this(context, () -> {});
   }
 
-  /** Appends leave at most once each {@code pace}, all topics together; after a lull, at once. */
-  public LogClient(NodeContext context, Duration pace) {
+  /** Calls {@code onPressure} whenever the log says that a topic is {@link #congested}. */
+  public LogClient(NodeContext context, Runnable onPressure) {
     this.context = context;
     loop = context.loop();
     self = Owner.of(context);
-    paceNanos = pace.toNanos();
-    lastSendNanos = loop.nowNanos() - paceNanos;
+    this.onPressure = onPressure;
+    lastSendNanos = loop.nowNanos() - PACE_NANOS;
     nodes = new LogNodes(context, context.network().open(LogMessage.PROTOCOL, new Inbox()));
   }
 
@@ -182,7 +184,7 @@ public final class LogClient implements Log {
       return;
     }
     sendScheduled = true;
-    long waitNanos = lastSendNanos + paceNanos - loop.nowNanos();
+    long waitNanos = lastSendNanos + PACE_NANOS - loop.nowNanos();
     if (waitNanos > 0) {
       loop.after(Duration.ofNanos(waitNanos), this::sendAppends);
     } else {
@@ -228,7 +230,10 @@ public final class LogClient implements Log {
       switch (message) {
         case LogMessage.Reply reply -> withLink(reply.topic(), link -> link.onReply(from, reply));
         case LogMessage.Leading(int topic) -> withLink(topic, link -> link.onLeading(from));
-        case LogMessage.Pressure(int topic) -> withLink(topic, TopicLink::onPressure);
+        case LogMessage.Pressure(int topic) -> {
+          withLink(topic, TopicLink::onPressure);
+          onPressure.run();
+        }
         case LogMessage.FlushWanted(int _, int[] regions) -> {
           for (int region : regions) {
             Writer writer = writers.get(region);

@@ -106,7 +106,8 @@ public sealed interface LogMessage {
 
   /**
    * To owners, several times a second while it holds: the topic is close to full, so admit no new
-   * writes. What was admitted is still appended.
+   * writes. What was admitted is still appended. While disks are short of room, it also goes ahead
+   * of the answer to each append, claim and checkpoint.
    */
   @Tag(21)
   record Pressure(int topic) implements LogMessage {}

@@ -145,6 +145,21 @@ class TrimTest {
     client.write(lease, 10, 500);
   }
 
+  /** These appends would use up the room above the reserve between two periodic notices. */
+  @Test
+  void aFastWriterHearsOfFullDisksWhileItsAppendsStillCommit() {
+    Client.Lease lease = client.takeOver(0);
+    lease.flushesWhenAsked = false;
+    cluster.ids().forEach(id -> cluster.host(id).disk().setCapacity(200_000));
+    world.runFor(Duration.ofSeconds(1));
+    while (!client.log.congested(0)) {
+      client.write(lease, 1, 15_000);
+    }
+    long reserve = LogSettings.tiny().diskReserveBytes();
+    assertThat(200_000 - cluster.host(cluster.leader(0)).disk().usedBytes())
+        .isBetween(reserve, 2 * reserve);
+  }
+
   @Test
   void disksThatFillWithinOneSegmentAreFreedToo() {
     var roomy = new LogCluster(4, 4, 1, LogSettings.tiny().withTopicBudgetBytes(1 << 30));

@@ -43,7 +43,7 @@ public final class StorageNode implements Node {
         new Services(
             context,
             settings,
-            new LogClient(context),
+            new LogClient(context, this::review),
             new FileStore(context.store(), context.disk(), context.metrics(), settings.lsm()),
             new MemoryBudget(settings.writeBufferBytes(), this::reviewSoon),
             new StorageMetrics(context.metrics()),

@@ -210,6 +210,18 @@ class MemoryTest {
   }
 
   @Test
+  void theAcknowledgementAfterTheLogsWarningClosesTheRegion() {
+    Rig rig = new Rig(5, 1, SETTINGS);
+    rig.write(0, 3, 0);
+    rig.host("l1").post(() -> rig.log.reportPressure(0));
+    rig.write(0, 1, 0);
+    List<Boolean> admitted = new ArrayList<>();
+    rig.host("g1").post(() -> admitted.add(rig.sender.offer(0, 0)));
+    rig.runMillis(1);
+    assertThat(admitted).containsExactly(false);
+  }
+
+  @Test
   void oldEntriesAreFlushedWithoutPressure() {
     Rig rig = new Rig(6, 1, SETTINGS.withFlushAge(Duration.ofSeconds(10)));
     rig.write(0, 1, 0);

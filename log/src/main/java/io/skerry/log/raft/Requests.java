@@ -139,7 +139,15 @@ final class Requests implements TopicLog.Listener {
               new LogMessage.State(log.topic(), promise.id, state.region(publish.region()));
           default -> new LogMessage.Appended(log.topic(), promise.id, refusals(verdict));
         };
+    if (shortOfRoom()) {
+      // An answer lets more writes in, so the news goes ahead of it and does not wait for a tick.
+      host.clients().send(promise.client, new LogMessage.Pressure(log.topic()));
+    }
     host.clients().send(promise.client, reply);
+  }
+
+  private boolean shortOfRoom() {
+    return !leader.quorumHas(Room.PLENTY);
   }
 
   private List<LogMessage.Refusal> refusals(TopicState.Verdict verdict) {
@@ -204,7 +212,7 @@ final class Requests implements TopicLog.Listener {
         uncommitted() > host.settings().tailBytes() / 2 || host.store().overcommitted();
     ticksBehind = behind ? ticksBehind + 1 : 0;
     if (ticks++ % TICKS_PER_PRESSURE == 0
-        && (!leader.quorumHas(Room.PLENTY) || ticksBehind >= TICKS_BEHIND_UNTIL_PRESSURE)) {
+        && (shortOfRoom() || ticksBehind >= TICKS_BEHIND_UNTIL_PRESSURE)) {
       replica.tellOwners(new LogMessage.Pressure(log.topic()));
     }
   }

@@ -24,6 +24,7 @@ final class Catalog {
 
   private final NodeContext context;
   private final LogSettings settings;
+  private final FreeSpace space;
   private final TreeSet<StoredFile> files = new TreeSet<>(StoredFile.OLDEST_FIRST);
 
   /** Dead segments that await reuse: overwriting a file costs a third less than growing one. */
@@ -45,7 +46,8 @@ final class Catalog {
   private boolean deleting;
   private boolean failing;
 
-  Catalog(NodeContext context, LogSettings settings, DiskContents contents) {
+  Catalog(NodeContext context, LogSettings settings, DiskContents contents, FreeSpace space) {
+    this.space = space;
     this.settings = settings;
     this.context = context;
     floorFiles = contents.floorFiles;
@@ -82,6 +84,7 @@ final class Catalog {
 
   void add(StoredFile file, long size) {
     file.size = size;
+    space.spend(size);
     files.add(file);
   }
 
@@ -152,6 +155,7 @@ final class Catalog {
           deleted -> {
             deleted.forEach(files::remove);
             spares.addAll(kept);
+            space.measure();
           });
     } else if (floorBytes > floorBytesReserved) {
       tidy(

@@ -2,19 +2,15 @@ package io.skerry.log.store;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.env.Loop;
 import io.skerry.log.LogSettings;
 import io.skerry.log.state.Snapshot;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Everything that a log node keeps on its disk, for all its topics. Used on the loop. */
 public final class LogStore {
-  private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
   private static final int TICKS_PER_SPACE_CHECK = 5;
   private static final int LEAST_SEGMENT_BYTES = 1 << 10;
 
@@ -35,6 +31,7 @@ public final class LogStore {
   private final Listener listener;
   private final Map<Integer, TopicLog> topics;
   private final TopicLog.Recorder recorder = new JournalRecorder();
+  private final FreeSpace space;
   private final Catalog catalog;
   private final Journal journal;
   private final ImageWriter images;
@@ -43,9 +40,7 @@ public final class LogStore {
   private final Trimmer trimmer;
   private final Pacer releases;
   private final Pacer syncs;
-  private long freeBytes = Long.MAX_VALUE;
   private long uncommittedBytes;
-  private boolean checkingSpace;
   private long ticks;
 
   /** Begins a new segment, so that nothing is ever written behind a torn end. */
@@ -58,7 +53,8 @@ public final class LogStore {
     topics.values().forEach(log -> log.recordTo(recorder));
     releases = new Pacer(context.loop(), settings.syncInterval(), this::release);
     syncs = new Pacer(context.loop(), settings.syncInterval(), this::sync);
-    catalog = new Catalog(context, settings, contents);
+    space = new FreeSpace(context, this::unwrittenBytes);
+    catalog = new Catalog(context, settings, contents, space);
     StoredFile segment = catalog.nextSegment();
     journal =
         new Journal(
@@ -112,10 +108,10 @@ public final class LogStore {
   }
 
   public Room room() {
-    if (failing() || freeBytes < settings.diskReserveBytes()) {
+    if (failing() || space.bytes() < settings.diskReserveBytes()) {
       return Room.NONE;
     }
-    return freeBytes < 2 * settings.diskReserveBytes() ? Room.LOW : Room.PLENTY;
+    return space.bytes() < 2 * settings.diskReserveBytes() ? Room.LOW : Room.PLENTY;
   }
 
   /** Whether the disk is refusing writes. */
@@ -160,8 +156,8 @@ public final class LogStore {
 
   /** To be called ten times a second. */
   public void tick() {
-    if (ticks++ % TICKS_PER_SPACE_CHECK == 0 && !checkingSpace) {
-      checkSpace();
+    if (ticks++ % TICKS_PER_SPACE_CHECK == 0) {
+      space.measure();
       topics.values().forEach(TopicLog::sortOutIndex);
       if (catalog.imageOutdated(settings.segmentBytes()) || rollWouldFreeRoom()) {
         roll(false);
@@ -189,21 +185,8 @@ public final class LogStore {
     }
   }
 
-  private void checkSpace() {
-    checkingSpace = true;
-    context
-        .loop()
-        .offload(
-            Loop.Pool.IO,
-            context.disk()::freeBytes,
-            bytes -> {
-              checkingSpace = false;
-              freeBytes = bytes - journal.pendingBytes();
-            },
-            failure -> {
-              checkingSpace = false;
-              LOG.warn("cannot tell the disk's free space: {}", failure.toString());
-            });
+  private long unwrittenBytes() {
+    return journal.pendingBytes();
   }
 
   private void release() {
@@ -252,7 +235,7 @@ public final class LogStore {
     public long record(JournalRecord record, boolean proposal) {
       long before = journal.pendingBytes();
       journal.append(record);
-      freeBytes -= journal.pendingBytes() - before;
+      space.spend(journal.pendingBytes() - before);
       if (proposal) {
         releases.request(true);
       } else {
