@@ -107,7 +107,7 @@ public sealed interface LogMessage {
   /**
    * To owners, several times a second while it holds: the topic is close to full, so admit no new
    * writes. What was admitted is still appended. While disks are short of room, it also goes ahead
-   * of the answer to each append, claim and checkpoint.
+   * of the answer to each append, claim, checkpoint and confirmation.
    */
   @Tag(21)
   record Pressure(int topic) implements LogMessage {}

@@ -41,6 +41,8 @@ final class TopicLink {
   private @Nullable Address leader;
   private long pressureUntilNanos;
   private long leaderSeenNanos;
+  private boolean pressed;
+  private boolean askingForRelief;
 
   TopicLink(int topic, Loop loop, LogNodes nodes, Runnable onBusy) {
     this.topic = topic;
@@ -49,7 +51,6 @@ final class TopicLink {
     this.onBusy = onBusy;
     search = new LeaderSearch(topic, nodes);
     appends = new AppendQueue(topic, loop, nodes);
-    pressureUntilNanos = loop.nowNanos();
     leaderSeenNanos = loop.nowNanos();
   }
 
@@ -94,14 +95,17 @@ final class TopicLink {
   }
 
   boolean busy() {
-    return !calls.isEmpty() || !appends.isEmpty();
+    return pressed || !calls.isEmpty() || !appends.isEmpty();
   }
 
   boolean congested() {
-    return loop.nowNanos() - pressureUntilNanos < 0 || appends.stalledNanos() > STALLED_NANOS;
+    return pressed || appends.stalledNanos() > STALLED_NANOS;
   }
 
   void tick() {
+    if (pressed && !askingForRelief && !pressureIsFresh()) {
+      askForRelief();
+    }
     long now = loop.nowNanos();
     long lateNanos = appends.stalledNanos();
     for (Pending pending : calls.values()) {
@@ -174,6 +178,27 @@ final class TopicLink {
   }
 
   void onPressure() {
+    pressed = true;
     pressureUntilNanos = loop.nowNanos() + PRESSURE_NANOS;
+    onBusy.run();
+  }
+
+  private boolean pressureIsFresh() {
+    return loop.nowNanos() - pressureUntilNanos < 0;
+  }
+
+  /**
+   * Notices also cease when the leader fails, and even a short gap in the pressure lets in every
+   * write that waits. So it ends only when a leader answers with no notice ahead of the answer.
+   */
+  private void askForRelief() {
+    askingForRelief = true;
+    call(
+        new LogMessage.Confirm(topic, nodes.nextRequestId(), new int[0]),
+        LogMessage.Confirmed.class,
+        _ -> {
+          askingForRelief = false;
+          pressed = pressureIsFresh();
+        });
   }
 }

@@ -160,6 +160,28 @@ class TrimTest {
         .isBetween(reserve, 2 * reserve);
   }
 
+  /** A gap in the pressure would let in all the writes that are waiting at the gateways. */
+  @Test
+  void thePressureOfFullDisksOutlastsAFrozenLeader() {
+    Client.Lease lease = client.takeOver(0);
+    lease.flushesWhenAsked = false;
+    cluster.ids().forEach(id -> cluster.host(id).disk().setCapacity(200_000));
+    while (!client.log.congested(0)) {
+      client.write(lease, 1, 500);
+    }
+    client.write(lease, 10, 500);
+    String frozen = cluster.leader(0);
+    cluster.host(frozen).pause();
+    for (int millis = 0; millis < 3_000; millis++) {
+      world.runFor(Duration.ofMillis(1));
+      assertThat(client.log.congested(0)).as("after %d ms", millis).isTrue();
+    }
+
+    lease.flushesWhenAsked = true;
+    cluster.await("the pressure to end", () -> !client.log.congested(0));
+    client.write(lease, 10, 500);
+  }
+
   @Test
   void disksThatFillWithinOneSegmentAreFreedToo() {
     var roomy = new LogCluster(4, 4, 1, LogSettings.tiny().withTopicBudgetBytes(1 << 30));

@@ -139,11 +139,15 @@ final class Requests implements TopicLog.Listener {
               new LogMessage.State(log.topic(), promise.id, state.region(publish.region()));
           default -> new LogMessage.Appended(log.topic(), promise.id, refusals(verdict));
         };
+    answer(promise.client, reply);
+  }
+
+  /** An answer lets more writes in, so news of full disks goes ahead of it, not at a tick. */
+  private void answer(Address client, LogMessage.Reply reply) {
     if (shortOfRoom()) {
-      // An answer lets more writes in, so the news goes ahead of it and does not wait for a tick.
-      host.clients().send(promise.client, new LogMessage.Pressure(log.topic()));
+      host.clients().send(client, new LogMessage.Pressure(log.topic()));
     }
-    host.clients().send(promise.client, reply);
+    host.clients().send(client, reply);
   }
 
   private boolean shortOfRoom() {
@@ -196,10 +200,9 @@ final class Requests implements TopicLog.Listener {
         epochs[i] = state.epoch();
         nextSequences[i] = state.nextSequence();
       }
-      host.clients()
-          .send(
-              due.client,
-              new LogMessage.Confirmed(log.topic(), due.request.id(), epochs, nextSequences));
+      answer(
+          due.client,
+          new LogMessage.Confirmed(log.topic(), due.request.id(), epochs, nextSequences));
     }
     if (!confirmations.isEmpty()) {
       scheduleRound();
