@@ -17,6 +17,9 @@ import java.util.function.BooleanSupplier;
 final class LogCluster {
   static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** Long enough for a message and a sync, and shorter than a tick. */
+  static final Duration MOMENT = Duration.ofMillis(30);
+
   final SimWorld world;
   private final LogSettings settings;
   private final Map<String, LogNode> nodes = new TreeMap<>();

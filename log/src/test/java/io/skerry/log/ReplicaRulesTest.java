@@ -2,18 +2,25 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.log.raft.PeerMessage;
+import io.skerry.log.raft.Replica;
 import io.skerry.log.raft.StoredMembership;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Membership;
 import io.skerry.log.state.Position;
+import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.Room;
+import io.skerry.logclient.AppendRecords;
+import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.LogMessage;
+import io.skerry.logclient.Owner;
+import io.skerry.logclient.RegionState;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
@@ -26,7 +33,6 @@ import org.junit.jupiter.api.Test;
 /** One real replica between two scripted peers, for the rules that random faults seldom reach. */
 class ReplicaRulesTest {
   private static final long PEERS_TERM = 5;
-  private static final Duration MOMENT = Duration.ofMillis(30);
 
   private final SimWorld world = new SimWorld(6, SimWorld.spec(1, 1, 3));
   private final SimHost host = world.addHost(Role.LOG, "l1");
@@ -75,7 +81,7 @@ class ReplicaRulesTest {
 
     void say(PeerMessage message) {
       self.post(() -> send(host.info().address(), message));
-      world.runFor(MOMENT);
+      world.runFor(LogCluster.MOMENT);
     }
 
     <M extends PeerMessage> M next(Class<M> type) {
@@ -179,6 +185,34 @@ class ReplicaRulesTest {
     assertThat(node.topics().getFirst().voters()).containsExactly("l1", "l2", "l4");
   }
 
+  /** A leader could not commit a voter's removal while this follower reported gaps. */
+  @Test
+  void aSnapshotThatNobodyServesLeavesNoGapsOnceTheLogHoldsIt() {
+    ByteWriter records = new ByteWriter();
+    AppendRecords.write(records, 0, 1, 1, History.entry(0, 1, 1, 10));
+    List<Entry> entries =
+        List.of(
+            new Entry(PEERS_TERM, new Command.Claim(0, 0, Owner.NONE)),
+            new Entry(PEERS_TERM, new Command.Records(records.slice())));
+    Position end = new Position(PEERS_TERM, 2);
+    List<RegionState> regions =
+        List.of(new RegionState(1, Owner.NONE, 2, Checkpoint.NONE), RegionState.INITIAL);
+    Membership members = Membership.of(1, List.of("l1", "l2", "l3"));
+    List<Entry> lost = List.of(new Entry(PEERS_TERM - 1, new Command.Begin()));
+    third.next(PeerMessage.AskTrialVote.class);
+    third.say(new PeerMessage.Replicate(PEERS_TERM, 1, 0, Position.START, 0, 0, true, lost));
+    third.say(new PeerMessage.Offer(PEERS_TERM, new Snapshot(end, List.of(), members, regions)));
+    assertThat(third.heard).hasAtLeastOneElementOfType(PeerMessage.Fetch.class);
+
+    second.say(
+        new PeerMessage.Replicate(PEERS_TERM + 1, 1, 0, Position.START, 1, 0, true, entries));
+    world.runFor(Duration.ofMillis(Replica.TICK_MILLIS));
+    second.say(new PeerMessage.Replicate(PEERS_TERM + 1, 1, 0, end, 1, 0, false, List.of()));
+    assertThat(second.heard.getLast())
+        .isInstanceOfSatisfying(
+            PeerMessage.Replicated.class, answer -> assertThat(answer.complete()).isTrue());
+  }
+
   @Test
   void anEpochIsConfirmedOnlyByARoundThatBeganAfterTheQuestion() {
     PeerMessage.Replicate before = second.elect();
@@ -193,7 +227,7 @@ class ReplicaRulesTest {
                         .network()
                         .open(LogMessage.PROTOCOL, (_, answer) -> answers.add(answer)));
     client.send(host.info().address(), new LogMessage.Confirm(0, 1, new int[] {0}));
-    world.runFor(MOMENT);
+    world.runFor(LogCluster.MOMENT);
     second.acknowledge(before, 1);
     assertThat(answers).isEmpty();
 

@@ -18,7 +18,7 @@ final class Adoption {
   private final String source;
   private final PeerMessage.Standing standing;
 
-  /** The two logs agree up to here. */
+  /** The two logs agree up to here, which is never before the last entry known to be committed. */
   private Position agreed;
 
   private int silentTicks;
@@ -85,11 +85,6 @@ final class Adoption {
       return;
     }
     silentTicks = 0;
-    if (agreed.index() < log.committed()) {
-      // A snapshot has shown more to be committed since, and these entries may be from before.
-      restartFromCommitted();
-      return;
-    }
     log.accept(agreed.index(), pulled.entries());
     agreed = log.positionAt(agreed.index() + pulled.entries().size());
     log.commit(Math.min(pulled.committed(), agreed.index()), TopicLog.Listener.NONE);

@@ -3,6 +3,7 @@ package io.skerry.log.raft;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
 import io.skerry.log.LogSettings;
+import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.LogStore;
 import io.skerry.log.store.RegionIndex;
@@ -64,10 +65,6 @@ final class Backfill {
     return complete;
   }
 
-  boolean transferring() {
-    return target != null;
-  }
-
   /**
    * Takes a leader's snapshot first and its entries afterwards, so that the log streams meanwhile:
    * a busy topic would outrun one fetch after another. The entries skipped are on both other
@@ -86,20 +83,21 @@ final class Backfill {
   }
 
   /**
-   * Fetches a snapshot's entries and then takes it, unless an earlier one is under way. It replaces
-   * a later one, since a peer that has restarted may no longer know that much to be committed, and
-   * serves only what it does.
+   * Fetches a snapshot's entries and then takes it, unless an earlier one is under way.
+   *
+   * <p>It ends the fetching of a later one. Peers serve only what they know to be committed, a new
+   * leader or a restarted peer may know less than was offered, and it may need this replica to
+   * learn more. So whoever waits for a snapshot must go on asking for offers.
    */
   void reach(Snapshot snapshot, String offeredBy) {
-    long before = log.committed();
-    log.learnFrom(snapshot);
-    if (snapshot.position().index() <= log.committed()) {
-      if (log.committed() > before) {
-        replica.onCaughtUpToSnapshot();
-      }
-    } else if (target == null || snapshot.position().index() < target.position().index()) {
+    if (target == null || snapshot.position().index() < target.position().index()) {
       target = snapshot;
       source = offeredBy;
+    }
+    long before = log.committed();
+    log.learnFrom(snapshot);
+    if (log.committed() > before) {
+      replica.onCommittedBySnapshot();
     }
     search();
   }
@@ -120,7 +118,7 @@ final class Backfill {
 
   /** Looks for missing entries and asks for them. */
   void search() {
-    if (target != null && target.position().index() <= log.committed()) {
+    if (target != null && holds(target.position())) {
       target = null;
     }
     List<Gap> gaps = new ArrayList<>();
@@ -147,6 +145,10 @@ final class Backfill {
       target = null;
       replica.take(reached);
     }
+  }
+
+  private boolean holds(Position committed) {
+    return committed.index() <= log.committed() || log.contains(committed);
   }
 
   private void ask(Gap gap, int maxBytes) {

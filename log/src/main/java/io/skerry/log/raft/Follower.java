@@ -111,7 +111,7 @@ final class Follower implements Phase {
       caughtUp &= !message.oldest();
       long hint = previous.index() > log.lastIndex() ? log.lastIndex() : log.committed();
       answer(from, message.session(), false, hint);
-      if (message.oldest() && !replica.backfill().transferring()) {
+      if (message.oldest()) {
         askForSnapshot(from);
       }
       return;
@@ -146,7 +146,7 @@ final class Follower implements Phase {
   }
 
   /** Tells the leader at once, before its tail moves on. */
-  void onSnapshotTaken() {
+  void onCommittedBySnapshot() {
     ticksSinceSnapshotRequest = TICKS_PER_SNAPSHOT_REQUEST;
     if (leader != null) {
       answer(leader, session, false, log.committed());

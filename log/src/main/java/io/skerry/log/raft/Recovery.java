@@ -141,7 +141,7 @@ final class Recovery implements Phase {
     proceed();
   }
 
-  void onSnapshotTaken() {
+  void onCommittedBySnapshot() {
     if (adoption != null) {
       adoption.restartFromCommitted();
       proceed();

@@ -190,13 +190,13 @@ public final class Replica {
       LOG.info("topic {} jumps from {} to {}", log.topic(), log.last(), snapshot.position());
       host.store().install(log, snapshot);
     }
-    onCaughtUpToSnapshot();
+    onCommittedBySnapshot();
   }
 
-  void onCaughtUpToSnapshot() {
+  void onCommittedBySnapshot() {
     switch (phase) {
-      case Recovery recovery -> recovery.onSnapshotTaken();
-      case Follower follower -> follower.onSnapshotTaken();
+      case Recovery recovery -> recovery.onCommittedBySnapshot();
+      case Follower follower -> follower.onCommittedBySnapshot();
       case Candidate _, Leader _ -> Invariant.check(false, "only a follower takes a snapshot");
     }
   }
