@@ -8,11 +8,7 @@ import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.LogMessage;
-import io.skerry.logclient.Owner;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -29,18 +25,16 @@ public final class Replica {
   public static final int TICK_MILLIS = 100;
 
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final int TICKS_PER_FLUSH_REQUEST = 5;
 
   private final Host host;
   private final TopicLog log;
   private final long incarnation;
   private final Ballot ballot;
   private final Backfill backfill;
+  private final FlushRequests flushRequests;
   private @Nullable StoredMembership stored;
   private Phase phase;
   private int failedElections;
-  private int ticksSinceFlushRequest;
-  private long flushHorizon;
   private boolean stopping;
   private boolean closed;
 
@@ -52,6 +46,7 @@ public final class Replica {
     stored = host.directory().stored(log.topic());
     ballot = new Ballot(this, log);
     backfill = new Backfill(this, log, host.context().metrics());
+    flushRequests = new FlushRequests(this);
     phase = new Recovery(this);
     phase.enter();
   }
@@ -59,8 +54,7 @@ public final class Replica {
   public void tick() {
     phase.tick();
     backfill.tick();
-    askForFlushes();
-    giveFlushTurns();
+    flushRequests.tick();
   }
 
   public void onRelease() {
@@ -70,9 +64,7 @@ public final class Replica {
   }
 
   public void onDurable() {
-    if (flushHorizon < host.store().horizon()) {
-      askForFlushes();
-    }
+    flushRequests.onDurable();
     ballot.onDurable();
     phase.onDurable();
   }
@@ -201,40 +193,6 @@ public final class Replica {
     }
   }
 
-  /** Followers give turns too, since another topic may fill their journal faster. */
-  private void giveFlushTurns() {
-    if (phase.waiting().isEmpty()) {
-      askToFlush(host.store().takeFlushTurns(log));
-    }
-  }
-
-  /** Every replica speaks for its own disk, unless it lags and so may not know of a flush. */
-  private void askForFlushes() {
-    long horizon = host.store().horizon();
-    if (++ticksSinceFlushRequest < TICKS_PER_FLUSH_REQUEST && horizon == flushHorizon) {
-      return;
-    }
-    ticksSinceFlushRequest = 0;
-    flushHorizon = horizon;
-    if (phase.waiting().isEmpty()) {
-      askToFlush(host.store().pinnedBy(log.topic()));
-    }
-  }
-
-  private void askToFlush(List<Integer> regions) {
-    Map<Address, List<Integer>> byOwner = new LinkedHashMap<>();
-    for (int region : regions) {
-      Address owner = log.state().region(region).owner().address();
-      byOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(region);
-    }
-    byOwner.remove(Owner.NONE.address());
-    byOwner.forEach(
-        (owner, owned) -> {
-          int[] ids = owned.stream().mapToInt(Integer::intValue).toArray();
-          host.clients().send(owner, new LogMessage.FlushWanted(log.topic(), ids));
-        });
-  }
-
   public void reconfigure(List<String> voters) {
     if (phase instanceof Leader leader) {
       leader.reconfiguration().want(voters);
@@ -261,6 +219,11 @@ public final class Replica {
 
   public boolean ready() {
     return waiting().isEmpty();
+  }
+
+  /** Whether its state is the topic's latest, as far as it knows. */
+  boolean upToDate() {
+    return phase.waiting().isEmpty();
   }
 
   private String waiting() {
