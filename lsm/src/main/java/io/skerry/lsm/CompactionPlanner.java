@@ -25,6 +25,9 @@ public final class CompactionPlanner {
   /** With fewer points than this a series in each file, keys and headers are much of its size. */
   private static final int SHORT_SERIES_POINTS = 64;
 
+  /** That is not so with this many bytes a series, as with long strings. */
+  private static final int SHORT_SERIES_BYTES = 4 << 10;
+
   /** Short series are merged up to this multiple of the heap limit, which bounds a merge's time. */
   private static final int SHORT_SERIES_FACTOR = 12;
 
@@ -124,13 +127,13 @@ public final class CompactionPlanner {
       series += group.series;
       largest = Math.max(largest, group.points);
       longProvisional +=
-          group.provisional && !isShort(group.points, group.series) ? group.points : 0;
+          group.provisional && !isShort(group.points, group.bytes, group.series) ? group.points : 0;
       if (!fits(bytes, indexBytes, heap) || (!oneWindow && bytes > heap / ACROSS_WINDOWS_DIVISOR)) {
         break;
       }
       Group next = first + count < groups.size() ? groups.get(first + count) : null;
       // Long series hardly shrink, so their merge is worth its cost only if it makes one file.
-      boolean shrinks = isShort(points, series);
+      boolean shrinks = isShort(points, bytes, series);
       // Each merge multiplies the size of a point's group, so a point is rewritten few times.
       boolean alike =
           count >= settings.mergeFiles() && 4 * points >= 3 * largest * settings.mergeFiles();
@@ -171,13 +174,13 @@ public final class CompactionPlanner {
     boolean oneWindow = inputs.stream().allMatch(group -> group.window == groups.get(first).window);
     long limit =
         settings.mergeHeapBytes() / (oneWindow ? ONE_FILE_DIVISOR : ACROSS_WINDOWS_DIVISOR);
-    return bytes * settings.mergeFiles() > limit && !isShort(points, series)
+    return bytes * settings.mergeFiles() > limit && !isShort(points, bytes, series)
         ? Coding.THRIFTY
         : Coding.QUICK;
   }
 
-  private static boolean isShort(long points, long series) {
-    return points < SHORT_SERIES_POINTS * series;
+  private static boolean isShort(long points, long bytes, long series) {
+    return points < SHORT_SERIES_POINTS * series && bytes < SHORT_SERIES_BYTES * series;
   }
 
   private static boolean fits(long bytes, long indexBytes, long heapBytes) {

@@ -191,6 +191,16 @@ final class CompactionTest {
         .isEmpty();
   }
 
+  @Test
+  void fewLongStringsAreNoShortSeries() {
+    List<FileInfo> files = new ArrayList<>();
+    for (int flush = 0; flush < SETTINGS.mergeFiles(); flush++) {
+      List<FileInfo.Span> spans = List.of(new FileInfo.Span(flush, flush));
+      files.add(new FileInfo("f" + flush, 32 << 20, 0, 0, 230, 101, 0, true, flush, spans));
+    }
+    assertThat(CompactionPlanner.plan(files, 0, SETTINGS)).isEmpty();
+  }
+
   private FileInfo merged(Compaction plan) {
     List<FileInfo> inputs = plan.inputs();
     long bytes = inputs.stream().mapToLong(FileInfo::bytes).sum();

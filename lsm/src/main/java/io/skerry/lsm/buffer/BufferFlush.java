@@ -1,5 +1,6 @@
 package io.skerry.lsm.buffer;
 
+import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.LastWrites;
 import io.skerry.lsm.file.FileImage;
@@ -113,7 +114,12 @@ final class BufferFlush {
       startRows(start + from, points);
       for (int metric : metrics(place)) {
         readField(points);
-        file.addChunk(metric, rank, run, column, 0, points);
+        if (ChunkLimit.mayCut(column)) {
+          System.arraycopy(times, from, column.times(), 0, points);
+          file.addPoints(metric, rank, column);
+        } else {
+          file.addChunk(metric, rank, run, column, 0, points);
+        }
       }
     }
   }

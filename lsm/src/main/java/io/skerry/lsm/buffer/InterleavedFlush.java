@@ -36,7 +36,7 @@ final class InterleavedFlush {
     fieldsOfMetric.forEach(
         (metric, fields) -> {
           gather(fields, column);
-          file.addPoints(metric, keyRank, column, column.size());
+          file.addPoints(metric, keyRank, column);
         });
   }
 

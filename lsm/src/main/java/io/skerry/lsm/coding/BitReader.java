@@ -55,6 +55,14 @@ public final class BitReader {
     return 1L << (length - 1) | readWide(length - 1);
   }
 
+  /** What {@link #readNumber} will return. */
+  public long peekNumber() {
+    long start = position;
+    long number = readNumber();
+    position = start;
+    return number;
+  }
+
   public long readSigned() {
     return Bytes.unzigzag(readNumber());
   }

@@ -3,6 +3,7 @@ package io.skerry.lsm.coding;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
+import io.skerry.series.ByteKeyTable;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -109,16 +110,15 @@ public final class Column {
     return reader.position();
   }
 
-  /** Appends one of another column's points. */
-  public void addFrom(Column other, int otherIndex) {
-    int index = extend(1);
-    long number = other.numbers[otherIndex];
-    times[index] = other.times[otherIndex];
-    tags[index] = other.tags[otherIndex];
-    numbers[index] =
-        tags[index] == Values.STRING
-            ? addText(other.text.array(), textOffset(number), textLength(number))
-            : number;
+  /** The number that a table gives to one of the strings. */
+  int intern(long span, ByteKeyTable table) {
+    return table.intern(text.array(), textOffset(span), textOffset(span) + textLength(span));
+  }
+
+  /** Drops the first points, and the text that the rest do not use. */
+  public void dropFirst(int count) {
+    remove(0, count);
+    dropUnusedText(0, 0);
   }
 
   /** Drops the points outside an inclusive range from an ascending tail that starts at an index. */
@@ -130,11 +130,15 @@ public final class Column {
     while (first < size && times[first] < minNanos) {
       first++;
     }
-    if (first > from) {
-      System.arraycopy(times, first, times, from, size - first);
-      System.arraycopy(numbers, first, numbers, from, size - first);
-      System.arraycopy(tags, first, tags, from, size - first);
-      size -= first - from;
+    remove(from, first);
+  }
+
+  private void remove(int from, int to) {
+    if (to > from) {
+      System.arraycopy(times, to, times, from, size - to);
+      System.arraycopy(numbers, to, numbers, from, size - to);
+      System.arraycopy(tags, to, tags, from, size - to);
+      size -= to - from;
     }
   }
 
@@ -143,6 +147,9 @@ public final class Column {
    * weighs only what is left of it.
    */
   public void dropUnusedText(int from, int textFrom) {
+    if (text.size() == textFrom) {
+      return;
+    }
     long[] spans =
         IntStream.range(from, size)
             .filter(index -> tags[index] == Values.STRING)

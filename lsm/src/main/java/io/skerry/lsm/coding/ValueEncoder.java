@@ -139,7 +139,7 @@ final class ValueEncoder implements ChunkEncoder {
       int tag, long[] numbers, int from, int count, Column column, BitWriter out) {
     switch (tag) {
       case Values.DOUBLE -> writeRawFloats(numbers, from, count, out);
-      case Values.STRING -> writeStrings(numbers, from, count, column.text().array(), out);
+      case Values.STRING -> writeStrings(numbers, from, count, column, out);
       default -> integers.write(numbers, from, count, out);
     }
   }
@@ -158,12 +158,10 @@ final class ValueEncoder implements ChunkEncoder {
     integers.write(sequence, 0, count, out);
   }
 
-  private void writeStrings(long[] spans, int from, int count, byte[] text, BitWriter out) {
+  private void writeStrings(long[] spans, int from, int count, Column column, BitWriter out) {
     dictionary.clear();
     for (int index = 0; index < count; index++) {
-      int offset = Column.textOffset(spans[from + index]);
-      int length = Column.textLength(spans[from + index]);
-      sequence[index] = dictionary.intern(text, offset, offset + length);
+      sequence[index] = column.intern(spans[from + index], dictionary);
     }
     out.writeNumber(dictionary.size());
     for (int entry = 0; entry < dictionary.size(); entry++) {

@@ -47,6 +47,13 @@ final class ChunkCursor {
     return valuesBit;
   }
 
+  /** Whether another chunk of the same key follows. */
+  boolean keyContinues() {
+    return chunksLeft > 0
+        ? headers.peekNumber() == ColumnWriter.keyCode(0)
+        : block + 1 < blocks.count() && blocks.firstKey(block + 1) == key;
+  }
+
   void next() {
     while (chunksLeft == 0) {
       if (block + 1 >= blocks.count()) {

@@ -8,14 +8,12 @@ final class ChunkReader {
   private final FileIndex index;
   private final TimeRuns runs;
   private final PageReader headerPages;
-
   private final PageReader valuePages;
 
   ChunkReader(FileIndex index, PageSource pages) {
     this.index = index;
     runs = new TimeRuns(index, pages);
     headerPages = new PageReader(index, pages);
-
     valuePages = new PageReader(index, pages);
   }
 
@@ -37,7 +35,7 @@ final class ChunkReader {
     runs.read(into.times(), first);
     ValueDecoder.read(valuePages.at(valuesBit), into, first, count);
     into.trimTail(first, minNanos, maxNanos);
-    if (into.text().size() > textBytes && into.size() < first + count) {
+    if (into.size() < first + count) {
       into.dropUnusedText(first, textBytes);
     }
   }

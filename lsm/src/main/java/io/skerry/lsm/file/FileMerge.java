@@ -37,8 +37,9 @@ public final class FileMerge {
   private int rank = ChunkCursor.END;
 
   private long fromNanos;
-  private Column pending = new Column();
-  private Column spare = new Column();
+
+  /** The series' points before {@link #fromNanos} that do not fill a chunk yet. */
+  private final Column pending = new Column();
 
   /**
    * Prepares to merge files given oldest first, without the points before {@code retainFromNanos}.
@@ -122,14 +123,14 @@ public final class FileMerge {
   }
 
   /**
-   * Takes the series' next slice of time. Only a full chunk can have another after it, so all
-   * points up to the earliest end of a full chunk are in the chunks at hand.
+   * Takes the series' next slice of time. All points are in the chunks at hand, up to the earliest
+   * end of a chunk that has another after it.
    */
   private void mergeSlice(FileWriter output, int metric) {
     long to = Long.MAX_VALUE;
     for (int index = 0; index < activeCount; index++) {
       MergeInput input = active[index];
-      if (input.rank() == rank && input.isFull()) {
+      if (input.rank() == rank && input.continues()) {
         to = Math.min(to, input.maxNanos());
       }
     }
@@ -140,26 +141,11 @@ public final class FileMerge {
     }
     pending.resolve();
     if (to == Long.MAX_VALUE) {
-      output.addPoints(metric, rank, pending, pending.size());
+      output.addPoints(metric, rank, pending);
       rank = ChunkCursor.END;
     } else {
-      writeFullChunks(output, metric);
+      pending.dropFirst(output.addFullChunks(metric, rank, pending));
       fromNanos = to + 1;
     }
-  }
-
-  private void writeFullChunks(FileWriter output, int metric) {
-    int count = pending.size() - pending.size() % Column.CHUNK_POINTS;
-    if (count == 0) {
-      return;
-    }
-    output.addPoints(metric, rank, pending, count);
-    Column rest = spare;
-    rest.clear();
-    for (int index = count; index < pending.size(); index++) {
-      rest.addFrom(pending, index);
-    }
-    spare = pending;
-    pending = rest;
   }
 }

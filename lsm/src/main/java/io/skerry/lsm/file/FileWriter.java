@@ -4,6 +4,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.ChunkEncoder;
+import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.coding.Column;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +12,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Builds a file in memory. Each metric's chunks must come in order of key rank and then of time,
- * and only a series' last chunk may be short. Metrics may interleave in any way.
+ * Builds a file in memory. Each metric's chunks must come in order of key rank and then of time.
+ * Metrics may interleave in any way.
  */
 public final class FileWriter {
   /** A byte of a chunk lies in an array that grows by doubling, and is then copied to the file. */
@@ -26,7 +27,9 @@ public final class FileWriter {
   private final List<ColumnWriter> columns = new ArrayList<>();
   private final TimeRunsWriter runs = new TimeRunsWriter();
   private final ChunkEncoder encoder;
+  private final ChunkLimit limit = new ChunkLimit();
   private long chunkBits;
+  private boolean hasCutChunks;
 
   /** Starts a file with these distinct keys, in any order. */
   public FileWriter(PackedKeys keys) {
@@ -80,18 +83,35 @@ public final class FileWriter {
     return runs.add(times, from, count);
   }
 
-  /** Adds a chunk of values, whose times are those of the run. */
+  /** Adds a chunk of values within the {@link ChunkLimit}, whose times are those of the run. */
   public void addChunk(int metric, int keyRank, int run, Column values, int from, int count) {
     runs.countPoints(run, count);
     chunkBits += columns.get(metric).add(keyRank, run, values, from, count, encoder);
   }
 
-  /** Adds the first {@code count} of a resolved column's points. */
-  public void addPoints(int metric, int keyRank, Column points, int count) {
-    for (int from = 0; from < count; from += Column.CHUNK_POINTS) {
-      int size = Math.min(Column.CHUNK_POINTS, count - from);
-      addChunk(metric, keyRank, addTimes(points.times(), from, size), points, from, size);
+  /** Adds a resolved column's points. */
+  public void addPoints(int metric, int keyRank, Column points) {
+    int added = addFullChunks(metric, keyRank, points);
+    if (added < points.size()) {
+      addChunk(metric, keyRank, points, added, points.size() - added);
     }
+  }
+
+  /** Adds as many of a resolved column's first points as fill chunks, and returns their count. */
+  int addFullChunks(int metric, int keyRank, Column points) {
+    for (int from = 0; ; ) {
+      int count = limit.pointsFrom(points, from);
+      if (from + count > points.size()) {
+        return from;
+      }
+      hasCutChunks |= count < Column.CHUNK_POINTS;
+      addChunk(metric, keyRank, points, from, count);
+      from += count;
+    }
+  }
+
+  private void addChunk(int metric, int keyRank, Column points, int from, int count) {
+    addChunk(metric, keyRank, addTimes(points.times(), from, count), points, from, count);
   }
 
   public FileImage finish() {
@@ -115,8 +135,8 @@ public final class FileWriter {
     pages.endPage();
     Bytes.putInt(out.array(), 0, out.size());
     Slice index =
-        StoredIndex.FORMAT.encode(
-            new StoredIndex(pages.lengths(), pages.checksums(), metrics, runTable, keyTables));
+        new StoredIndex(pages.lengths(), pages.checksums(), metrics, runTable, keyTables)
+            .encode(hasCutChunks);
     out.write(index);
     return new FileImage(
         out.slice(),

@@ -141,8 +141,9 @@ final class MergeInput {
     return rank;
   }
 
-  boolean isFull() {
-    return cursor.times().count() == Column.CHUNK_POINTS;
+  /** Whether the series has a later chunk in this input. */
+  boolean continues() {
+    return cursor.keyContinues();
   }
 
   long maxNanos() {

@@ -15,17 +15,30 @@ import java.util.List;
  */
 record StoredIndex(
     int[] pageLengths, int[] pageChecksums, List<Metric> metrics, Runs runs, Keys keys) {
-  static final StoredFormat<StoredIndex> FORMAT =
-      StoredFormat.of("skerry-series-file", 3, StoredIndex.class);
-
-  /** Version 2 is the same but for two forms of values, so one reader serves both. */
-  private static final StoredFormat<StoredIndex> FORMAT_2 =
-      new StoredFormat<>(FORMAT.name(), 2, FORMAT.codec());
-
   static final int FIRST_PAGE_OFFSET = Integer.BYTES;
 
+  private static final StoredFormat<StoredIndex> FORMAT =
+      StoredFormat.of("skerry-series-file", 4, StoredIndex.class);
+
+  /** Only a series' last chunk is short, which merges of that release rely on. */
+  private static final StoredFormat<StoredIndex> FORMAT_3 = format(3);
+
+  /** It also lacks two forms of values. */
+  private static final StoredFormat<StoredIndex> FORMAT_2 = format(2);
+
+  private static StoredFormat<StoredIndex> format(int version) {
+    return new StoredFormat<>(FORMAT.name(), version, FORMAT.codec());
+  }
+
+  /** Each version only allows more than the one before, so one reader serves all. */
   static StoredIndex decode(Slice bytes) {
-    return (FORMAT_2.isNamedBy(bytes) ? FORMAT_2 : FORMAT).decode(bytes);
+    return (FORMAT_3.isNamedBy(bytes) ? FORMAT_3 : FORMAT_2.isNamedBy(bytes) ? FORMAT_2 : FORMAT)
+        .decode(bytes);
+  }
+
+  /** Names version 3 where that is enough, so that nodes can be upgraded one at a time. */
+  Slice encode(boolean hasCutChunks) {
+    return (hasCutChunks ? FORMAT : FORMAT_3).encode(this);
   }
 
   /** A metric's name and its {@link Blocks}. The metrics' blocks come first, in this order. */

@@ -130,10 +130,9 @@ final class ScanWorker implements ScanGuard {
       long wanted = count + count / 8L;
       if (wanted * BYTES_PER_POINT > budget.bytesMax()) {
         throw QueryException.execution(
-            "one series has more than "
-                + admittedPoints
-                + " points in the time range, which is too many for the query memory: ask for a"
-                + " shorter range");
+            "one series has too many points or too much text in the time range for the query's "
+                + (budget.bytesMax() >> 20)
+                + " MiB of memory: ask for a shorter range");
       }
       budget.reserve((wanted - admittedPoints) * BYTES_PER_POINT);
       admittedPoints = wanted;
