@@ -90,7 +90,7 @@ final class LongStringsTest {
   @Test
   void onlyDistinctStringsCutAChunkAndRaiseTheVersion() throws IOException {
     FileInfo repeated = flush(256, row -> row, row -> row % 2 + FILLING);
-    assertThat(repeated.bytes()).isLessThan(3 * FILLING.length());
+    assertThat(repeated.bytes()).isLessThan(3L * FILLING.length());
     assertThat(version(repeated)).isEqualTo(3);
     assertThat(version(flush(256, row -> row, row -> row + FILLING))).isEqualTo(4);
   }
