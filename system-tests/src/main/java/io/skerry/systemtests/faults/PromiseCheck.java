@@ -48,6 +48,14 @@ public final class PromiseCheck implements Callable<Integer> {
 
   private static final String LOAD_FOR_FILES = "--series 10k --rate 10k --batch 100 --shuffled";
 
+  /** Twice the topics' budgets fit on a {@link SmallDisks small disk}, above both reserves. */
+  private static final String UP_FOR_FULL_DISKS =
+      "--log 3 --storage 3 --gateways 2 --regions 24 --topics 3 --followers 1"
+          + " --topic-budget 3MiB --partition-by device";
+
+  private static final String LOAD_FOR_FULL_DISKS =
+      "--series 10k --rate 10k --batch 100 --connections 32 --shuffled --moves-per-second 3";
+
   @Option(names = "--only", description = "Run the scenarios whose names match this expression.")
   private String only = ".*";
 
@@ -67,6 +75,11 @@ public final class PromiseCheck implements Callable<Integer> {
       names = "--files",
       description = "Run the scenarios of long exports and merges instead, on small nodes.")
   private boolean files;
+
+  @Option(
+      names = "--full-disks",
+      description = "Run the scenarios of full log disks instead, on small file systems.")
+  private boolean fullDisks;
 
   @Option(
       names = "--upgrade-from",
@@ -112,7 +125,16 @@ public final class PromiseCheck implements Callable<Integer> {
   }
 
   private String load() {
-    return Objects.requireNonNullElse(load, files ? LOAD_FOR_FILES : LOAD);
+    return Objects.requireNonNullElse(
+        load, fullDisks ? LOAD_FOR_FULL_DISKS : files ? LOAD_FOR_FILES : LOAD);
+  }
+
+  private String up() {
+    if (fullDisks) {
+      String reserve = " --disk-reserve " + (FullDiskScenarios.RESERVE_BYTES >> 20) + "MiB";
+      return Objects.requireNonNullElse(up, UP_FOR_FULL_DISKS) + reserve;
+    }
+    return Objects.requireNonNullElse(up, files ? UP_FOR_FILES : UP);
   }
 
   private boolean watchOtherCluster(Path dir) throws Exception {
@@ -128,8 +150,10 @@ public final class PromiseCheck implements Callable<Integer> {
 
   private boolean breakOwnCluster(Path dir) throws Exception {
     String skerry = Objects.requireNonNullElseGet(earlierRelease, Programs::skerry);
-    String options = Objects.requireNonNullElse(up, files ? UP_FOR_FILES : UP);
-    try (LocalCluster cluster = LocalCluster.startWith(skerry, dir, options)) {
+    try (LocalCluster cluster = LocalCluster.startWith(skerry, dir, up())) {
+      if (fullDisks) {
+        return fillDisks(cluster, dir);
+      }
       if (!isolated || files) {
         System.out.println("partitions and power loss are left out");
         return audit(cluster, dir, (_, _) -> List.of());
@@ -144,9 +168,9 @@ public final class PromiseCheck implements Callable<Integer> {
         return audit(
             cluster,
             dir,
-            (nodes, random) -> {
+            (recorder, random) -> {
               List<Scenario> more = new ArrayList<>(disks.scenarios());
-              more.addAll(nodes.ofNetwork(network));
+              more.addAll(new NodeScenarios(cluster, recorder, random).ofNetwork(network));
               more.add(
                   new Scenario(
                       "storm", Expectation.FROZEN_GATEWAY, new Storm(cluster, network, random)));
@@ -159,8 +183,21 @@ public final class PromiseCheck implements Callable<Integer> {
     }
   }
 
+  private boolean fillDisks(LocalCluster cluster, Path dir) throws Exception {
+    cluster.killAll();
+    try (SmallDisks disks = new SmallDisks(cluster)) {
+      for (NodeProcess node : cluster.nodes()) {
+        node.start();
+      }
+      return audit(
+          cluster,
+          dir,
+          (recorder, random) -> new FullDiskScenarios(cluster, disks, recorder, random).all());
+    }
+  }
+
   private boolean audit(
-      LocalCluster cluster, Path dir, BiFunction<NodeScenarios, Random, List<Scenario>> privileged)
+      LocalCluster cluster, Path dir, BiFunction<Recorder, Random, List<Scenario>> privileged)
       throws Exception {
     cluster.awaitHealthy();
     Await.until("writes are taken", () -> cluster.write("started n=1").statusCode() == 204);
@@ -169,7 +206,6 @@ public final class PromiseCheck implements Callable<Integer> {
     recorder.awaitWrites();
 
     Random random = new Random(seed);
-    NodeScenarios nodes = new NodeScenarios(cluster, recorder, random);
     List<Scenario> scenarios = new ArrayList<>();
     if (earlierRelease != null) {
       scenarios.addAll(new UpgradeScenarios(cluster, recorder).all());
@@ -181,12 +217,12 @@ public final class PromiseCheck implements Callable<Integer> {
       }
       scenarios.addAll(exports.all());
       scenarios.addAll(new MergeScenarios(cluster, recorder, random).all());
-    } else {
+    } else if (!fullDisks) {
       scenarios.addAll(new MoveScenarios(cluster, recorder, random).all());
-      scenarios.addAll(nodes.ofProcesses());
+      scenarios.addAll(new NodeScenarios(cluster, recorder, random).ofProcesses());
       scenarios.addAll(new OutageScenarios(cluster).all());
-      scenarios.addAll(privileged.apply(nodes, random));
     }
+    scenarios.addAll(privileged.apply(recorder, random));
     scenarios.removeIf(scenario -> !scenario.name().matches(only));
     if (scenarios.isEmpty()) {
       throw new IllegalArgumentException("no scenario matches " + only);

@@ -6,7 +6,7 @@ public enum Expectation {
   INVISIBLE(10_000),
   RESUMES_IN_2_S(2_000),
   RESUMES_IN_10_S(10_000),
-  /** Writes may be refused for as long as it lasts, but none is left in doubt. */
+  /** Memory or disks are full. Writes may be refused, but none is left in doubt. */
   MEMORY_PRESSURE(Long.MAX_VALUE),
   /** A majority is gone, or the client's own gateway is cut off. */
   OUTAGE(Long.MAX_VALUE),

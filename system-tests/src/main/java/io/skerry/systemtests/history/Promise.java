@@ -12,7 +12,7 @@ public enum Promise {
   REFUSED_LEAVES_NO_TRACE("P4: nothing of a refused write is ever read"),
   ANSWERED_IN_TIME("P4: every write gets its answer within 30 s"),
   SHORT_PAUSE("P5: writes resume within the limit of each move or fault"),
-  RIGHT_STATUS("P4, P5: no error from a move, no doubt from memory pressure, no 4xx for good data");
+  RIGHT_STATUS("P4, P5: no error from a move, no doubt from lack of room, no 4xx for good data");
 
   private final String text;
 

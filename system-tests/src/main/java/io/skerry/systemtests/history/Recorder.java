@@ -33,6 +33,7 @@ public final class Recorder {
   private final List<Probe> probes = new ArrayList<>();
   private final List<Future<Void>> clients = new ArrayList<>();
   private final AtomicLongArray lastAcknowledgedStart = new AtomicLongArray(WRITERS);
+  private final AtomicLongArray lastAnsweredStart = new AtomicLongArray(WRITERS);
   private volatile boolean finishing;
 
   private interface Step {
@@ -82,6 +83,7 @@ public final class Recorder {
   private void write(Probe probe, Semaphore acknowledged, Random random)
       throws InterruptedException {
     Event.Write write = probe.write(urls.get(random.nextInt(urls.size())));
+    lastAnsweredStart.set(write.writer(), write.start());
     if (write.acknowledged()) {
       lastAcknowledgedStart.set(write.writer(), write.start());
       acknowledged.release();
@@ -108,6 +110,14 @@ public final class Recorder {
   public void awaitWrites() throws InterruptedException {
     long since = history.now();
     Await.until("every writer is acknowledged again", () -> allAcknowledgedSince(since));
+  }
+
+  /** Waits until every request that is under way has been answered, or given up. */
+  public void awaitAnswers() throws InterruptedException {
+    long[] before = IntStream.range(0, WRITERS).mapToLong(lastAnsweredStart::get).toArray();
+    Await.until(
+        "every writer is answered",
+        () -> IntStream.range(0, WRITERS).allMatch(w -> lastAnsweredStart.get(w) > before[w]));
   }
 
   /**
