@@ -40,6 +40,11 @@
         <configuration>
           <!-- Each test starts a cluster. Run one for every eight cores, and at least one. -->
           <forkCount>0.125C</forkCount>
+          <systemPropertyVariables>
+            <!-- A test that fails keeps its directory, and prints what its logs complain of. -->
+            <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>
+            <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

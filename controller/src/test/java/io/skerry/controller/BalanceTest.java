@@ -3,7 +3,10 @@ package io.skerry.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,31 @@ class BalanceTest {
     cluster.run(10_000);
     cluster.addStorage(5);
     assertSettles(cluster, 1.15);
+  }
+
+  /** A node that comes early is overfilled, with regions that must rest before they move again. */
+  @Test
+  void fillsNodesThatArriveOneByOneAmidStallsOfAnyProcess() {
+    for (int seed = 0; seed < Integer.getInteger("skerry.seeds", 10); seed++) {
+      var cluster = ModelCluster.running(seed, 480, 6, ControllerSettings.defaults());
+      var random = cluster.world.random();
+      cluster.catchUp = Duration.ofMillis(random.nextInt(10, 500));
+      IntStream.range(0, 480).forEach(id -> cluster.setRate(id, random.nextDouble(5_000, 15_000)));
+      cluster.run(random.nextInt(30_000, 33_000));
+      for (int added = 0; added < 3; added++) {
+        cluster.addStorage(1);
+        List<String> ids = new ArrayList<>(cluster.storage.keySet());
+        ids.add(cluster.activeController().id());
+        SimHost stalled = cluster.world.host(ids.get(random.nextInt(ids.size())));
+        cluster.run(random.nextInt(6_000));
+        stalled.pause();
+        cluster.run(random.nextInt(2_500));
+        stalled.resume();
+      }
+      cluster.run(60_000);
+      assertThat(cluster.imbalance()).as("seed %d", seed).isLessThan(1.15);
+      assertThat(cluster.counts()).as("seed %d", seed).doesNotContain(0);
+    }
   }
 
   @Test

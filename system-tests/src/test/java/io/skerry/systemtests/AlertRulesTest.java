@@ -28,7 +28,6 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -45,8 +44,7 @@ class AlertRulesTest {
   private static final int ROUNDS = Scale.pick(3, 6);
   private static final int SAGGING_SITE = 37;
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private Path dir;
+  @TempDir private Path dir;
 
   private final Set<String> fired = new ConcurrentSkipListSet<>();
   private volatile boolean sagging;

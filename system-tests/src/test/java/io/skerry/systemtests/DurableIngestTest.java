@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The main job: ingest while regions move and nodes die, and then while everything dies. */
@@ -39,8 +38,7 @@ class DurableIngestTest {
   private static final int LEAST_MOVES = Scale.pick(6, 300);
 
   @Test
-  void everyAcknowledgedPointSurvives(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
-      throws Exception {
+  void everyAcknowledgedPointSurvives(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
       Bench bench = cluster.bench(LOAD + " --no-flush --duration " + HALF.toSeconds() + "s");
       Report calm = print("moves alone", bench.write());

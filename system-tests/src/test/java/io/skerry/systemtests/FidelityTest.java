@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -44,8 +43,7 @@ class FidelityTest {
   private final Map<Point, Object> model = new HashMap<>();
 
   @Test
-  void everyPointReadsBackAsWritten(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
-      throws Exception {
+  void everyPointReadsBackAsWritten(@TempDir Path dir) throws Exception {
     try (var cluster = LocalCluster.start(dir, "--storage 2 --regions 3 --balance off")) {
       for (int round = 0; round < ROUNDS; round++) {
         StringBuilder lines = new StringBuilder();

@@ -15,15 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Files on a real cluster, from flush through compaction to expiry or damage. */
 class FileLifeTest {
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private Path dir;
+  @TempDir private Path dir;
 
   private final Map<String, Double> expected = new TreeMap<>();
 

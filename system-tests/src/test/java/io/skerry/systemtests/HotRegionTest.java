@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -50,8 +49,7 @@ class HotRegionTest {
   private static final Duration HOT = Duration.ofSeconds(Scale.pick(6, 90));
 
   @Test
-  void theHotRegionSuffersAlone(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
-      throws Exception {
+  void theHotRegionSuffersAlone(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
       NodeProcess storage = cluster.nodes("storage").getFirst();
       int hotRegion = regionOf(cluster, "hot", 0);

@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A storage node stays within the resident size that docs/storage.md gives, and recovers. */
@@ -32,8 +31,7 @@ class MemoryBoundTest {
           + "MiB";
   private static final Duration OUTAGE = Duration.ofSeconds(Scale.pick(6, 600));
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private Path dir;
+  @TempDir private Path dir;
 
   @Test
   void withTheStoreDown() throws Exception {

@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -29,8 +28,9 @@ class MovingAllDayTest {
   /** How long loads build up before the action, so that there are buffers to replay. */
   private static final Duration RUN_IN = Scale.pick(Duration.ofSeconds(1), Duration.ofSeconds(30));
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path dir;
+  private static final int MOVES_SHOWN = 20;
+
+  @TempDir Path dir;
 
   @Test
   void drain() throws Exception {
@@ -62,7 +62,7 @@ class MovingAllDayTest {
         cluster.client().post("/admin/nodes/" + id + "/undrain");
       }
       load.time(
-          "from one node to within 15% of the mean", () -> awaitEven(cluster, others.size() + 1));
+          "from one node to within 15% of the mean", () -> awaitEven(cluster, load, List.of()));
       if (Scale.full()) {
         Thread.sleep(Duration.ofSeconds(30));
         long before = epochs(cluster);
@@ -83,12 +83,8 @@ class MovingAllDayTest {
       for (int i = 0; i < count; i++) {
         added.add(AddedNode.start(cluster, "storage", "new" + i));
       }
-      int nodes = cluster.nodes("storage").size() + count;
-      load.time(count + " added, to within 15% of the mean", () -> awaitEven(cluster, nodes));
+      load.time(count + " added, to within 15% of the mean", () -> awaitEven(cluster, load, added));
       load.finish();
-    } catch (AssertionError uneven) {
-      long alive = added.stream().filter(node -> node.process().isAlive()).count();
-      throw new AssertionError(alive + " of " + added.size() + " added nodes are running", uneven);
     } finally {
       added.forEach(Programs.Running::close);
     }
@@ -163,24 +159,39 @@ class MovingAllDayTest {
     return true;
   }
 
-  private static boolean awaitEven(LocalCluster cluster, int nodes) throws InterruptedException {
+  private static boolean awaitEven(
+      LocalCluster cluster, SteadyLoad load, List<Programs.Running> added)
+      throws IOException, InterruptedException {
+    int nodes = cluster.nodes("storage").size() + added.size();
     int[] evenPolls = {0};
-    Await.until(
-        "the busiest node stays within 15% of the mean",
-        () -> {
-          var rates =
-              list(cluster, "nodes")
-                  .filter(node -> node.path("role").asString().equals("storage"))
-                  .mapToLong(node -> node.path("bytes_per_second").asLong())
-                  .summaryStatistics();
-          boolean even =
-              rates.getCount() == nodes
-                  && rates.getMin() > 0
-                  && rates.getMax() <= 1.15 * rates.getAverage();
-          evenPolls[0] = even ? evenPolls[0] + 1 : 0;
-          return evenPolls[0] > 25;
-        });
+    try {
+      Await.until(
+          "the busiest node stays within 15% of the mean",
+          () -> {
+            for (Programs.Running node : added) {
+              node.checkAlive();
+            }
+            evenPolls[0] = isEven(cluster, nodes) ? evenPolls[0] + 1 : 0;
+            return evenPolls[0] > 25;
+          });
+    } catch (AssertionError uneven) {
+      System.out.println("writes: " + load);
+      list(cluster, "nodes").forEach(System.out::println);
+      list(cluster, "moves").limit(MOVES_SHOWN).forEach(System.out::println);
+      throw uneven;
+    }
     return true;
+  }
+
+  private static boolean isEven(LocalCluster cluster, int nodes) throws IOException {
+    var rates =
+        list(cluster, "nodes")
+            .filter(node -> node.path("role").asString().equals("storage"))
+            .mapToLong(node -> node.path("bytes_per_second").asLong())
+            .summaryStatistics();
+    return rates.getCount() == nodes
+        && rates.getMin() > 0
+        && rates.getMax() <= 1.15 * rates.getAverage();
   }
 
   private static long epochs(LocalCluster cluster) throws IOException {

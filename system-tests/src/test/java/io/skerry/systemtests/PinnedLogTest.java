@@ -12,12 +12,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -32,8 +29,7 @@ class PinnedLogTest {
   private static final int WRITERS = Scale.pick(1, 4);
   private static final long MIB = 1 << 20;
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path dir;
+  @TempDir Path dir;
 
   @Test
   void aRegionThatCannotFlushPinsOnlyItsOwnEntries() throws Exception {
@@ -48,11 +44,12 @@ class PinnedLogTest {
 
       AtomicLong peak = new AtomicLong();
       int requests = (int) (20 * budget / RegionWriter.ROW_BYTES / (5L * (REGIONS - 2))) + 1;
-      repeat(
+      Background.share(
+          WRITERS,
           requests,
-          () -> {
+          _ -> {
             writer.write(writer.next(STUCK, STUCK + 1, 1) + writer.next(STUCK + 1, REGIONS, 5));
-            return peak.accumulateAndGet(largestLogDirectory(cluster), Math::max);
+            peak.accumulateAndGet(largestLogDirectory(cluster), Math::max);
           });
       Await.until(
           "the stuck region alone is named",
@@ -94,14 +91,14 @@ class PinnedLogTest {
         int from = firstProbe;
         int rows = (int) (filler / rounds / RegionWriter.ROW_BYTES);
         int fillers = Math.min(rows, REGIONS - firstFiller);
-        repeat(
+        Background.share(
+            WRITERS,
             rounds,
-            () -> {
+            _ -> {
               writer.write(
                   writer.next(from, from + probes, 1)
                       + writer.next(
                           firstFiller, firstFiller + fillers, Math.ceilDiv(rows, fillers)));
-              return true;
             });
         cluster.awaitHealthy();
         Await.until(
@@ -127,21 +124,6 @@ class PinnedLogTest {
         ownBytes, topic(cluster).path("retained_bytes").asLong(), millis, sent, read);
     assertThat(sent).isBetween((double) ownBytes, 2.0 * ownBytes);
     assertThat(read).isLessThan(2.0 * ownBytes);
-  }
-
-  private static void repeat(int times, Callable<Object> step) throws Exception {
-    AtomicLong left = new AtomicLong(times);
-    Callable<Object> worker =
-        () -> {
-          while (left.getAndDecrement() > 0) {
-            step.call();
-          }
-          return left;
-        };
-    for (Future<Object> done :
-        Stream.generate(() -> Background.call(worker)).limit(WRITERS).toList()) {
-      done.get();
-    }
   }
 
   /** Returns how long the whole move took, in milliseconds. */

@@ -23,7 +23,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -36,8 +35,7 @@ class QueryApiTest {
   private static final String ENDLESS =
       "sum(sum_over_time(stddev_over_time(last_over_time(meter_kw[1d])[1d:1s])[1d:1s]))";
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private static Path dir;
+  @TempDir private static Path dir;
 
   private static LocalCluster cluster;
 

@@ -33,7 +33,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -45,8 +44,7 @@ class RandomQueriesTest {
   private static final int ROUNDS = Scale.pick(8, 100);
   private static final int QUERIES_PER_ROUND = 60;
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private Path dir;
+  @TempDir private Path dir;
 
   private final Random random = new Random(1);
   private final Map<Labels, TreeMap<Long, Double>> written = new TreeMap<>();

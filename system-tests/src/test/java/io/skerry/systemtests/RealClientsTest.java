@@ -36,7 +36,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -45,8 +44,7 @@ class RealClientsTest {
   private static final int SECONDS = Scale.pick(3, 60);
   private static final int METERS = Scale.pick(200, 10_000);
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private static Path dir;
+  @TempDir private static Path dir;
 
   private static LocalCluster cluster;
   private Mover mover;

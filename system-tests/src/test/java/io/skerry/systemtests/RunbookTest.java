@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -19,8 +18,7 @@ class RunbookTest {
   private static final String SHAPE = "--small --storage 2 --regions 12 --topics 2";
   private static final String LOAD = "--series 10k --rate 20k --batch 100";
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path dir;
+  @TempDir Path dir;
 
   @Test
   void replaceALiveLogNodeAndThenADeadOne() throws Exception {

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -43,8 +42,7 @@ class SlowClientsTest {
       "POST /write HTTP/1.1\r\nHost: test\r\nContent-Length: 30000000\r\n\r\n".getBytes(US_ASCII);
 
   @Test
-  void promptSendersDoNotNotice(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
-      throws Exception {
+  void promptSendersDoNotNotice(@TempDir Path dir) throws Exception {
     String options =
         Scale.pick("--small ", "") + "--storage 2 --gateway-buffer " + BUFFER_MIB + "MiB";
     List<SocketChannel> slow = new ArrayList<>();

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -44,8 +43,7 @@ class SoakTest {
       double fileBytes) {}
 
   @Test
-  void memoryFilesAndLogLevelOff(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
-      throws Exception {
+  void memoryFilesAndLogLevelOff(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
       Bench bench = cluster.bench(LOAD + " --shuffled --moves-per-second 1 --no-flush");
       List<Sample> samples = new ArrayList<>();

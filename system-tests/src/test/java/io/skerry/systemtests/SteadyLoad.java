@@ -48,6 +48,11 @@ final class SteadyLoad {
     check();
   }
 
+  @Override
+  public String toString() {
+    return writing.state() + ", answered with " + bench.tally().statuses();
+  }
+
   void check() throws IOException, InterruptedException {
     var verdict = bench.check();
     assertThat(verdict.passed()).as(verdict.text()).isTrue();

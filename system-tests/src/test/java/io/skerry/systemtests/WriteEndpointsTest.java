@@ -29,7 +29,6 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -49,7 +48,7 @@ class WriteEndpointsTest {
   private static LocalCluster cluster;
 
   @BeforeAll
-  static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+  static void start(@TempDir Path dir) throws Exception {
     cluster = LocalCluster.start(dir, "--storage 2 --regions 4 --topics 1 --partition-by site");
   }
 

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAccumulator;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -37,7 +36,7 @@ class WritePauseTest {
   private static final Duration AFTER_FAULT = Duration.ofSeconds(Scale.pick(3, 8));
 
   @Test
-  void noClientSeesAnError(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+  void noClientSeesAnError(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
       Bench bench = cluster.bench(LOAD);
       writeFor(bench, WARM_UP);

@@ -7,6 +7,7 @@ import io.skerry.cli.admin.ClusterClient;
 import io.skerry.cli.node.NodeFolder;
 import io.skerry.cli.node.RoleOptions;
 import io.skerry.runtime.StartupException;
+import io.skerry.runtime.net.Ports;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

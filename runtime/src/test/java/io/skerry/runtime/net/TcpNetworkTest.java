@@ -12,7 +12,6 @@ import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.PrometheusMetrics;
 import io.skerry.runtime.security.ClusterSecret;
 import io.skerry.runtime.security.Tls;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -37,6 +36,7 @@ class TcpNetworkTest {
 
   private record Lost(Address peer) {}
 
+  private static final Ports PORTS = new Ports();
   private static final ClusterSecret SECRET = ClusterSecret.parse("test", "s".repeat(16));
   private static final Note HELLO = new Note(Slice.of("hello".getBytes(UTF_8)));
 
@@ -86,10 +86,8 @@ class TcpNetworkTest {
     }
   }
 
-  private static Address free() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Address("localhost", socket.getLocalPort());
-    }
+  private static Address free() {
+    return new Address("localhost", PORTS.take());
   }
 
   @AfterEach

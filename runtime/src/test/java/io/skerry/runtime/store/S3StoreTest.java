@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.skerry.base.env.ObjectStore;
+import io.skerry.runtime.net.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +23,7 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 /** Runs against a real MinIO process, if {@code minio} is on the path. */
 class S3StoreTest extends ObjectStoreContract {
   private static final String KEY = "skerry-test";
+  private static final Ports PORTS = new Ports();
 
   private static Process minio;
   private static URI endpoint;
@@ -34,9 +34,7 @@ class S3StoreTest extends ObjectStoreContract {
         Stream.of(System.getenv("PATH").split(":"))
             .anyMatch(folder -> Files.isExecutable(Path.of(folder, "minio"))),
         "minio is not installed");
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      endpoint = URI.create("http://127.0.0.1:" + socket.getLocalPort());
-    }
+    endpoint = URI.create("http://127.0.0.1:" + PORTS.take());
     Files.createDirectories(directory.resolve("data/bucket"));
     ProcessBuilder builder =
         new ProcessBuilder(

@@ -47,7 +47,9 @@ public final class LocalCluster implements AutoCloseable {
     this.dir = Files.createDirectories(dir);
     upCommand.addAll(List.of(skerry, "up", "--dir", dataDir().toString()));
     upCommand.addAll(words(options));
-    this.launch = launch(0);
+    // Between two launches nothing would hold a port that up had picked for itself.
+    upCommand.add("--port=" + Programs.freePort());
+    this.launch = launch();
   }
 
   /** Starts a cluster under {@code dir}, with options of {@code skerry up} split at spaces. */
@@ -62,11 +64,9 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(skerry, dir, options);
   }
 
-  private Launch launch(int port) throws IOException, InterruptedException {
+  private Launch launch() throws IOException, InterruptedException {
     Path log = Files.createTempFile(dir, "up-", ".log");
-    List<String> command = new ArrayList<>(upCommand);
-    command.add("--port=" + port);
-    Programs.Running up = Programs.start(log, command);
+    Programs.Running up = Programs.start(log, upCommand);
     try {
       Await.until(
           "the cluster is ready",
@@ -203,7 +203,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Runs {@code skerry up} again on the same directory and port, after {@link #killAll}. */
   public void reopen() throws IOException, InterruptedException {
-    launch = launch(url().getPort());
+    launch = launch();
   }
 
   @Override

@@ -29,6 +29,7 @@ public final class NodeProcess {
     this.client = new StoreClient(List.of(node.url()), null);
     this.process = ProcessHandle.of(node.pid()).orElseThrow();
     Programs.own(process);
+    Logs.watch(dir.resolveSibling("logs").resolve(id() + ".log"));
   }
 
   public String id() {

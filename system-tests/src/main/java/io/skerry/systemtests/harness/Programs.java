@@ -2,10 +2,9 @@ package io.skerry.systemtests.harness;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.runtime.net.Ports;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -18,6 +17,7 @@ public final class Programs {
   /** On this few cores, ten JVMs' optimizing compilers cost a short test more than they save. */
   private static final int FEW_CORES = 4;
 
+  private static final Ports PORTS = new Ports();
   private static final Set<ProcessHandle> OWNED = ConcurrentHashMap.newKeySet();
 
   static {
@@ -25,7 +25,19 @@ public final class Programs {
   }
 
   /** A program in the background, which closing kills. */
-  public record Running(Process process) implements AutoCloseable {
+  public record Running(Process process, Path log) implements AutoCloseable {
+    /** Ends a wait for something that a program which has exited will never do. */
+    public void checkAlive() throws IOException {
+      if (!process.isAlive()) {
+        throw new AssertionError(
+            "the program behind %s exited with code %d: %s"
+                .formatted(
+                    log,
+                    process.exitValue(),
+                    Files.readAllLines(log).reversed().stream().findFirst().orElse("")));
+      }
+    }
+
     @Override
     public void close() {
       destroyTree(process.toHandle());
@@ -54,10 +66,9 @@ public final class Programs {
         .anyMatch(dir -> Files.isExecutable(Path.of(dir, program)));
   }
 
-  public static int freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
+  /** Returns a port that no other test, build or local cluster is given while this JVM lives. */
+  public static int freePort() {
+    return PORTS.take();
   }
 
   /** Starts a program, appending all its output to {@code log}. */
@@ -71,7 +82,8 @@ public final class Programs {
     }
     Process process = builder.start();
     own(process.toHandle());
-    return new Running(process);
+    Logs.watch(log);
+    return new Running(process, log);
   }
 
   /** Runs a program to its end and returns its output. A non-zero exit is an exception. */

@@ -1,17 +1,8 @@
 package io.skerry.systemtests.queries;
 
-import io.skerry.systemtests.harness.Background;
-import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One day of a grid, ten fields a device. Meters report every 15 minutes, and one in 50 is silent
@@ -49,42 +40,14 @@ record GridDay(int devices, long startSeconds, long seed) {
   void writeTo(URI store) throws Exception {
     int requestsPerRound = Math.ceilDiv(devices, DEVICES_PER_REQUEST);
     int requests = requestsPerRound * (DAY_SECONDS / METER_SECONDS);
-    var next = new AtomicInteger();
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      List<Future<Integer>> senders = new ArrayList<>();
-      for (int sender = 0; sender < SENDERS; sender++) {
-        senders.add(
-            Background.call(
-                () -> {
-                  for (int i = next.getAndIncrement(); i < requests; i = next.getAndIncrement()) {
-                    send(
-                        http,
-                        store,
-                        lines(i / requestsPerRound, i % requestsPerRound * DEVICES_PER_REQUEST));
-                  }
-                  return 0;
-                }));
-      }
-      for (Future<Integer> sender : senders) {
-        sender.get();
-      }
-    }
-  }
-
-  static void send(HttpClient http, URI store, String lines)
-      throws IOException, InterruptedException {
-    var request =
-        HttpRequest.newBuilder(store.resolve("/write?precision=s"))
-            .POST(HttpRequest.BodyPublishers.ofString(lines))
-            .build();
-    HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
-    while (response.statusCode() == 503) {
-      Thread.sleep(Duration.ofMillis(100));
-      response = http.send(request, HttpResponse.BodyHandlers.ofString());
-    }
-    if (response.statusCode() != 204) {
-      throw new IOException("a write got " + response.statusCode() + ": " + response.body());
-    }
+    Senders.write(
+        store,
+        SENDERS,
+        requests,
+        request ->
+            lines(
+                (int) request / requestsPerRound,
+                (int) request % requestsPerRound * DEVICES_PER_REQUEST));
   }
 
   private String lines(int round, int firstDevice) {

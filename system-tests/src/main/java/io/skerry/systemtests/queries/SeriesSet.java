@@ -3,15 +3,9 @@ package io.skerry.systemtests.queries;
 import io.skerry.bench.check.ExportReader;
 import io.skerry.bench.grid.Mix;
 import io.skerry.bench.store.StoreClient;
-import io.skerry.systemtests.harness.Background;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 
 /**
@@ -33,26 +27,9 @@ public record SeriesSet(String metric, int series, int points, long seed) {
 
   /** Writes the points whose index passes a test, roughly in time order. */
   public void write(URI store, LongPredicate indexes, int version) throws Exception {
-    var next = new AtomicLong();
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      List<Future<Integer>> senders = new ArrayList<>();
-      for (int sender = 0; sender < SENDERS; sender++) {
-        senders.add(
-            Background.call(
-                () -> {
-                  for (long first; (first = next.getAndAdd(LINES_PER_REQUEST)) < allPoints(); ) {
-                    String lines = lines(first, indexes, version);
-                    if (!lines.isEmpty()) {
-                      GridDay.send(http, store, lines);
-                    }
-                  }
-                  return 0;
-                }));
-      }
-      for (Future<Integer> sender : senders) {
-        sender.get();
-      }
-    }
+    long requests = Math.ceilDiv(allPoints(), LINES_PER_REQUEST);
+    Senders.write(
+        store, SENDERS, requests, request -> lines(request * LINES_PER_REQUEST, indexes, version));
   }
 
   private String lines(long first, LongPredicate indexes, int version) {

@@ -1,4 +1,4 @@
-package io.skerry.cli.local;
+package io.skerry.runtime.net;
 
 import io.skerry.runtime.StartupException;
 import java.io.Closeable;
@@ -9,13 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Hands out loopback ports for a local cluster's nodes.
+ * Hands out loopback ports to programs that will listen on them later, and none twice.
  *
  * <p>They lie below the range that the kernel gives to outgoing connections, so a node that is
  * started again finds its ports free. They come in blocks, and holding a block's first port keeps
- * other local clusters out of it.
+ * other takers on this machine out of it.
  */
-final class Ports implements Closeable {
+public final class Ports implements Closeable {
   private static final int FIRST = 20_000;
   private static final int BLOCK = 32;
   private static final int BLOCKS = (32_768 - FIRST) / BLOCK;
@@ -31,12 +31,17 @@ final class Ports implements Closeable {
    *
    * @param reserved a port never to hand out
    */
-  Ports(int seed, int reserved) {
+  public Ports(int seed, int reserved) {
     this.firstBlock = Math.floorMod(seed, BLOCKS);
     this.reserved = reserved;
   }
 
-  static boolean isFree(int port) {
+  /** Starts at a block that follows from this process, for ports that need not recur. */
+  public Ports() {
+    this(Long.hashCode(ProcessHandle.current().pid()), 0);
+  }
+
+  public static boolean isFree(int port) {
     try (var _ = listen(port)) {
       return true;
     } catch (IOException taken) {
@@ -44,7 +49,7 @@ final class Ports implements Closeable {
     }
   }
 
-  int take() {
+  public synchronized int take() {
     while (true) {
       if (next % BLOCK == 0) {
         next = holdNextBlock() + 1;
@@ -65,7 +70,7 @@ final class Ports implements Closeable {
           return port;
         }
       } catch (IOException taken) {
-        // Another cluster has this block.
+        // Someone else has this block.
       }
     }
     throw new StartupException("too few ports are free from " + FIRST + " to 32767");
@@ -76,7 +81,7 @@ final class Ports implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     for (ServerSocket socket : held) {
       socket.close();
     }
