@@ -206,6 +206,27 @@ class ClusterReadTest {
   }
 
   @Test
+  void aRegionsWaitForASlowClientDoesNotUseUpThePatienceForIt() {
+    var test = new ReadWorld(1);
+    SimHost node = test.nodes.getFirst();
+    node.kill();
+    ReadWorld.Outcome export = test.read(EXPORT_ALL);
+    export.keepUp = false;
+    test.world.runFor(Duration.ofSeconds(1));
+    test.start(node);
+    test.world.runFor(Duration.ofMinutes(1));
+
+    node.kill();
+    test.world.after(Duration.ofSeconds(5), () -> test.start(node));
+    List<Slice> early = List.copyOf(export.chunks);
+    export.keepUp = true;
+    test.gateway().post(() -> early.forEach(export.read::consumed));
+    test.await(export);
+    assertThat(export.failure).isNull();
+    assertExported(test, export);
+  }
+
+  @Test
   void cancellingOrLosingTheGatewayReleasesSnapshots() {
     for (boolean cancel : List.of(true, false)) {
       var test = new ReadWorld(1);

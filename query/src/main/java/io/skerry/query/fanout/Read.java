@@ -38,11 +38,14 @@ public final class Read {
   private static final int OUTSTANDING_PAGES_MAX = 16;
   private static final long REST_MILLIS_MAX = 200;
 
-  /** Time spent waiting for a slow client, or in a pause, is no reason to give up. */
-  private static final int ATTEMPTS_MIN = 4;
+  /**
+   * The most patience that one attempt uses up. Time spent waiting for a slow client, or in a
+   * pause, is no reason to give up.
+   */
+  private static final long ATTEMPT_NANOS_MAX = PATIENCE.toNanos() / 4;
 
-  /** A region's failed attempts so far. */
-  private record Trouble(long sinceNanos, int attempts, Optional<Address> hint) {}
+  /** A region's failed attempts so far, the time of the last, and the patience they have used. */
+  private record Trouble(int attempts, long lastNanos, long usedNanos, Optional<Address> hint) {}
 
   final ClusterReader reader;
   final ReadRequest request;
@@ -171,8 +174,9 @@ public final class Read {
     int fewestAttempts = Integer.MAX_VALUE;
     for (ReadMessage.Refusal refusal : refusals) {
       Trouble before =
-          troubles.getOrDefault(refusal.region(), new Trouble(now, 0, Optional.empty()));
-      if (now - before.sinceNanos > PATIENCE.toNanos() && before.attempts >= ATTEMPTS_MIN) {
+          troubles.getOrDefault(refusal.region(), new Trouble(0, now, 0, Optional.empty()));
+      long usedNanos = before.usedNanos + Math.min(now - before.lastNanos, ATTEMPT_NANOS_MAX);
+      if (usedNanos > PATIENCE.toNanos()) {
         fail(
             new QueryException(
                 QueryException.Kind.UNAVAILABLE,
@@ -180,7 +184,7 @@ public final class Read {
         return;
       }
       troubles.put(
-          refusal.region(), new Trouble(before.sinceNanos, before.attempts + 1, refusal.leader()));
+          refusal.region(), new Trouble(before.attempts + 1, now, usedNanos, refusal.leader()));
       fewestAttempts = Math.min(fewestAttempts, before.attempts);
     }
     reader.retries.add(refusals.size());
