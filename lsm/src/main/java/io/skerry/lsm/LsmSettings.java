@@ -20,7 +20,11 @@ public record LsmSettings(
     int mergeFiles,
     long mergeHeapBytes) {
 
+  /** More is not used. A file is built in one array, and this keeps it well within that. */
+  private static final long MERGE_HEAP_BYTES_MAX = 2L << 30;
+
   public LsmSettings {
+    mergeHeapBytes = Math.min(mergeHeapBytes, MERGE_HEAP_BYTES_MAX);
     if (memoryCacheBytes < 0 || diskCacheBytes < 0 || window.toNanos() <= 0 || mergeFiles < 2) {
       throw new IllegalArgumentException(
           "cache sizes cannot be negative, a window must be positive, and a merge takes two files");

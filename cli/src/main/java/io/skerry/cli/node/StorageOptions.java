@@ -94,14 +94,21 @@ public final class StorageOptions implements RoleOptions {
 
   @Override
   public Built build(NodeContext context) {
-    if (writeBuffer.bytes() > Runtime.getRuntime().maxMemory() / 4 * 3) {
-      throw new StartupException("--write-buffer " + writeBuffer + " needs a larger --heap");
+    StorageSettings settings = settings(Runtime.getRuntime().maxMemory());
+    return new Built(new StorageNode(context, settings), List.of());
+  }
+
+  /** Shares out a heap of this size. */
+  StorageSettings settings(long wholeHeapBytes) {
+    long heapBytes = wholeHeapBytes - (scanMemory == null ? 0 : scanMemory.bytes());
+    if (writeBuffer.bytes() > heapBytes / 4 * 3) {
+      String scans = scanMemory == null ? "" : " with --scan-memory " + scanMemory;
+      throw new StartupException(
+          "--write-buffer " + writeBuffer + scans + " needs a larger --heap");
     }
     // Slow readers may keep as much again as the write buffer alive.
-    long heapBytes = Runtime.getRuntime().maxMemory();
     long spareBytes = Math.max(heapBytes - 2 * writeBuffer.bytes(), heapBytes / 4);
     long scanBytes = scanMemory != null ? scanMemory.bytes() : spareBytes / 4;
-    int scans = scansAmong(1);
     StorageSettings settings =
         DEFAULTS
             .withWriteBufferBytes(writeBuffer.bytes())
@@ -111,7 +118,7 @@ public final class StorageOptions implements RoleOptions {
                     .withDiskCacheBytes(cache.bytes())
                     .withMemoryCacheBytes(spareBytes / 4)
                     .withMergeHeapBytes(spareBytes / 6))
-            .withReads(DEFAULTS.reads().withMemoryBytes(scanBytes).withParallelism(scans))
+            .withReads(DEFAULTS.reads().withMemoryBytes(scanBytes).withParallelism(scansAmong(1)))
             .withFlushAge(flushAge.duration())
             .withDeletionDelay(deletionDelay.duration());
     if (retention != null) {
@@ -120,6 +127,6 @@ public final class StorageOptions implements RoleOptions {
               .withRetention(retention.duration())
               .withLsm(settings.lsm().forRetention(retention.duration()));
     }
-    return new Built(new StorageNode(context, settings), List.of());
+    return settings;
   }
 }

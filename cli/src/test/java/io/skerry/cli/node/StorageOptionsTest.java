@@ -1,0 +1,35 @@
+package io.skerry.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.cli.options.ByteSize;
+import io.skerry.storage.StorageSettings;
+import org.junit.jupiter.api.Test;
+
+class StorageOptionsTest {
+  private final StorageOptions options = new StorageOptions();
+
+  @Test
+  void memoryThatIsAddedForScansGoesToScansAlone() {
+    StorageSettings usual = options.settings(options.heapBytes(false));
+    options.scanMemory = new ByteSize(8L << 30);
+    StorageSettings larger = options.settings(options.heapBytes(false));
+    assertThat(larger.reads().memoryBytes()).isEqualTo(8L << 30);
+    assertThat(larger.lsm()).isEqualTo(usual.lsm());
+  }
+
+  @Test
+  void memoryForScansThatTheHeapLacksIsRefused() {
+    options.scanMemory = new ByteSize(2L << 30);
+    assertThatThrownBy(() -> options.settings(2L << 30))
+        .hasMessageContaining("--scan-memory 2GiB")
+        .hasMessageContaining("a larger --heap");
+  }
+
+  @Test
+  void noHeapLetsAMergeWriteMoreThanAFileCanHold() {
+    assertThat(options.settings(128L << 30).lsm().mergeHeapBytes() / 3)
+        .isLessThan(Integer.MAX_VALUE / 2);
+  }
+}
