@@ -120,7 +120,7 @@ final class Model {
     try (SeriesCursor cursor = snapshot.open(selection, new PartGuard(partPoints))) {
       while (cursor.next()) {
         NavigableMap<Long, Object> values = readParts(cursor, partPoints);
-        if (cursor.inParts()) {
+        if (partPoints < Integer.MAX_VALUE) {
           cursor.rewind();
           assertThat(readParts(cursor, partPoints).equals(values)).as("read again").isTrue();
         }

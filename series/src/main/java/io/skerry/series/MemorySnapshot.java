@@ -48,11 +48,6 @@ public final class MemorySnapshot implements SeriesSnapshot {
       }
 
       @Override
-      public boolean inParts() {
-        return whole.size() > guard.partPoints();
-      }
-
-      @Override
       public boolean nextPart() {
         points.clear();
         while (position < whole.size() && points.size() < guard.partPoints()) {

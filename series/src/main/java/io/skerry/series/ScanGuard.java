@@ -20,7 +20,7 @@ public interface ScanGuard {
 
   /**
    * About how many points of one series the reader wants at once. A longer series comes {@link
-   * SeriesCursor#inParts in parts}, each at most a few times this size.
+   * SeriesCursor#nextPart in parts}, each at most a few times this size.
    */
   default int partPoints() {
     return Integer.MAX_VALUE;

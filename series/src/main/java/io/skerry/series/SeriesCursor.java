@@ -20,19 +20,14 @@ public interface SeriesCursor extends AutoCloseable {
   Points points();
 
   /**
-   * Whether {@link #points} holds only one part of the current series, at first the earliest. That
-   * happens only to a reader that sets {@link ScanGuard#partPoints}.
+   * Moves on to the series' next part in time, which is not empty, or returns false at its end.
+   * Only a reader that sets {@link ScanGuard#partPoints} gets a series in more than one part.
    */
-  default boolean inParts() {
-    return false;
-  }
-
-  /** Moves on to the series' next part in time, which is not empty, or returns false at its end. */
   default boolean nextPart() {
     return false;
   }
 
-  /** Goes back to the first part of a series that is in parts. The same points come again. */
+  /** Goes back to the series' first part. The same points come again. */
   default void rewind() {}
 
   @Override

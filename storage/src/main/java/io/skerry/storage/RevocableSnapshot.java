@@ -90,11 +90,6 @@ final class RevocableSnapshot implements SeriesSnapshot {
     }
 
     @Override
-    public boolean inParts() {
-      return valid(cursor).inParts();
-    }
-
-    @Override
     public boolean nextPart() {
       return valid(cursor).nextPart();
     }

@@ -1,6 +1,5 @@
 package io.skerry.lsm.buffer;
 
-import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.Stretch;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +43,7 @@ final class LongRows {
         }
       }
       if (first <= last) {
-        stretches.add(new Rows(start, rows, first, last));
+        stretches.add(new Stretch(first, last, reader(start, rows)));
       }
     }
     return stretches.reversed();
@@ -71,34 +70,12 @@ final class LongRows {
     return RowLog.timestamp(pages[RowLog.page(address)], RowLog.offset(address));
   }
 
-  private final class Rows implements Stretch {
-    private final int[] start;
-    private final int count;
-    private final long minNanos;
-    private final long maxNanos;
-
-    Rows(int[] start, int count, long minNanos, long maxNanos) {
-      this.start = start;
-      this.count = count;
-      this.minNanos = minNanos;
-      this.maxNanos = maxNanos;
-    }
-
-    @Override
-    public long minNanos() {
-      return minNanos;
-    }
-
-    @Override
-    public long maxNanos() {
-      return maxNanos;
-    }
-
-    @Override
-    public boolean read(long fromNanos, long toNanos, int weightMax, Column into) {
+  /** Reads this many rows back from where the chains stand. */
+  private Stretch.Reader reader(int[] start, int rows) {
+    return (fromNanos, toNanos, weightMax, into) -> {
       int[] heads = start.clone();
       found.clear();
-      for (int row = 0; row < count; row++) {
+      for (int row = 0; row < rows; row++) {
         int chain = newestChain(heads);
         int address = stepBack(heads, chain);
         long nanos = timestamp(address);
@@ -107,6 +84,6 @@ final class LongRows {
         }
       }
       return found.appendTo(into, pages, weightMax);
-    }
+    };
   }
 }

@@ -35,7 +35,7 @@ final class FileScan implements SourceScan {
   private final KeyIndex keyIndex;
 
   /** Those of the metric that was listed last. */
-  private final List<ChunkRange> tails = new ArrayList<>();
+  private final List<Tail> tails = new ArrayList<>();
 
   static Optional<SourceScan> open(
       FileIndex index, PageSource pages, Selection selection, ScanGuard guard) {
@@ -119,7 +119,7 @@ final class FileScan implements SourceScan {
       for (int listed = 0; isAt(cursor, key, selection.maxNanos()); listed++) {
         if (listed == chunksMax) {
           sink.accept(number, ~tails.size(), selection.maxNanos());
-          tails.add(new ChunkRange(blocks, key, cursor.times().minNanos(), selection.maxNanos()));
+          tails.add(new Tail(blocks, key, cursor.times().minNanos()));
           break;
         }
         sink.accept(number, handle(cursor), cursor.times().maxNanos());
@@ -140,8 +140,8 @@ final class FileScan implements SourceScan {
   @Override
   public boolean read(long handle, int weightMax, Column into) {
     if (handle < 0) {
-      ChunkRange tail = tails.get((int) ~handle);
-      return tail.read(tail.minNanos, tail.maxNanos, weightMax, into);
+      Tail tail = tails.get((int) ~handle);
+      return tail.read(tail.minNanos, selection.maxNanos(), weightMax, into);
     }
     return readChunk(handle, selection.minNanos(), selection.maxNanos(), weightMax, into);
   }
@@ -165,43 +165,22 @@ final class FileScan implements SourceScan {
     }
     TimeRuns times = chunks.times((int) (handle >>> POSITION_BITS));
     return List.of(
-        new OneChunk(
-            this,
-            handle,
+        new Stretch(
             Math.max(times.minNanos(), selection.minNanos()),
-            Math.min(times.maxNanos(), selection.maxNanos())));
+            Math.min(times.maxNanos(), selection.maxNanos()),
+            (from, to, weightMax, into) -> readChunk(handle, from, to, weightMax, into)));
   }
 
-  private record OneChunk(FileScan scan, long handle, long minNanos, long maxNanos)
-      implements Stretch {
-    @Override
-    public boolean read(long fromNanos, long toNanos, int weightMax, Column into) {
-      return scan.readChunk(handle, fromNanos, toNanos, weightMax, into);
-    }
-  }
-
-  /** One series' chunks in a range of time, which are looked up each time they are read. */
-  private final class ChunkRange implements Stretch {
+  /** One series' chunks from a time on, which are looked up each time they are read. */
+  private final class Tail implements Stretch.Reader {
     private final Blocks blocks;
     private final int key;
     private final long minNanos;
-    private final long maxNanos;
 
-    ChunkRange(Blocks blocks, int key, long minNanos, long maxNanos) {
+    Tail(Blocks blocks, int key, long minNanos) {
       this.blocks = blocks;
       this.key = key;
       this.minNanos = minNanos;
-      this.maxNanos = maxNanos;
-    }
-
-    @Override
-    public long minNanos() {
-      return minNanos;
-    }
-
-    @Override
-    public long maxNanos() {
-      return maxNanos;
     }
 
     @Override
@@ -217,6 +196,7 @@ final class FileScan implements SourceScan {
     }
 
     List<Stretch> split(int points) {
+      long maxNanos = selection.maxNanos();
       List<Stretch> stretches = new ArrayList<>();
       ChunkCursor cursor = chunks.cursor(blocks);
       cursor.seek(key, minNanos);
@@ -227,7 +207,7 @@ final class FileScan implements SourceScan {
           count += cursor.times().count();
           last = cursor.times().maxNanos();
         }
-        stretches.add(new ChunkRange(blocks, key, first, Math.min(last, maxNanos)));
+        stretches.add(new Stretch(first, Math.min(last, maxNanos), this));
         guard.admitPoints(stretches.size());
       }
       return stretches;

@@ -188,11 +188,6 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   @Override
-  public boolean inParts() {
-    return windows != null;
-  }
-
-  @Override
   public boolean nextPart() {
     if (windows == null || !windows.next(column)) {
       return false;

@@ -97,7 +97,7 @@ final class Windows {
       long from = Math.max(fromNanos, stretch.minNanos());
       long to = Math.min(toNanos, stretch.maxNanos());
       guard.check();
-      boolean complete = from > to || stretch.read(from, to, weightMax, into);
+      boolean complete = from > to || stretch.reader().read(from, to, weightMax, into);
       guard.admitPoints(into.weight() + STRETCH_WEIGHT * stretches.size());
       if (!complete) {
         return false;
