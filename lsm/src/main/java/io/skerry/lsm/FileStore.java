@@ -51,13 +51,14 @@ public final class FileStore {
   /** Writes a buffer as one file. Blocks. */
   public FileInfo flush(BufferSnapshot buffer, String name) throws IOException {
     FileImage image = buffer.contents().toFile();
-    return store(FileInfo.of(name, image, 0, true), image, flushed);
+    store(name, image, flushed);
+    return FileInfo.of(name, image, 0, true);
   }
 
   /** Prepares a compaction, of which nothing is read or written yet. */
   public Merge merge(Compaction compaction) {
     return new Merge(
-        compaction, objects, mergeHeapBytes, (file, image) -> store(file, image, compacted));
+        compaction, objects, mergeHeapBytes, (name, image) -> store(name, image, compacted));
   }
 
   /** Drops the cached copies of a file. Blocks. */
@@ -80,11 +81,10 @@ public final class FileStore {
         files, List.copyOf(regionFiles), List.copyOf(buffers), retainFromNanos, onClose);
   }
 
-  private FileInfo store(FileInfo file, FileImage image, Output output) throws IOException {
-    objects.put(file.name(), image.content());
+  private void store(String name, FileImage image, Output output) throws IOException {
+    objects.put(name, image.content());
     output.files.increment();
     output.bytes.add(image.content().length());
     output.points.add(image.points());
-    return file;
   }
 }

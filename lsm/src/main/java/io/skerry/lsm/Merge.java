@@ -18,7 +18,7 @@ public final class Merge {
   /** Stores one of the outputs. */
   @FunctionalInterface
   interface Sink {
-    FileInfo store(FileInfo file, FileImage image) throws IOException;
+    void store(String name, FileImage image) throws IOException;
   }
 
   /** This fraction of the heap is a cache of its own, so that it evicts nothing that reads use. */
@@ -72,7 +72,8 @@ public final class Merge {
     FileInfo file =
         FileInfo.of(
             name, image.get(), outputs.size(), compaction.coding() == Compaction.Coding.QUICK);
-    outputs.add(sink.store(file, image.get()));
+    sink.store(name, image.get());
+    outputs.add(file);
     return Optional.of(file);
   }
 }

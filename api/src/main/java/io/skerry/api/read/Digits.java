@@ -112,10 +112,8 @@ final class Digits {
 
   static int putThousandths(byte[] array, int position, long thousandths) {
     array[position] = '-';
-    int point =
-        putWhole(
-            array, thousandths < 0 ? position + 1 : position, Math.abs(thousandths / THOUSAND));
-    return putText(array, point, FRACTIONS[(int) Math.abs(thousandths % THOUSAND)]);
+    return putUnsignedThousandths(
+        array, thousandths < 0 ? position + 1 : position, Math.abs(thousandths));
   }
 
   private static int putUnsignedThousandths(byte[] array, int position, long thousandths) {

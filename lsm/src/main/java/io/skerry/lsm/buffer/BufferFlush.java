@@ -5,6 +5,7 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.LastWrites;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileWriter;
+import io.skerry.lsm.file.PackedKeys;
 import java.util.Arrays;
 
 /**
@@ -42,7 +43,9 @@ final class BufferFlush {
 
   BufferFlush(BufferContents contents) {
     pages = contents.rows.pages();
-    file = new FileWriter(contents.keys());
+    PackedKeys keys = contents.keys();
+    int[] keyAtRank = keys.sortedOrder();
+    file = new FileWriter(keys.inOrder(keyAtRank));
     metricsOfSchema = new int[contents.schemaCount][];
     for (int schema = 0; schema < contents.schemaCount; schema++) {
       metricsOfSchema[schema] =
@@ -53,7 +56,7 @@ final class BufferFlush {
     int[] streams = new int[contents.streamCount];
     int place = 0;
     for (int rank = 0; rank < contents.keyCount; rank++) {
-      int stream = contents.firstStreamOfKey[file.keyAtRank(rank)];
+      int stream = contents.firstStreamOfKey[keyAtRank[rank]];
       for (; stream >= 0; stream = contents.nextStream(stream)) {
         streams[place++] = stream;
       }

@@ -30,7 +30,7 @@ public final class FileMerge {
   private final MergeInput[] active;
 
   private int activeCount;
-  private KeyRanges.Range range = new KeyRanges.Range(new KeyIndexWriter(), List.of(), 0);
+  private KeyRanges.Range range = KeyRanges.Range.empty();
   private long rangeChunkHeapBytes;
 
   /** The current series, or {@link ChunkCursor#END} between series. */
@@ -78,7 +78,7 @@ public final class FileMerge {
 
   private void startRange() {
     // The last range's keys and inputs must not be held while the next is gathered.
-    range = new KeyRanges.Range(new KeyIndexWriter(), List.of(), 0);
+    range = KeyRanges.Range.empty();
     Arrays.fill(active, null);
     range = ranges.next(rangeChunkHeapBytes);
     rangeChunkHeapBytes = 0;

@@ -21,7 +21,6 @@ public final class FileWriter {
 
   private static final int COLUMN_HEAP_BYTES = 512;
 
-  private final int[] keyAtRank;
   private final KeyIndexWriter keys;
   private final Map<String, Integer> metricNumbers = new TreeMap<>();
   private final List<ColumnWriter> columns = new ArrayList<>();
@@ -31,22 +30,17 @@ public final class FileWriter {
   private long chunkBits;
   private boolean hasCutChunks;
 
-  /** Starts a file with these distinct keys, in any order. */
-  public FileWriter(PackedKeys keys) {
-    keyAtRank = keys.sortedOrder();
-    encoder = ChunkEncoder.quick();
-    this.keys = new KeyIndexWriter();
-    PackedKeys sorted = keys.inOrder(keyAtRank);
+  /** Starts a flush's file with these distinct keys, in ascending order. */
+  public FileWriter(PackedKeys sorted) {
+    this(new KeyIndexWriter(), ChunkEncoder.quick());
     for (int rank = 0; rank < sorted.size(); rank++) {
-      this.keys.add(sorted.bytes(), sorted.starts()[rank], sorted.starts()[rank + 1]);
+      keys.add(sorted.bytes(), sorted.starts()[rank], sorted.starts()[rank + 1]);
     }
   }
 
-  /** Starts a merge's file, whose keys are already in order. */
   FileWriter(KeyIndexWriter keys, ChunkEncoder encoder) {
-    this.encoder = encoder;
-    keyAtRank = new int[0];
     this.keys = keys;
+    this.encoder = encoder;
   }
 
   boolean isEmpty() {
@@ -58,11 +52,6 @@ public final class FileWriter {
     return HEAP_PER_BYTE * (chunkBits / Byte.SIZE)
         + runs.heapBytes()
         + (long) COLUMN_HEAP_BYTES * columns.size();
-  }
-
-  /** The position among the given keys of the one with this rank. */
-  public int keyAtRank(int rank) {
-    return keyAtRank[rank];
   }
 
   public int metricNumber(String metric) {

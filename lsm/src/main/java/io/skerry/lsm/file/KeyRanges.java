@@ -25,7 +25,11 @@ final class KeyRanges {
    * @param inputs those with keys in the range, oldest first
    * @param chunkHeapBytes what is left of the heap for the chunks of one file
    */
-  record Range(KeyIndexWriter keys, List<MergeInput> inputs, long chunkHeapBytes) {}
+  record Range(KeyIndexWriter keys, List<MergeInput> inputs, long chunkHeapBytes) {
+    static Range empty() {
+      return new Range(new KeyIndexWriter(), List.of(), 0);
+    }
+  }
 
   private record Waiting(Supplier<FileMerge.Input> file, int order, byte[] firstKey) {}
 

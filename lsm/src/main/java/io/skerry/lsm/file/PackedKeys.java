@@ -27,7 +27,7 @@ public record PackedKeys(byte[] bytes, int[] starts) {
    * The strings' numbers in bytewise order. Comparing strings would miss the cache at each step, so
    * it packs a few bytes of each with its number into a long, sorts those, and repeats on the ties.
    */
-  int[] sortedOrder() {
+  public int[] sortedOrder() {
     int numberBits = Integer.SIZE - Integer.numberOfLeadingZeros(size());
     int digitBytes = (Long.SIZE - 1 - LENGTH_BITS - numberBits) / Byte.SIZE;
     int[] order = new int[size()];
@@ -55,7 +55,7 @@ public record PackedKeys(byte[] bytes, int[] starts) {
   }
 
   /** A copy with the strings in the given order. */
-  PackedKeys inOrder(int[] order) {
+  public PackedKeys inOrder(int[] order) {
     int[] newStarts = new int[starts.length];
     for (int rank = 0; rank < order.length; rank++) {
       newStarts[rank + 1] = newStarts[rank] + starts[order[rank] + 1] - starts[order[rank]];
