@@ -46,7 +46,7 @@ trimmed chunk now frees the text that it no longer refers to.
 Two cases are right and slow. When 3M points arrive in random order, every stretch of the buffer overlaps
 every window: 17.6 s, against 0.8 s after a flush. With 8,000 strings of 10 KB and a third overwritten, each
 small window decodes whole chunks: 32.7 s, against 2.1 s. Sorting the buffer's row addresses once would cure
-the first, with memory that grows with the series. We left both.
+the first, with memory that grows with the series. We left both, until [chunks were limited](long-strings.md) in bytes.
 
 ## Turns
 
