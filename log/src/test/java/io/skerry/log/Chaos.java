@@ -1,6 +1,9 @@
 package io.skerry.log;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.control.wire.TopicStatus;
+import io.skerry.log.raft.PeerMessage;
+import io.skerry.log.state.Command;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
@@ -14,7 +17,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * One seeded run: clients claim, append, flush, confirm and replay while every kind of fault
- * strikes the log. Then the faults end, and the log must come back whole by itself.
+ * strikes the log. Two sound replicas must get on without the third. Then the faults end, and the
+ * log must come back whole by itself.
  */
 final class Chaos {
   private static final int REGIONS = 6;
@@ -28,6 +32,7 @@ final class Chaos {
   private final Map<String, SimDisk.Image> images = new TreeMap<>();
   private final Map<Integer, List<String>> wishes = new TreeMap<>();
   private final int topics;
+  private final double eagerness;
 
   /** The one node whose disk is bad, until it has made that good. */
   private String badDisk = "";
@@ -36,10 +41,11 @@ final class Chaos {
   private boolean corrupted;
 
   private boolean working = true;
+  private boolean striking;
 
   Chaos(long seed) {
     topics = 1 + (int) (seed % 2);
-    cluster = new LogCluster(seed, REGIONS, topics, LogSettings.tiny());
+    cluster = new LogCluster(seed, REGIONS, topics, settings(seed));
     world = cluster.world;
     random = world.random();
     history = new History(world);
@@ -52,13 +58,65 @@ final class Chaos {
       clients.add(client);
       keepWorking(client);
     }
+    eagerness = random.nextDouble(0.6);
+    world.network().addFilter(this::aim);
+  }
+
+  /** With a shorter tail, more replicas need a snapshot. */
+  private static LogSettings settings(long seed) {
+    LogSettings tiny = LogSettings.tiny();
+    return new LogSettings(
+        tiny.topicBudgetBytes(),
+        tiny.diskReserveBytes(),
+        tiny.tailBytes() >> (seed % 5),
+        tiny.syncInterval());
+  }
+
+  /** Snapshots and changes of members take milliseconds, which faults at random times miss. */
+  private boolean aim(String from, String to, Object message) {
+    if (striking
+        && message instanceof PeerMessage.Envelope envelope
+        && world.chance(eagerness * interest(envelope.body()))) {
+      String victim = world.chance(0.7) ? from : to;
+      world.after(Duration.ofNanos(random.nextInt(2_000_000)), () -> interrupt(victim));
+    }
+    return true;
+  }
+
+  private static double interest(PeerMessage message) {
+    return switch (message) {
+      case PeerMessage.Offer _ -> 1;
+      case PeerMessage.Pulled _, PeerMessage.Fetch _ -> 0.05;
+      case PeerMessage.Replicate replicate
+          when replicate.entries().stream()
+              .anyMatch(entry -> entry.command() instanceof Command.Configure) ->
+          0.3;
+      default -> 0;
+    };
+  }
+
+  private void interrupt(String id) {
+    if (striking) {
+      switch (random.nextInt(5)) {
+        case 0, 1 -> cluster.restart(id);
+        case 2 -> cluster.host(id).kill();
+        case 3 -> world.network().isolate(id);
+        default -> spoilDisk(cluster.host(id));
+      }
+    }
   }
 
   /** Returns how many entries were committed. */
   long run() {
     for (int step = 0; step < FAULT_STEPS; step++) {
       strike();
+      striking = true;
       world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 40 : 1200)));
+      striking = false;
+      if (twoMustSuffice() && random.nextBoolean()) {
+        calm();
+        cluster.awaitReady();
+      }
       wishes.forEach(cluster::want);
       if (!corrupted && !badDisk.isEmpty() && recovered(badDisk)) {
         badDisk = "";
@@ -76,6 +134,21 @@ final class Chaos {
       committed += lease.committed;
     }
     return committed;
+  }
+
+  /** Whether one of three nodes is down, and the others have sound disks and have recovered. */
+  private boolean twoMustSuffice() {
+    List<String> running = cluster.running();
+    return cluster.ids().size() == 3
+        && running.size() == 2
+        && !running.contains(badDisk)
+        && running.stream().allMatch(this::pastRecovery);
+  }
+
+  private boolean pastRecovery(String id) {
+    List<TopicStatus> replicas = cluster.node(id).topics();
+    return replicas.size() == topics
+        && replicas.stream().noneMatch(replica -> replica.waiting().startsWith("recovering"));
   }
 
   private boolean recovered(String id) {
@@ -167,6 +240,11 @@ final class Chaos {
   }
 
   private void heal() {
+    calm();
+    startStopped();
+  }
+
+  private void calm() {
     world.network().heal();
     world.network().setFaults(SimNetwork.Faults.NONE);
     world.setSlowJobChance(0);
@@ -176,6 +254,5 @@ final class Chaos {
       host.disk().setCapacity(1L << 40);
       host.resume();
     }
-    startStopped();
   }
 }

@@ -1,5 +1,6 @@
 package io.skerry.sim.faults;
 
+import io.skerry.log.raft.PeerMessage;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
@@ -27,7 +28,8 @@ final class StepTrigger implements SimNetwork.Filter {
 
   @Override
   public boolean allow(String from, String to, Object message) {
-    int count = ++seen.computeIfAbsent(message.getClass(), _ -> new int[1])[0];
+    Object step = message instanceof PeerMessage.Envelope envelope ? envelope.body() : message;
+    int count = ++seen.computeIfAbsent(step.getClass(), _ -> new int[1])[0];
     if (count < 50 && world.chance(eagerness / count)) {
       SimHost victim = world.host(world.chance(0.5) ? from : to);
       world.after(
