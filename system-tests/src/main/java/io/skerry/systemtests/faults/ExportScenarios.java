@@ -18,7 +18,7 @@ import java.util.Random;
 
 /**
  * Faults during long exports. Each must end whole and right, or with a broken connection, and only
- * a lost node or a deleted file excuses the second.
+ * a lost node, or a file that another node has deleted, excuses the second.
  */
 final class ExportScenarios {
   /** About 10 MB of JSON a series, which is more than the buffers on its way hold. */
@@ -26,12 +26,16 @@ final class ExportScenarios {
 
   private static final Ledger.Shape SHAPE = new Ledger.Shape("long", 4, 1, 2, 100_000);
   private static final int QUICK_BYTES_MAX = 30 << 20;
-  private static final int EXPORTS = 3;
+  private static final List<String> MIXED = List.of("follower", "leader", "leader");
 
   /** Odd, so that an amendment both corrects rows and adds rows between them, in one request. */
   private static final int AMENDMENT_STEP = 997;
 
   private static final int LARGE_FILE_BYTES = 250_000;
+
+  /** A flush of a quarter of the rows makes files of about 600 KB. */
+  private static final int MERGED_FILE_BYTES = 1_000_000;
+
   private static final Duration PAST_THE_DELETION_DELAY = Duration.ofSeconds(3);
   private static final Duration DOWNTIME = Duration.ofSeconds(3);
 
@@ -39,6 +43,8 @@ final class ExportScenarios {
   private final Recorder recorder;
   private final Random random;
   private final Ledger ledger;
+  private final StoredFiles store;
+  private int quartersFlushed;
 
   private enum Outcome {
     WHOLE,
@@ -50,13 +56,15 @@ final class ExportScenarios {
     this.recorder = recorder;
     this.random = random;
     this.ledger = new Ledger(cluster, SHAPE, random.nextLong());
+    this.store = new StoredFiles(cluster);
   }
 
   List<Scenario> all() {
     return List.of(
         during("move", INVISIBLE, Outcome.WHOLE, this::moveEveryRegion),
         during("flush", INVISIBLE, Outcome.WHOLE, this::amendAndFlush),
-        new Scenario("export-merge", INVISIBLE, this::exportThroughMerge),
+        new Scenario("export-merge", INVISIBLE, this::exportFromMergingNodes),
+        new Scenario("export-merge-elsewhere", INVISIBLE, this::exportFromFollowers),
         during("kill-storage", RESUMES_IN_10_S, Outcome.WHOLE_OR_BROKEN, this::killStorage),
         during("freeze-storage", RESUMES_IN_10_S, Outcome.WHOLE_OR_BROKEN, this::freezeStorage),
         during("terminate-storage", INVISIBLE, Outcome.WHOLE_OR_BROKEN, this::terminateStorage),
@@ -73,17 +81,18 @@ final class ExportScenarios {
 
   private Scenario during(
       String name, Expectation expectation, Outcome allowed, Scenario.Action fault) {
-    return new Scenario("export-" + name, expectation, () -> exportThrough(fault, allowed));
+    return new Scenario("export-" + name, expectation, () -> exportThrough(MIXED, fault, allowed));
   }
 
-  private void exportThrough(Scenario.Action fault, Outcome allowed) throws Exception {
+  private void exportThrough(List<String> sources, Scenario.Action fault, Outcome allowed)
+      throws Exception {
     prepare();
     amend();
     List<HeldExport> exports = new ArrayList<>();
     try {
-      for (int index = 0; index < EXPORTS; index++) {
+      for (String source : sources) {
         // A follower may lag, but the first edit, which alone is not atomic, is long flushed.
-        exports.add(index == 0 ? open("follower", 1) : open("leader", ledger.acknowledged()));
+        exports.add(open(source, source.equals("follower") ? 1 : ledger.acknowledged()));
       }
       for (HeldExport export : exports) {
         export.awaitSlowPart();
@@ -97,7 +106,7 @@ final class ExportScenarios {
       export.awaitEnd().ifPresent(breaks::add);
     }
     System.out.printf(
-        "  %d exports whole, %d broken off%n", EXPORTS - breaks.size(), breaks.size());
+        "  %d exports whole, %d broken off%n", exports.size() - breaks.size(), breaks.size());
     ledger.checkNow();
     if (allowed == Outcome.WHOLE && !breaks.isEmpty()) {
       throw new AssertionError("an export broke off: " + breaks);
@@ -133,31 +142,67 @@ final class ExportScenarios {
     }
   }
 
-  /**
-   * The first file may be too large ever to be merged. So the exports also get two to read that are
-   * like those which follow.
-   */
-  private void exportThroughMerge() throws Exception {
-    prepare();
-    flushQuarter(0);
-    flushQuarter(3);
-    exportThrough(this::mergeAndDelete, Outcome.WHOLE_OR_BROKEN);
+  /** A leader keeps the files that its exports read, and deletes them once they are done. */
+  private void exportFromMergingNodes() throws Exception {
+    List<StoredFiles.File> read = flushFilesToMerge();
+    exportThrough(
+        List.of("leader", "leader", "leader"),
+        () -> {
+          mergeInEveryRegion();
+          Thread.sleep(PAST_THE_DELETION_DELAY.multipliedBy(2));
+          System.out.printf("  %d of %d merged files are kept%n", remaining(read), read.size());
+        },
+        Outcome.WHOLE);
+    Await.until("the merged files are deleted", () -> remaining(read) == 0);
   }
 
-  /** Adds files until one of the large ones that the exports read has been deleted. */
-  private void mergeAndDelete() throws InterruptedException {
-    Thread.sleep(PAST_THE_DELETION_DELAY);
-    StoredFiles store = new StoredFiles(cluster);
-    List<StoredFiles.File> read = store.ofAtLeast(LARGE_FILE_BYTES);
-    Await.until(
-        "a large file is merged and deleted",
+  /** A leader knows nothing of its followers' exports, and deletes their files under them. */
+  private void exportFromFollowers() throws Exception {
+    List<StoredFiles.File> read = flushFilesToMerge();
+    exportThrough(
+        List.of("follower", "follower", "follower"),
         () -> {
-          flushQuarter(random.nextInt(4));
-          return !store.ofAtLeast(0).containsAll(read);
+          mergeInEveryRegion();
+          Await.until("the merged files are deleted", () -> remaining(read) == 0);
+        },
+        Outcome.WHOLE_OR_BROKEN);
+  }
+
+  /**
+   * Earlier files may be too large ever to be merged. So the exports also get two to read in each
+   * region that the next merge will take, and that are too few to start it.
+   */
+  private List<StoredFiles.File> flushFilesToMerge() throws IOException, InterruptedException {
+    prepare();
+    mergeInEveryRegion();
+    List<StoredFiles.File> earlier = store.ofAtLeast(0);
+    flushQuarter();
+    flushQuarter();
+    return store.ofAtLeast(LARGE_FILE_BYTES).stream().filter(f -> !earlier.contains(f)).toList();
+  }
+
+  private void mergeInEveryRegion() throws InterruptedException {
+    List<StoredFiles.File> earlier = store.ofAtLeast(LARGE_FILE_BYTES);
+    Await.until(
+        "every region of the long series has merged",
+        () -> {
+          flushQuarter();
+          List<StoredFiles.File> merged = new ArrayList<>(store.ofAtLeast(MERGED_FILE_BYTES));
+          merged.removeAll(earlier);
+          return regionsOf(merged).containsAll(regionsOf(earlier));
         });
   }
 
-  private void flushQuarter(int quarter) throws IOException, InterruptedException {
+  private static List<Integer> regionsOf(List<StoredFiles.File> files) {
+    return files.stream().map(StoredFiles.File::region).toList();
+  }
+
+  private long remaining(List<StoredFiles.File> files) {
+    return store.ofAtLeast(0).stream().filter(files::contains).count();
+  }
+
+  private void flushQuarter() throws IOException, InterruptedException {
+    int quarter = quartersFlushed++ % 4;
     ledger.repeat(new Rows(quarter * ROWS / 4, (quarter + 1) * ROWS / 4, 1));
     cluster.client().open("POST", "/admin/flush").close();
   }
@@ -194,7 +239,7 @@ final class ExportScenarios {
 
   /** The leader of a region that has long series, as the size of its files shows. */
   private NodeProcess leaderOfLongSeries() throws IOException {
-    List<StoredFiles.File> files = new StoredFiles(cluster).ofAtLeast(LARGE_FILE_BYTES);
+    List<StoredFiles.File> files = store.ofAtLeast(LARGE_FILE_BYTES);
     return cluster.regionLeader(files.get(random.nextInt(files.size())).region());
   }
 }

@@ -1,5 +1,6 @@
 package io.skerry.systemtests.faults;
 
+import static io.skerry.systemtests.history.Expectation.INVISIBLE;
 import static io.skerry.systemtests.history.Expectation.MEMORY_PRESSURE;
 import static io.skerry.systemtests.history.Expectation.OUTAGE;
 import static io.skerry.systemtests.history.Expectation.RESUMES_IN_10_S;
@@ -35,6 +36,9 @@ final class FullDiskScenarios {
   /** Long enough for an election or a failover, and for the writes that it might let in. */
   private static final Duration DOWNTIME = Duration.ofSeconds(4);
 
+  /** A move's target gives up on the store after 6 s, and writers may then wait for 4 s. */
+  private static final Duration PAST_A_MOVE = Duration.ofSeconds(11);
+
   private final LocalCluster cluster;
   private final SmallDisks disks;
   private final Recorder recorder;
@@ -56,6 +60,7 @@ final class FullDiskScenarios {
 
   List<Scenario> all() {
     List<Scenario> all = new ArrayList<>();
+    all.add(new Scenario("store-away", INVISIBLE, this::doWithoutStore));
     addBoth(all, "", () -> () -> {});
     addBoth(all, "-kill-log", () -> kill(List.of(logLeader())));
     addBoth(all, "-freeze-log", () -> freeze(logLeader()));
@@ -75,6 +80,17 @@ final class FullDiskScenarios {
   private void addBoth(List<Scenario> all, String suffix, Fault fault) {
     all.add(new Scenario("filled" + suffix, MEMORY_PRESSURE, () -> onceFilled(fault)));
     all.add(new Scenario("crowded" + suffix, MEMORY_PRESSURE, () -> onceCrowded(fault)));
+  }
+
+  /** While the disks have room, writers must not notice, whatever becomes of the moves. */
+  private void doWithoutStore() throws IOException, InterruptedException {
+    Path store = cluster.dataDir().resolve("store");
+    Path away = Files.move(store, store.resolveSibling("store-away"));
+    try {
+      recorder.endure(PAST_A_MOVE);
+    } finally {
+      Files.move(away, store);
+    }
   }
 
   private void onceFilled(Fault fault) throws Exception {
