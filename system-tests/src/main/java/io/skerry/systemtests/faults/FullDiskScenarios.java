@@ -25,13 +25,21 @@ final class FullDiskScenarios {
   /** The cluster's {@code --disk-reserve}. Admission stops below twice as much. */
   static final long RESERVE_BYTES = 4 << 20;
 
-  /** With the other clients these keep under 3 MiB in flight, so the reserve holds it all. */
-  private static final String BULK = "--series 20k --shuffled --batch 400 --connections 48";
-
   /** One closed region refuses a whole request, and would hide another that is wrongly open. */
   private static final String SINGLE_LINES = "--series 2k --even --batch 1 --connections 96";
 
   private static final List<String> NO_DOUBT = List.of("204", "503");
+
+  private record Load(String options, List<String> allowed) {}
+
+  /** With the other clients these keep under 3 MiB in flight, so the reserve holds it all. */
+  private static final Load BULK =
+      new Load("--series 20k --shuffled --batch 400 --connections 48", NO_DOUBT);
+
+  /** Several reserves in flight may leave writes in doubt, but may not cost the recovery. */
+  private static final Load TOO_MUCH =
+      new Load(
+          "--series 20k --shuffled --batch 4000 --connections 96", List.of("204", "503", "504"));
 
   /** Long enough for an election or a failover, and for the writes that it might let in. */
   private static final Duration DOWNTIME = Duration.ofSeconds(4);
@@ -72,6 +80,8 @@ final class FullDiskScenarios {
     all.add(
         new Scenario(
             "filling-freeze-log", MEMORY_PRESSURE, () -> whileFilling(() -> freeze(logLeader()))));
+    all.add(new Scenario("overrun", OUTAGE, () -> overrun(() -> () -> {})));
+    all.add(new Scenario("overrun-kill-all-log", OUTAGE, () -> overrun(() -> kill(logs))));
     all.add(new Scenario("no-byte-left-one", RESUMES_IN_10_S, this::exhaustOne));
     all.add(new Scenario("no-byte-left-all", OUTAGE, this::exhaustAll));
     return all;
@@ -94,12 +104,16 @@ final class FullDiskScenarios {
   }
 
   private void onceFilled(Fault fault) throws Exception {
-    withoutStore(this::awaitStandstill, fault);
+    withoutStore(BULK, this::awaitStandstill, fault);
   }
 
   /** Strikes with writes in flight, just before admission stops. */
   private void whileFilling(Fault fault) throws Exception {
-    withoutStore(_ -> awaitLessRoomThan(3 * RESERVE_BYTES), fault);
+    withoutStore(BULK, _ -> awaitLessRoomThan(3 * RESERVE_BYTES), fault);
+  }
+
+  private void overrun(Fault fault) throws Exception {
+    withoutStore(TOO_MUCH, _ -> awaitLessRoomThan(2 * RESERVE_BYTES), fault);
   }
 
   private interface Moment {
@@ -107,10 +121,10 @@ final class FullDiskScenarios {
   }
 
   /** Takes the object store away, so that nothing is flushed and the log fills its own disks. */
-  private void withoutStore(Moment moment, Fault fault) throws Exception {
+  private void withoutStore(Load load, Moment moment, Fault fault) throws Exception {
     Path store = cluster.dataDir().resolve("store");
     Path away = Files.move(store, store.resolveSibling("store-away"));
-    Flood bulk = flood("bulk writers", BULK);
+    Flood bulk = flood("bulk writers", load.options);
     Flood single = flood("single lines", SINGLE_LINES);
     Scenario.Action cure = () -> {};
     try {
@@ -125,8 +139,8 @@ final class FullDiskScenarios {
       cure.run();
     }
     awaitRecovery();
-    bulk.check(NO_DOUBT);
-    single.check(NO_DOUBT);
+    bulk.check(load.allowed);
+    single.check(load.allowed);
   }
 
   /** Waits until no write is in flight, which a node's failure could rightly leave in doubt. */
