@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.skerry.bench.store.ClusterFile;
+import io.skerry.bench.store.StoreClient;
 import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
@@ -14,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +95,32 @@ class CommandLineTest {
       failsInOneLine(storage + " --id s2 --dir cluster/s1", "belongs to storage node s1");
       succeeds("init --store b --log-nodes l1,l2,l3");
       failsInOneLine("storage --store b --id s1 --dir cluster/s1", "belongs to another cluster");
+    }
+  }
+
+  @Test
+  void upIsReadyOnlyOnceALateStorageNodeHasItsShare() throws Exception {
+    Future<LocalCluster> starting =
+        Background.call(() -> LocalCluster.start(dir, "--small --storage 2 --regions 8"));
+    Path data = dir.resolve("cluster");
+    Await.until("the nodes are launched", () -> Files.exists(data.resolve("cluster.json")));
+    ClusterFile file = ClusterFile.read(data);
+    long late =
+        file.processes().stream()
+            .filter(node -> node.id().equals("s2"))
+            .findAny()
+            .orElseThrow()
+            .pid();
+    Programs.run("sh", "-c", "kill -STOP " + late);
+    var gateway = new StoreClient(file.urls(), null);
+    Await.until(
+        "the regions are placed",
+        () -> !gateway.get("/admin/regions").findValuesAsString("state").contains("unassigned"));
+    Programs.run("sh", "-c", "kill -CONT " + late);
+    try (LocalCluster _ = starting.get()) {
+      JsonNode regions = gateway.get("/admin/regions");
+      assertThat(regions.findValuesAsString("state")).containsOnly("active");
+      assertThat(regions.findValuesAsString("leader")).filteredOn("s2"::equals).hasSize(4);
     }
   }
 

@@ -144,7 +144,17 @@ class RealClientsTest {
     try (var _ = startPrometheus(address, exporter.getAddress().getPort())) {
       Await.until("Prometheus has scraped enough", () -> scrapes.get() > SECONDS + 1);
       exporter.stop(1);
-      List<String> scraped = samplesIn(awaitAnswer(address, "/-/ready"));
+      StoreClient prometheus = awaitAnswer(address, "/-/ready");
+      // Scrapes follow one another, so the last good one is stored once a failed one shows.
+      Await.until(
+          "Prometheus has missed a scrape",
+          () ->
+              prometheus
+                  .get("/api/v1/query?query=up")
+                  .at("/data/result/0/value/1")
+                  .asString("")
+                  .equals("0"));
+      List<String> scraped = samplesIn(prometheus);
       assertThat(scraped.size()).isGreaterThanOrEqualTo(METERS);
       Await.until("Prometheus has delivered", () -> samplesInSkerry().size() >= scraped.size());
       assertThat(samplesInSkerry()).isEqualTo(scraped);

@@ -14,11 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -28,6 +30,7 @@ final class LocalCluster implements Closeable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
   private static final Duration STUCK_TIME = Duration.ofMinutes(5);
+  private static final Duration SHARING_TIME = Duration.ofSeconds(10);
   private static final Duration STOP_TIME = Duration.ofSeconds(5);
   private static final int NAMES_IN_PROGRESS = 8;
 
@@ -36,6 +39,7 @@ final class LocalCluster implements Closeable {
   private final Ports ports;
   private final ClusterClient client;
   private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
+  private final boolean founding;
   private volatile boolean closed;
 
   /** Takes the directory, and formats the store if it is new. */
@@ -52,11 +56,12 @@ final class LocalCluster implements Closeable {
       throw new StartupException("port " + options.port + " is in use; choose another --port");
     }
     ports = new Ports(options.directory.hashCode(), options.port);
-    format();
+    founding = format();
     Layout.save(options.directory, options);
   }
 
-  private void format() throws IOException {
+  /** Returns whether the cluster has never run. */
+  private boolean format() throws IOException {
     boolean used = false;
     Map<String, String> logZones = new TreeMap<>();
     for (int number = 1; number <= options.count(Role.LOG); number++) {
@@ -73,6 +78,7 @@ final class LocalCluster implements Closeable {
           options.directory + " belongs to a cluster that is not in " + options.storeLocation());
     }
     options.format.loadOrFormat(store, logZones);
+    return !used;
   }
 
   /** Starts every node and returns once every region takes writes. */
@@ -86,6 +92,9 @@ final class LocalCluster implements Closeable {
     }
     writeClusterFile();
     awaitReady();
+    if (founding) {
+      awaitEvenShares();
+    }
   }
 
   private synchronized void launch(RoleOptions role, String id, int port) throws IOException {
@@ -166,6 +175,34 @@ final class LocalCluster implements Closeable {
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  /**
+   * A storage node that started after the first placement is given its share by moves, which would
+   * clash with the user's first ones. The wait is short because early writers end the sharing.
+   */
+  private void awaitEvenShares() throws InterruptedException {
+    long deadline = System.nanoTime() + SHARING_TIME.toNanos();
+    while (!sharesAreEven() && System.nanoTime() - deadline < 0) {
+      checkOpen();
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private boolean sharesAreEven() {
+    Map<String, Integer> shares = new TreeMap<>();
+    nodes(Role.STORAGE).forEach(node -> shares.put(node.id(), 0));
+    try {
+      for (JsonNode region : client.get(url() + "/admin/regions")) {
+        if (!region.path("state").asString("").equals("active")) {
+          return false;
+        }
+        shares.merge(region.path("leader").asString(""), 1, Integer::sum);
+      }
+    } catch (IOException noController) {
+      return false;
+    }
+    return Collections.max(shares.values()) - Collections.min(shares.values()) <= 1;
   }
 
   private static String describe(List<LocalNode> waiting) {

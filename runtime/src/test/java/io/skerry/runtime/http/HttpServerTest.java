@@ -97,7 +97,7 @@ class HttpServerTest {
   }
 
   @Test
-  void answersPipelinedRequestsInOrder() throws IOException {
+  void answersPipelinedRequestsInOrder() throws Exception {
     String answer =
         ask(
             server,
@@ -107,7 +107,10 @@ class HttpServerTest {
                 + "GET /later HTTP/1.1\r\n\r\n"
                 + (post("/echo", 3) + CLOSE + "xyz"));
     assertThat(answer).containsSubsequence(" 204 ", " 200 ", "abc", " 204 ", " 200 ", "xyz");
-    assertThat(server.bodyBytes()).isZero();
+    // A body is freed when its handler returns, which is after the answer. A leak times out.
+    while (server.bodyBytes() != 0) {
+      Thread.sleep(1);
+    }
   }
 
   @Test
