@@ -161,7 +161,7 @@ final class Admission {
     String region = "region " + lane.region;
     if (peer == null) {
       return region + " has no leader";
-    } else if (!peer.reachable || lane.stalled) {
+    } else if (!peer.reachable || lane.stalled || peer.unconfirmed.contains(lane.region)) {
       return region + " is not taking writes at " + peer.address;
     } else if (write.bytesForBlocker > peer.limitOf(lane)) {
       return region + " is over its share of memory or log space";

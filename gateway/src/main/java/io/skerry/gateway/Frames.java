@@ -70,12 +70,15 @@ final class Frames {
   }
 
   void probe(Peer peer) {
-    send(peer, Slice.EMPTY);
+    int[] regions = peer.unconfirmed.stream().mapToInt(Integer::intValue).toArray();
+    send(peer, new WriteMessage.Probe(identity.slot(), identity.generation(), regions));
   }
 
   private void sendFrame(Peer peer) {
     if (peer.frame.size() > 0) {
-      send(peer, peer.frame.slice());
+      Slice packed = peer.frame.slice();
+      send(peer, new WriteMessage.Parts(identity.slot(), identity.generation(), packed));
+      bytesSent.add(packed.length());
       peer.frame.reset();
       if (peer.frame.array().length > 2 * FULL_FRAME_BYTES) {
         peer.frame = new ByteWriter();
@@ -83,10 +86,8 @@ final class Frames {
     }
   }
 
-  private void send(Peer peer, Slice packed) {
-    channel.send(
-        peer.address, new WriteMessage.Parts(identity.slot(), identity.generation(), packed));
+  private void send(Peer peer, WriteMessage message) {
+    channel.send(peer.address, message);
     framesSent.increment();
-    bytesSent.add(packed.length());
   }
 }

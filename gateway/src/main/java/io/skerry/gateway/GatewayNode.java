@@ -227,11 +227,8 @@ public final class GatewayNode implements Node {
 
   private void onReply(Address from, WriteMessage.Reply reply, Courier courier) {
     Peer peer = lanes.peer(from);
-    if (peer != null) {
-      if (!peer.reachable) {
-        courier.reconnected(peer);
-      }
-      peer.heard(reply.room());
+    if (peer != null && !peer.reachable) {
+      courier.reconnected(peer);
     }
     long nowNanos = loop.nowNanos();
     done.reset(reply.done());
@@ -239,6 +236,11 @@ public final class GatewayNode implements Node {
       courier.acknowledge(lanes.of(done.region()), done.sequence(), nowNanos);
     }
     reply.notices().forEach(notice -> onNotice(from, notice, courier));
+    // After the notices, since this room no longer closes the regions that they send elsewhere.
+    Peer node = lanes.peer(from);
+    if (node != null) {
+      node.heard(reply.room());
+    }
     retryWaiting();
   }
 
@@ -250,13 +252,19 @@ public final class GatewayNode implements Node {
     switch (notice) {
       case WriteMessage.Wait _ -> {
         if (fromLeader) {
+          lane.keepClosed();
           courier.pause(lane);
         }
       }
       case WriteMessage.Leader leader -> {
-        if (!routes().hint(region, leader.epoch(), leader.address())
-            && fromLeader
-            && !from.equals(leader.address())) {
+        boolean news = routes().hint(region, leader.epoch(), leader.address());
+        if (from.equals(leader.address())) {
+          Peer peer = lanes.peer(from);
+          if (peer != null) {
+            peer.unconfirmed.remove(region);
+          }
+        } else if (!news && fromLeader) {
+          lane.keepClosed();
           courier.pause(lane);
         }
       }
@@ -287,7 +295,7 @@ public final class GatewayNode implements Node {
     public void onDisconnect(Address address) {
       Peer peer = lanes.peer(address);
       if (peer != null && peer.reachable && sender != null) {
-        peer.disconnected();
+        lanes.disconnected(peer);
         sender.frames.probe(peer);
       }
     }

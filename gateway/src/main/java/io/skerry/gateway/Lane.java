@@ -42,9 +42,20 @@ final class Lane {
     }
   }
 
+  /** Its leader is changing. If it is closed, it stays so until the next one has spoken for it. */
+  void keepClosed() {
+    if (peer != null && (!peer.reachable || peer.limitOf(this) == 0)) {
+      peer.unconfirmed.add(region);
+    }
+  }
+
   void route(Peer leader) {
     if (peer != null) {
       peer.heldBytes -= heldBytes;
+      keepClosed();
+      if (peer.unconfirmed.remove(region)) {
+        leader.unconfirmed.add(region);
+      }
     }
     leader.heldBytes += heldBytes;
     peer = leader;

@@ -25,6 +25,17 @@ final class Lanes {
     return lanes[region];
   }
 
+  /** The node may come back as a new process, which leads nothing yet. */
+  @SuppressWarnings("ReferenceEquality")
+  void disconnected(Peer peer) {
+    peer.disconnected();
+    for (Lane lane : lanes) {
+      if (lane.peer == peer) {
+        lane.keepClosed();
+      }
+    }
+  }
+
   @Nullable Peer peer(Address address) {
     return peers.get(address);
   }

@@ -6,6 +6,8 @@ import io.skerry.write.Room;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** What the gateway knows of one storage node, and the frame that it is filling for it. */
 final class Peer {
@@ -26,6 +28,9 @@ final class Peer {
   /** How many sweeps have found writes waiting for it since it last replied. */
   int silentSweeps;
 
+  /** Regions that it is believed to lead, and that admit nothing until it says so itself. */
+  final Set<Integer> unconfirmed = new TreeSet<>();
+
   private Room room = Room.INITIAL;
   private int[] limitedRegions = {};
   private List<Room.Limit> limits = List.of();
@@ -40,6 +45,9 @@ final class Peer {
 
   /** The most that one write may have for a region. */
   int limitOf(Lane lane) {
+    if (!unconfirmed.isEmpty() && unconfirmed.contains(lane.region)) {
+      return 0;
+    }
     int index = limitedRegions.length == 0 ? -1 : Arrays.binarySearch(limitedRegions, lane.region);
     return index < 0 || lane.heldBytes < limits.get(index).creditBytes()
         ? NO_LIMIT

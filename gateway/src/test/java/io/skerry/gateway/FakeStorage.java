@@ -1,6 +1,7 @@
 package io.skerry.gateway;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
@@ -12,6 +13,7 @@ import io.skerry.write.PartRecords;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** A storage node that keeps to the write protocol, over regions that all such nodes share. */
@@ -22,6 +24,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
     Address leader;
     long epoch = 1;
     long mark;
+    boolean opening;
   }
 
   private final NodeContext context;
@@ -44,8 +47,15 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
 
   @Override
   public void onMessage(Address from, WriteMessage message) {
-    WriteMessage.Parts frame = (WriteMessage.Parts) message;
     frames++;
+    if (message instanceof WriteMessage.Probe probe) {
+      var notices = Arrays.stream(probe.regions()).mapToObj(this::whoLeads).toList();
+      channel.send(
+          from,
+          new WriteMessage.Reply(probe.slot(), probe.generation(), Slice.EMPTY, notices, room));
+      return;
+    }
+    WriteMessage.Parts frame = (WriteMessage.Parts) message;
     ByteWriter done = new ByteWriter();
     List<WriteMessage.Notice> notices = new ArrayList<>();
     PartRecords parts = new PartRecords();
@@ -55,8 +65,8 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
       entry.reset(parts.entry());
       if (supersedes) {
         notices.add(new WriteMessage.Superseded(parts.region()));
-      } else if (!region.leader.equals(context.self().address())) {
-        notices.add(new WriteMessage.Leader(parts.region(), region.epoch, "", region.leader));
+      } else if (region.opening || !region.leader.equals(context.self().address())) {
+        notices.add(whoLeads(parts.region()));
       } else if (!parts.first() && entry.sequence() > region.mark + 1) {
         notices.add(new WriteMessage.Wait(parts.region()));
       } else {
@@ -67,6 +77,13 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
     channel.send(
         from,
         new WriteMessage.Reply(frame.slot(), frame.generation(), done.slice(), notices, room));
+  }
+
+  private WriteMessage.Notice whoLeads(int id) {
+    Region region = regions.get(id);
+    return region.opening
+        ? new WriteMessage.Wait(id)
+        : new WriteMessage.Leader(id, region.epoch, "", region.leader);
   }
 
   private static void apply(Region region, PartEntry entry) {

@@ -46,6 +46,35 @@ class GatewayNodeTest {
   }
 
   @Test
+  void aClosedRegionStaysClosedThroughAMoveUntilItsNewLeaderOpensIt() {
+    announceRoom(1 << 20, new Room.Limit(0, 0));
+    rig.nodes.getLast().setRoom(1 << 20, new Room.Limit(0, 0));
+    Sent waiting = rig.write(0);
+    rig.world.runFor(ofSeconds(1));
+    rig.move(0, 1);
+    rig.announce(0);
+    assertThat(rig.await(waiting)).isInstanceOf(Refused.class);
+    assertThat(rig.rowsStored(waiting, 0)).isZero();
+
+    rig.nodes.getLast().setRoom(1 << 20);
+    assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
+  }
+
+  @Test
+  void theRegionOfADeadNodeRefusesWritesWhileItsSuccessorCannotOpenIt() {
+    assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
+    rig.hosts.getFirst().kill();
+    rig.world.runFor(ofMillis(100));
+    rig.move(0, 1);
+    rig.regions.getFirst().opening = true;
+    rig.announce(0);
+    assertThat(rig.await(rig.write(0))).isInstanceOf(Refused.class).asString().contains("region 0");
+
+    rig.regions.getFirst().opening = false;
+    assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
+  }
+
+  @Test
   void aSlowedRegionTakesSmallBatchesAndReopensUnasked() {
     announceRoom(1 << 20, new Room.Limit(0, 100));
     Sent heavy = rig.writeMany(0, 50);

@@ -196,7 +196,7 @@ final class Governor {
       }
       if ((bytes > closeAbove && grownBytes > memory.slowedGrowthBytes())
           || ((Leader) region.role()).intake().deferredBytes() > memory.limit() / 4
-          || services.log().congested(services.context().cluster().topicOf(region.id()))) {
+          || congested(region)) {
         limits.add(new Room.Limit(region.id(), 0));
       } else if (bytes > slowAbove) {
         limits.add(new Room.Limit(region.id(), SLOWED_BATCH_BYTES));
@@ -204,7 +204,17 @@ final class Governor {
         limits.add(new Room.Limit(region.id(), SLOWED_BATCH_BYTES, PACED_CREDIT_BYTES));
       }
     }
+    // A region that is about to be led must be closed in the very reply that announces it.
+    for (Region region : followed) {
+      if (!(region.role() instanceof Role.Following) && congested(region)) {
+        limits.add(new Room.Limit(region.id(), 0));
+      }
+    }
     return limits;
+  }
+
+  private boolean congested(Region region) {
+    return services.log().congested(services.context().cluster().topicOf(region.id()));
   }
 
   /**

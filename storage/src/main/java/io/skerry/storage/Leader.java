@@ -2,9 +2,11 @@ package io.skerry.storage;
 
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
+import io.skerry.write.WriteMessage;
 
 /** The role of a node that has won an epoch, and knows of no later one. */
 final class Leader implements Role {
+  private final int region;
   private final RegionData data;
   private final RegionState claimed;
   private final Log.RegionWriter writer;
@@ -23,6 +25,7 @@ final class Leader implements Role {
       Log.ClaimResult.Won won,
       Services services,
       Workers workers) {
+    this.region = region;
     this.data = data;
     this.claim = claim;
     this.workers = workers;
@@ -34,6 +37,12 @@ final class Leader implements Role {
 
   long epoch() {
     return claimed.epoch();
+  }
+
+  /** Tells gateways that the region is here. */
+  WriteMessage.Leader announcement() {
+    return new WriteMessage.Leader(
+        region, epoch(), claimed.owner().node(), claimed.owner().address());
   }
 
   /** The region as the earlier epochs left it. */

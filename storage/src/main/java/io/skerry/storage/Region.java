@@ -137,7 +137,6 @@ final class Region {
           known.owner().node());
       services.metrics().fenced.increment();
       become(new Role.Following(false));
-      workers.writes().gateways().tellAll(redirection());
       report(Phase.DEPOSED, known.epoch());
       if (claimBack != null) {
         claimBack.onDeposed(known);
@@ -308,11 +307,7 @@ final class Region {
         leader.epoch(),
         wantedSequence() - data.applied());
     services.metrics().takeOver.recordNanos(leader.pauseNanos());
-    var self = services.context().self();
-    workers
-        .writes()
-        .gateways()
-        .tellAll(new WriteMessage.Leader(id, leader.epoch(), self.id(), self.address()));
+    workers.writes().gateways().tellAll(leader.announcement());
     var took = new PeerMessage.Took(id, leader.claimed());
     leader.claim().from().ifPresent(old -> workers.peers().send(old, took));
     reportLeading(leader);
@@ -325,6 +320,7 @@ final class Region {
     if (last instanceof Leader leader) {
       workers.writes().route(id, null);
       leader.intake().close(redirection());
+      workers.writes().gateways().tellAll(redirection());
       shownThrough = Math.max(shownThrough, shownThrough < 0 ? -1 : data.applied());
     }
     mayReplay |= !(next instanceof Role.Following);

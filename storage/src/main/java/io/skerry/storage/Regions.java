@@ -49,6 +49,13 @@ final class Regions {
     }
   }
 
+  /** Names this node if it takes the region's writes, and is a {@link #redirection} otherwise. */
+  WriteMessage.Notice whoLeads(int id) {
+    Region region = get(id);
+    Leader leader = region == null ? null : region.openLeader();
+    return leader == null ? redirection(id) : leader.announcement();
+  }
+
   /** What to tell those who come here for a region that this node does not lead. */
   WriteMessage.Notice redirection(int id) {
     Region region = get(id);

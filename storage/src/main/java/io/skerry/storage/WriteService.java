@@ -50,18 +50,31 @@ final class WriteService {
   }
 
   private void receive(Address from, WriteMessage message) {
-    if (!(message instanceof WriteMessage.Parts frame)
-        || frame.slot() < 0
-        || frame.slot() >= MAX_SLOTS) {
-      return;
+    if (message instanceof WriteMessage.Parts frame && validSlot(frame.slot())) {
+      takeApart(from, frame);
+    } else if (message instanceof WriteMessage.Probe probe && validSlot(probe.slot())) {
+      Gateways.Session session = heardFrom(from, probe.slot(), probe.generation());
+      session.oweReply();
+      for (int region : probe.regions()) {
+        session.tell(regions.whoLeads(region));
+      }
     }
-    Gateways.Session session = gateways.heardFrom(from, frame.slot(), frame.generation());
+  }
+
+  private static boolean validSlot(int slot) {
+    return slot >= 0 && slot < MAX_SLOTS;
+  }
+
+  private Gateways.Session heardFrom(Address from, int slot, long generation) {
+    Gateways.Session session = gateways.heardFrom(from, slot, generation);
     if (!gateways.anyActive()) {
       onFirstFrame.run();
     }
-    if (frame.parts().length() == 0) {
-      session.oweReply();
-    }
+    return session;
+  }
+
+  private void takeApart(Address from, WriteMessage.Parts frame) {
+    Gateways.Session session = heardFrom(from, frame.slot(), frame.generation());
     try {
       parts.reset(frame.parts());
       while (parts.next()) {

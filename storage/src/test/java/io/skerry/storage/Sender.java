@@ -85,7 +85,7 @@ final class Sender {
             .filter(limit -> limit.region() == region && limit.creditBytes() <= held)
             .anyMatch(limit -> limit.maxBatchBytes() <= padding);
     if (limited || held >= room.creditBytes()) {
-      channel.send(leader, new WriteMessage.Parts(0, generation, Slice.EMPTY));
+      channel.send(leader, new WriteMessage.Probe(0, generation, new int[0]));
       return false;
     }
     write(region, padding);

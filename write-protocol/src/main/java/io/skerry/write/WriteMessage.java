@@ -15,7 +15,7 @@ public sealed interface WriteMessage {
   Duration RETRY_AFTER_WAIT = Duration.ofMillis(20);
 
   /**
-   * To a storage node. With no parts it is a probe, which is answered at once.
+   * To a storage node.
    *
    * @param slot the gateway's number, the same across its restarts
    * @param generation higher at each start of the gateway
@@ -34,6 +34,10 @@ public sealed interface WriteMessage {
   record Reply(int slot, long generation, Slice done, List<Notice> notices, Room room)
       implements WriteMessage {}
 
+  /** To a storage node, which replies at once with its room and a notice for each region named. */
+  @Tag(3)
+  record Probe(int slot, long generation, int[] regions) implements WriteMessage {}
+
   /** News about one region. It never says that a part is absent: an earlier copy may be stored. */
   sealed interface Notice {
     int region();
@@ -49,7 +53,7 @@ public sealed interface WriteMessage {
   /**
    * The log gave this epoch to this node, which may be the sender. It is a fact, never a guess, so
    * it replaces any route of a lower epoch, and the gateway then sends again at once. If the epoch
-   * is not news, it means {@link Wait}, but nothing at all if it names the sender.
+   * is not news, it means {@link Wait}, unless it names the sender: then the region is open there.
    */
   @Tag(2)
   record Leader(int region, long epoch, String node, Address address) implements Notice {}

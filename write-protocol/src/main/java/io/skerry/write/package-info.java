@@ -23,6 +23,10 @@
  * <p>Every reply carries the node's whole {@link io.skerry.write.Room}, so a lost one costs
  * nothing. Room governs admission only: what was admitted is sent regardless, and a leader logs it
  * whatever the state of its memory.
+ *
+ * <p>A room says nothing of regions that its node does not lead. So when a region was closed at its
+ * last leader, or that leader's connection broke, the gateway admits nothing for it until a node
+ * names itself as the leader. The room in that reply covers the region.
  */
 @NullMarked
 package io.skerry.write;

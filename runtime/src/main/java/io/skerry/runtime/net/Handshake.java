@@ -15,7 +15,7 @@ import java.security.MessageDigest;
  */
 final class Handshake {
   /** Raise this with any change that a node of the previous release could not read. */
-  private static final int WIRE_VERSION = 2;
+  private static final int WIRE_VERSION = 3;
 
   private static final StoredFormat<Hello> FORMAT =
       StoredFormat.of("skerry-wire", WIRE_VERSION, Hello.class);
