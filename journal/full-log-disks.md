@@ -43,8 +43,46 @@ Counting every file at once made the estimate a few hundred bytes too low, since
 test then saw the pressure end by itself at the next measurement; it had relied on the overshoot to stay over the line. The
 test is unchanged: the disk is now measured after each deletion too.
 
+## Moves opened the door again
+
+The fault suite then got scenarios with many writers, two gateways and moves. They gave 504s before the three
+changes above, with disks down to 1 MiB of a 4 MiB reserve, and none after. But 45 to 86 one-region writes were still
+stored in each scenario while the disks were over the line, and none in a control without moves. When a storage node
+died with the object store away, about 20 writes that had only been waiting ended in doubt.
+
+A gateway knew a region's limit only as part of its node's room, and forgot it with the route. Listing closed topics
+in the room would have been small on the wire, but a dead node's list goes with it and a frozen one's never ends. Now a
+region that was closed, or whose node's connection broke, admits nothing until a node names itself as its leader. A new
+leader does so anyway when it opens, so an ordinary failover waits no longer, and a probe asks again in case that was lost.
+
+## The log could wedge itself for good
+
+With far more in flight than the reserve holds (96 senders of 4,000 lines), all three disks went to 0 bytes. Nothing
+helped then, not even a restart: a checkpoint could not be journaled, so nothing could be trimmed. The leader judged
+room before counting an append, index files wrote it a second time, and followers took whatever they were sent.
+
+A seeded flood of 2.4 MB at disks of 1 MiB, over one to three topics, showed what each step was worth.
+
+| Step | Result |
+| --- | --- |
+| Before | A disk at 0 bytes in 6 seeds of 6 |
+| The leader takes an append only if twice what is uncommitted fits above the reserve on a quorum, shared among topics | 4 of 6 still had a disk within 26 KB of full |
+| Index files count from when they are due, not from when they are written | 110 of 600 failed. In most, one disk reached 0 bytes and never came back, because it had to write its backlog before the index file that would free it |
+| Followers decline appends that would leave under a quarter of the reserve, and a leader that is short hands over | 1 of 2,000 never recovered: both followers declined an append that the leader had logged, and the checkpoints lay behind it |
+| Such a leader has a follower elected, which overwrites the append | 0 of 3,000 |
+
+Two wrong guesses. The first was that protecting a quorum is enough, since the manual said that a single full disk
+frees itself; its test had only ever freed the disk from outside. The second was to hold even a lone append to half of the
+room above the reserve. On real processes a large one then never got in, while the disks were too empty to ask for flushes.
+
+Index files could point at unapplied entries instead of repeating them, which would remove the factor of two. That was not
+built: it changes a stored format and the start-up path, to save about the size of one commit for each 64 MiB segment.
+
 ## What is left
 
 What is in flight must fit in one reserve. A gateway holds up to half its memory in admitted writes, 128 MiB by default,
 against a reserve of 256 MiB, so several gateways that all open on a full queue can still overshoot. Those writes
 end in doubt only if nothing can be flushed for 22 s either.
+
+If one replica is dead and the other follower declines a logged append, the topic waits until the dead one returns or
+space is freed. The leader's own rule makes that rare, not impossible.

@@ -119,7 +119,8 @@ class ReplicaRulesTest {
           true,
           index,
           index,
-          Room.PLENTY,
+          new Room(Long.MAX_VALUE, true),
+          false,
           false,
           !hasGaps,
           false);

@@ -1,5 +1,6 @@
 package io.skerry.log.raft;
 
+import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Position;
 import io.skerry.log.store.TopicLog;
@@ -29,6 +30,9 @@ final class Follower implements Phase {
 
   private long acknowledged;
   private boolean caughtUp;
+
+  /** The weight of the appends that it last declined for lack of disk space; 0 if none. */
+  private long declinedBytes;
 
   private Follower(Replica replica, int timeoutTicks) {
     this.replica = replica;
@@ -62,7 +66,7 @@ final class Follower implements Phase {
   @Override
   public void tick() {
     ticksSinceSnapshotRequest++;
-    if (leader != null && replica.host().store().failing()) {
+    if (leader != null && (replica.host().store().failing() || outOfRoom())) {
       // The snapshot tells of checkpoints that cannot be logged here, and those free the disk.
       askForSnapshot(leader);
     }
@@ -116,15 +120,35 @@ final class Follower implements Phase {
       }
       return;
     }
-    List<Entry> entries = busy() ? List.of() : message.entries();
+    List<Entry> entries = busy() ? List.of() : thoseThatFit(message.entries());
     log.accept(previous.index(), entries);
     matched = Math.max(matched, previous.index() + entries.size());
     log.commit(Math.min(message.committed(), matched), TopicLog.Listener.NONE);
     log.forget(message.settled(), replica.host().store().tailShare());
     caughtUp |= matched >= message.committed();
-    if (entries.isEmpty() || durable() > acknowledged) {
+    if (entries.isEmpty() || declinedBytes > 0 || durable() > acknowledged) {
       answer(from, session, true, matched);
     }
+  }
+
+  /** Only appends are declined: the reserve is there for the other entries. */
+  private List<Entry> thoseThatFit(List<Entry> entries) {
+    declinedBytes = 0;
+    long bytes = 0;
+    for (int i = 0; i < entries.size(); i++) {
+      Entry entry = entries.get(i);
+      bytes += entry.weight();
+      if (entry.command() instanceof Command.Records && !replica.host().store().fits(bytes)) {
+        declinedBytes = entry.weight();
+        return entries.subList(0, i);
+      }
+    }
+    return entries;
+  }
+
+  /** Whether it has declined appends, and still has no room for them. */
+  boolean outOfRoom() {
+    return declinedBytes > 0 && !replica.host().store().fits(declinedBytes);
   }
 
   private void hear(String from) {
@@ -165,7 +189,7 @@ final class Follower implements Phase {
   }
 
   private boolean busy() {
-    return replica.host().store().backlogged();
+    return replica.host().store().backlogged() || outOfRoom();
   }
 
   private void answer(String to, long inSession, boolean accepted, long index) {
@@ -184,6 +208,7 @@ final class Follower implements Phase {
             durable(),
             replica.host().store().room(),
             busy(),
+            outOfRoom() && replica.host().store().hasSomeReserve(),
             replica.backfill().complete(),
             replica.stopping()));
   }

@@ -12,6 +12,7 @@ import io.skerry.logclient.LogMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -159,11 +160,19 @@ final class Leader implements Phase {
     return reachedByQuorum(own ? 1 : 0, follower -> ofFollower.test(follower) ? 1 : 0) == 1;
   }
 
-  /** Whether a quorum of the disks has at least this much room. */
-  boolean quorumHas(Room room) {
+  /** Whether a quorum of the disks has {@link Room#plenty}. */
+  boolean quorumHasPlenty() {
     return holdsForQuorum(
-        replica.host().store().room().compareTo(room) <= 0,
-        follower -> follower.present() && follower.room().compareTo(room) <= 0);
+        replica.host().store().room().plenty(),
+        follower -> follower.present() && follower.room().plenty());
+  }
+
+  /** The {@link Room#spareBytes} that a quorum of the disks has, this node's among them. */
+  long spareBytesOnQuorum() {
+    long own = replica.host().store().room().spareBytes();
+    return Math.min(
+        own,
+        reachedByQuorum(own, follower -> follower.present() ? follower.room().spareBytes() : 0));
   }
 
   long settled() {
@@ -196,10 +205,32 @@ final class Leader implements Phase {
     LogStore store = replica.host().store();
     if (replica.stopping() || store.failing() || store.backlogged()) {
       handOverToAny();
+    } else if (!store.room().plenty()) {
+      followers.values().stream()
+          .filter(follower -> follower.room().plenty())
+          .forEach(follower -> handOverTo(follower.peer()));
     }
+    shedWhatNobodyTakes();
     requests.tick();
     reconfiguration.proceed();
     inviteSuccessor();
+  }
+
+  /**
+   * An append that the other voters have no room for holds up the checkpoints that would make room.
+   * A leader cannot take an entry back, but one of them can be elected, and overwrite it.
+   */
+  private void shedWhatNobodyTakes() {
+    Membership membership = replica.membership();
+    List<Progress> stuck =
+        followers.values().stream()
+            .filter(
+                follower -> follower.outOfRoom() && membership.voters().contains(follower.peer()))
+            .toList();
+    if (stuck.size() >= membership.quorum()) {
+      Progress furthest = Collections.max(stuck, Comparator.comparingLong(Progress::durable));
+      replica.send(furthest.peer(), new PeerMessage.TakeOver(log.term()));
+    }
   }
 
   @Override

@@ -48,6 +48,8 @@ public sealed interface PeerMessage {
    *     to try next
    * @param durable the index up to which its log is the leader's and is synced
    * @param busy whether it takes no entries for now
+   * @param declining whether its disk lacks room for the next append, but has some for other
+   *     entries
    * @param complete whether it holds every unflushed entry that its state implies
    * @param stopping whether its process is about to end, so that it should not lead
    */
@@ -62,6 +64,7 @@ public sealed interface PeerMessage {
       long durable,
       Room room,
       boolean busy,
+      boolean declining,
       boolean complete,
       boolean stopping)
       implements Termed {}

@@ -12,6 +12,8 @@ final class Progress {
   /** A follower that has been silent for this long counts as away. */
   private static final int TICKS_UNTIL_AWAY = 10;
 
+  private static final int TICKS_UNTIL_OUT_OF_ROOM = 10;
+
   private final Replica replica;
   private final TopicLog log;
   private final String peer;
@@ -37,6 +39,8 @@ final class Progress {
   private int silentTicks;
   private @Nullable Room room;
   private boolean stopping;
+  private boolean declining;
+  private int decliningTicks;
 
   Progress(Replica replica, String peer, long session) {
     this.replica = replica;
@@ -62,13 +66,18 @@ final class Progress {
     return round;
   }
 
-  /** {@link Room#PLENTY} until the follower has said otherwise. */
+  /** Taken to be like the leader's until the follower has said otherwise. */
   Room room() {
-    return room == null ? Room.PLENTY : room;
+    return room == null ? replica.host().store().room() : room;
   }
 
   boolean present() {
     return silentTicks < TICKS_UNTIL_AWAY;
+  }
+
+  /** Whether it has lacked the room for its next append for a while. */
+  boolean outOfRoom() {
+    return decliningTicks >= TICKS_UNTIL_OUT_OF_ROOM;
   }
 
   boolean inSync() {
@@ -81,7 +90,9 @@ final class Progress {
   }
 
   boolean fitToLead() {
-    return inSync() && !stopping && room() != Room.NONE;
+    boolean hasRoom =
+        replica.host().store().room().plenty() ? room().plenty() : room().spareBytes() > 0;
+    return inSync() && !stopping && hasRoom;
   }
 
   /** Voids all that the follower has acknowledged, even in answers that are still on their way. */
@@ -94,6 +105,7 @@ final class Progress {
   }
 
   void tick(Leader leader) {
+    decliningTicks = declining && present() ? decliningTicks + 1 : 0;
     if (silentTicks++ > 0 || !streaming) {
       sendHeartbeat(leader);
     }
@@ -148,6 +160,7 @@ final class Progress {
     incarnation = answer.incarnation();
     room = answer.room();
     stopping = answer.stopping();
+    declining = answer.declining();
     durable = Math.max(durable, answer.durable());
     if (answer.complete()) {
       durableAndComplete = Math.max(durableAndComplete, answer.durable());

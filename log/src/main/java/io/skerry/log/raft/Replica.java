@@ -228,7 +228,8 @@ public final class Replica {
 
   private String waiting() {
     String reason = phase.waiting();
-    if (reason.isEmpty() && host.store().failing()) {
+    boolean outOfRoom = phase instanceof Follower follower && follower.outOfRoom();
+    if (reason.isEmpty() && (outOfRoom || host.store().failing())) {
       return "its disk refuses writes";
     }
     return reason.isEmpty() && !backfill.complete() ? "fetching missing entries" : reason;

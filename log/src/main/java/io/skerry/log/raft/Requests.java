@@ -6,7 +6,6 @@ import io.skerry.base.env.Address;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.TopicState;
-import io.skerry.log.store.Room;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.logclient.LogMessage;
@@ -64,7 +63,7 @@ final class Requests implements TopicLog.Listener {
       case LogMessage.Append append -> {
         if (uncommitted() < host.settings().tailBytes()
             && !host.store().overcommitted()
-            && leader.quorumHas(Room.LOW)
+            && disksCanTake(append.records().length())
             && wellFormed(client, append.records())) {
           propose(client, request, new Command.Records(append.records()));
         }
@@ -87,6 +86,20 @@ final class Requests implements TopicLog.Listener {
       }
       case LogMessage.Read read -> reads.onRead(client, read);
     }
+  }
+
+  /**
+   * The checkpoints that free a disk commit only behind the appends before them, so a quorum must
+   * be able to take those. What is uncommitted has to fit above the reserve twice, as an index file
+   * may repeat it, and beside as much of every other topic. While there is plenty, one append at a
+   * time is excused, or a large one might never get in.
+   */
+  private boolean disksCanTake(int bytes) {
+    long uncommitted = uncommitted();
+    if (uncommitted == 0 && leader.quorumHasPlenty()) {
+      return host.store().fits(bytes);
+    }
+    return uncommitted + bytes <= leader.spareBytesOnQuorum() / 2 / host.store().topics().size();
   }
 
   /** Checked before it is logged, since every replica would stop at a frame that it cannot read. */
@@ -144,14 +157,10 @@ final class Requests implements TopicLog.Listener {
 
   /** An answer lets more writes in, so news of full disks goes ahead of it, not at a tick. */
   private void answer(Address client, LogMessage.Reply reply) {
-    if (shortOfRoom()) {
+    if (!leader.quorumHasPlenty()) {
       host.clients().send(client, new LogMessage.Pressure(log.topic()));
     }
     host.clients().send(client, reply);
-  }
-
-  private boolean shortOfRoom() {
-    return !leader.quorumHas(Room.PLENTY);
   }
 
   private List<LogMessage.Refusal> refusals(TopicState.Verdict verdict) {
@@ -215,7 +224,7 @@ final class Requests implements TopicLog.Listener {
         uncommitted() > host.settings().tailBytes() / 2 || host.store().overcommitted();
     ticksBehind = behind ? ticksBehind + 1 : 0;
     if (ticks++ % TICKS_PER_PRESSURE == 0
-        && (shortOfRoom() || ticksBehind >= TICKS_BEHIND_UNTIL_PRESSURE)) {
+        && (!leader.quorumHasPlenty() || ticksBehind >= TICKS_BEHIND_UNTIL_PRESSURE)) {
       replica.tellOwners(new LogMessage.Pressure(log.topic()));
     }
   }

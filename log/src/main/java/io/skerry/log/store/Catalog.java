@@ -126,7 +126,7 @@ final class Catalog {
       return;
     }
     long spareBytes =
-        room == Room.PLENTY && ticksSinceSegment < SPARE_TICKS
+        room.plenty() && ticksSinceSegment < SPARE_TICKS
             ? topics.size() * settings.topicBudgetBytes()
                 - files.stream().filter(file -> !dead(file)).mapToLong(file -> file.size).sum()
             : 0;

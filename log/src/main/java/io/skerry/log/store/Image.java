@@ -23,6 +23,14 @@ record Image(long nextBatch, List<Topic> topics) {
   /** An entry, and the offset at which its record ends in its segment. */
   record Located(long segment, int end, Entry entry) {}
 
+  /** About how much the unapplied entries add to the index file. */
+  long unappliedBytes() {
+    return topics.stream()
+        .flatMap(topic -> topic.unapplied.stream())
+        .mapToLong(located -> located.entry.weight())
+        .sum();
+  }
+
   /** The segments that the unapplied entries will be read from, once they are applied. */
   Set<Long> segmentsAwaited() {
     Set<Long> segments = new TreeSet<>();

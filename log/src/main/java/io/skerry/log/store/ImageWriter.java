@@ -25,6 +25,7 @@ final class ImageWriter {
   private final Journal journal;
   private final Runnable onWritten;
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+  private long pendingBytes;
   private boolean writing;
   private boolean failing;
 
@@ -39,6 +40,11 @@ final class ImageWriter {
     return failing;
   }
 
+  /** About how much the images that are not written yet will take. */
+  long pendingBytes() {
+    return pendingBytes;
+  }
+
   /** Takes the image for the segment that has just begun. */
   void capture(Collection<TopicLog> topics) {
     Image image = new Image(journal.nextBatch(), topics.stream().map(TopicLog::image).toList());
@@ -46,6 +52,7 @@ final class ImageWriter {
     topics.forEach(log -> extents.addAll(log.takeUnwrittenExtents()));
     StoredFile file = catalog.describe(StoredFile.Kind.INDEX);
     catalog.onImageTaken(file.generation, image);
+    pendingBytes += image.unappliedBytes();
     tasks.addLast(new Task(file, image, extents));
     proceed();
   }
@@ -92,6 +99,7 @@ final class ImageWriter {
     catalog.onImageDurable(task.file.generation);
     journal.onImageDurable(task.file.generation);
     tasks.removeFirst();
+    pendingBytes -= task.image.unappliedBytes();
     writing = false;
     failing = false;
     proceed();

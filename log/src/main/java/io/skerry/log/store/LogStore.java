@@ -65,6 +65,7 @@ public final class LogStore {
     images = new ImageWriter(context, catalog, journal, this::onImageWritten);
     journal.roll(segment, true);
     images.capture(topics.values());
+    space.measure();
   }
 
   public Collection<TopicLog> topics() {
@@ -104,14 +105,41 @@ public final class LogStore {
 
   /** Durably keeps committed entries that a peer has sent, and says whether it could. */
   public void keepCopy(RegionIndex region, long from, Slice entries, Consumer<Boolean> onDone) {
-    copies.keepFetched(new CopyWriter.Part(region, from, entries, onDone));
+    if (fits(entries.length())) {
+      copies.keepFetched(new CopyWriter.Part(region, from, entries, onDone));
+    } else {
+      onDone.accept(false);
+    }
   }
 
   public Room room() {
-    if (failing() || space.bytes() < settings.diskReserveBytes()) {
-      return Room.NONE;
-    }
-    return space.bytes() < 2 * settings.diskReserveBytes() ? Room.LOW : Room.PLENTY;
+    long spareBytes = freeBytes() - settings.diskReserveBytes();
+    // The next index file will repeat what is uncommitted.
+    return new Room(
+        Math.max(0, spareBytes - uncommittedBytes),
+        spareBytes >= Math.max(1, settings.diskReserveBytes()));
+  }
+
+  /**
+   * Whether appends of this size can be written, and repeated by an index file, with a quarter of
+   * the reserve left. A disk with no byte left cannot write the files that would free it.
+   */
+  public boolean fits(long bytes) {
+    return 2 * bytes + uncommittedBytes <= freeBytes() - settings.diskReserveBytes() / 4;
+  }
+
+  /** Whether claims, checkpoints and votes can still be written. */
+  public boolean hasSomeReserve() {
+    return freeBytes() > settings.diskReserveBytes() / 16;
+  }
+
+  /** What side files may take: they free space in the end, so they get half of the reserve too. */
+  long roomToMoveBytes() {
+    return freeBytes() - settings.diskReserveBytes() / 2;
+  }
+
+  private long freeBytes() {
+    return failing() ? 0 : space.bytes() - images.pendingBytes();
   }
 
   /** Whether the disk is refusing writes. */
@@ -173,7 +201,7 @@ public final class LogStore {
    */
   private boolean rollWouldFreeRoom() {
     long worthBytes = Math.max(LEAST_SEGMENT_BYTES, settings.diskReserveBytes() / 64);
-    return room() != Room.PLENTY
+    return !room().plenty()
         && !failing()
         && (journal.segment().size >= worthBytes || catalog.imageOutdated(worthBytes));
   }
@@ -201,6 +229,7 @@ public final class LogStore {
   }
 
   private void sync() {
+    countUncommitted();
     if (journal.segment().size >= settings.segmentBytes()) {
       roll(false);
     }

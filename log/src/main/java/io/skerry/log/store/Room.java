@@ -1,10 +1,9 @@
 package io.skerry.log.store;
 
-/** How much more a node's disk can take. */
-public enum Room {
-  PLENTY,
-  /** Under twice the reserve is free: no new writes should be admitted. */
-  LOW,
-  /** Only the reserve is left, or writes fail. */
-  NONE
-}
+/**
+ * How much more a node's disk can take.
+ *
+ * @param spareBytes what will be free above the reserve once all that is owed is written
+ * @param plenty whether twice the reserve is free, so that new writes may be admitted
+ */
+public record Room(long spareBytes, boolean plenty) {}

@@ -62,7 +62,7 @@ final class Trimmer {
 
   void trim() {
     catalog.deleteGarbage(store.room());
-    if (store.room() != Room.PLENTY) {
+    if (!store.room().plenty()) {
       horizon = catalog.generation() - 1;
     }
     store.topics().forEach(log -> advanceHorizon(log.topic()));
@@ -119,7 +119,7 @@ final class Trimmer {
   }
 
   private void movePinnedEntries() {
-    if (moving.size() >= MAX_MOVES) {
+    if (moving.size() >= MAX_MOVES || bytesPerMove() <= 0) {
       return;
     }
     Set<StoredFile> sparse = new LinkedHashSet<>();
@@ -133,7 +133,7 @@ final class Trimmer {
         }
       }
     }
-    if (garbage <= settings.topicBudgetBytes() / 2 && store.room() == Room.PLENTY) {
+    if (garbage <= settings.topicBudgetBytes() / 2 && store.room().plenty()) {
       sparse.removeIf(file -> file.overdueTicks < GRACE_TICKS);
     }
     List<Extent> pinned = sparse.stream().flatMap(file -> file.extents.stream()).toList();
@@ -165,7 +165,7 @@ final class Trimmer {
         region,
         from,
         until,
-        settings.segmentBytes() / 2,
+        bytesPerMove(),
         entries -> {
           if (entries.length() == 0) {
             finish(region, false);
@@ -175,6 +175,10 @@ final class Trimmer {
                 new CopyWriter.Part(region, from, entries, kept -> finish(region, kept)));
           }
         });
+  }
+
+  private int bytesPerMove() {
+    return Math.clamp(store.roomToMoveBytes() / MAX_MOVES, 0, settings.segmentBytes() / 2);
   }
 
   private void finish(RegionIndex region, boolean moved) {

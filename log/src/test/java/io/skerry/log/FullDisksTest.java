@@ -1,0 +1,167 @@
+package io.skerry.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks that run out of room stop new writes in time, and can always be freed. */
+class FullDisksTest {
+  private final LogCluster cluster = LogCluster.small(3);
+  private final SimWorld world = cluster.world;
+  private final History history = new History(world);
+  private final Client client = new Client(cluster, history, "s1");
+  private final Client other = new Client(cluster, history, "s2");
+
+  @Test
+  void fullDisksGiveRefusalsUntilTheRegionsFlush() {
+    cluster.ids().forEach(id -> cluster.host(id).disk().setCapacity(200_000));
+    Client.Lease lease = client.takeOver(0);
+    while (!client.log.congested(0)) {
+      client.write(lease, 1, 500);
+    }
+    assertThat(lease.committed).isBetween(100L, 400L);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(client.log.congested(0)).isTrue();
+
+    client.flush(lease);
+    cluster.await("the pressure to end", () -> !client.log.congested(0));
+    client.write(lease, 10, 500);
+  }
+
+  /** These appends would use up the room above the reserve between two periodic notices. */
+  @Test
+  void aFastWriterHearsOfFullDisksWhileItsAppendsStillCommit() {
+    Client.Lease lease = client.takeOver(0);
+    lease.flushesWhenAsked = false;
+    cluster.ids().forEach(id -> cluster.host(id).disk().setCapacity(200_000));
+    world.runFor(Duration.ofSeconds(1));
+    while (!client.log.congested(0)) {
+      client.write(lease, 1, 15_000);
+    }
+    long reserve = LogSettings.tiny().diskReserveBytes();
+    assertThat(200_000 - cluster.host(cluster.leader(0)).disk().usedBytes())
+        .isBetween(reserve, 2 * reserve);
+  }
+
+  /** A gap in the pressure would let in all the writes that are waiting at the gateways. */
+  @Test
+  void thePressureOfFullDisksOutlastsAFrozenLeader() {
+    Client.Lease lease = client.takeOver(0);
+    lease.flushesWhenAsked = false;
+    cluster.ids().forEach(id -> cluster.host(id).disk().setCapacity(200_000));
+    while (!client.log.congested(0)) {
+      client.write(lease, 1, 500);
+    }
+    client.write(lease, 10, 500);
+    String frozen = cluster.leader(0);
+    cluster.host(frozen).pause();
+    for (int millis = 0; millis < 3_000; millis++) {
+      world.runFor(Duration.ofMillis(1));
+      assertThat(client.log.congested(0)).as("after %d ms", millis).isTrue();
+    }
+
+    lease.flushesWhenAsked = true;
+    cluster.await("the pressure to end", () -> !client.log.congested(0));
+    client.write(lease, 10, 500);
+  }
+
+  /** Disks with no byte left could not take the checkpoints that free them. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void aFloodOfAdmittedWritesLeavesRoomForCheckpoints(int seed) {
+    int topics = 1 + seed % 3;
+    var settings = new LogSettings(1 << 19, 128 << 10, 1 << 20, Duration.ofMillis(4));
+    var small = new LogCluster(seed, 6, topics, settings);
+    small.ids().forEach(id -> small.host(id).disk().setCapacity(1 << 20));
+    small.awaitReady();
+    History record = new History(small.world);
+    Map<Client, Client.Lease> leases = new LinkedHashMap<>();
+    for (int region = 0; region < 6; region++) {
+      Client writer = new Client(small, record, "s" + region);
+      leases.put(writer, writer.takeOver(region));
+    }
+    leases.values().forEach(lease -> lease.flushesWhenAsked = false);
+    for (int round = 0; round < 20; round++) {
+      leases.forEach((writer, lease) -> writer.run(() -> lease.append(20_000)));
+      small.world.runFor(Duration.ofMillis(3));
+    }
+    small.world.runFor(Duration.ofSeconds(10));
+    for (String id : small.ids()) {
+      assertThat((1L << 20) - small.host(id).disk().usedBytes())
+          .isBetween(settings.diskReserveBytes() / 8, 4 * settings.diskReserveBytes());
+    }
+
+    leases.values().forEach(lease -> lease.flushesWhenAsked = true);
+    leases.keySet().forEach(Client::settle);
+    assertThat(leases.values()).allMatch(lease -> lease.committed == 20);
+    small.awaitReady();
+  }
+
+  @Test
+  void disksThatFillWithinOneSegmentAreFreedToo() {
+    var roomy = new LogCluster(4, 4, 1, LogSettings.tiny().withTopicBudgetBytes(1 << 30));
+    roomy.awaitReady();
+    roomy.ids().forEach(id -> roomy.host(id).disk().setCapacity(200_000));
+    Client writer = new Client(roomy, new History(roomy.world), "s1");
+    Client.Lease lease = writer.takeOver(0);
+    lease.flushesWhenAsked = false;
+    while (!writer.log.congested(0)) {
+      writer.write(lease, 1, 500);
+    }
+    lease.flushesWhenAsked = true;
+    roomy.await("the pressure to end", () -> !writer.log.congested(0));
+    writer.write(lease, 10, 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneSmallDiskFallsBehindBeforeItIsFullAndCatchesUpAfterAFlush(boolean leads) {
+    String small = leads ? cluster.leader(0) : cluster.followers(0).getFirst();
+    cluster.host(small).disk().setCapacity(150_000);
+    world.runFor(Duration.ofSeconds(1));
+    Client.Lease lease = client.takeOver(0);
+    lease.flushesWhenAsked = false;
+    client.write(lease, 300, 1000);
+    assertThat(client.log.congested(0)).isFalse();
+    assertThat(cluster.node(small).ready()).isFalse();
+    assertThat(cluster.host(small).disk().usedBytes()).isBetween(120_000L, 145_000L);
+
+    client.flush(lease);
+    cluster.await("three in sync", () -> cluster.leaderStatus(0).inSync().size() == 3);
+  }
+
+  @Test
+  void anAppendThatOnlyTheLeaderHasRoomForDoesNotHoldUpCheckpoints() {
+    Client.Lease large = client.takeOver(0);
+    Client.Lease small = other.takeOver(1);
+    other.write(small, 3, 100);
+    cluster.followers(0).forEach(id -> cluster.host(id).disk().setCapacity(75_000));
+    world.runFor(Duration.ofSeconds(1));
+    client.run(() -> large.append(50_000));
+    world.runFor(Duration.ofMillis(20));
+
+    other.flush(small);
+    assertThat(small.checkpoint.sequence()).isEqualTo(3);
+    assertThat(large.committed).isZero();
+    cluster.ids().forEach(id -> cluster.host(id).disk().setCapacity(1L << 40));
+    client.settle();
+    assertThat(other.readAll(0, 1 << 20)).isEqualTo(1);
+  }
+
+  @Test
+  void oneFullDiskStopsNothingAndCatchesUpOnceThereIsRoom() {
+    String full = cluster.leader(0);
+    cluster.host(full).disk().setCapacity(0);
+    Client.Lease lease = client.claim(0);
+    client.write(lease, 200, 1000);
+    assertThat(cluster.node(full).ready()).isFalse();
+    cluster.host(full).disk().setCapacity(1L << 40);
+    cluster.await("three in sync", () -> cluster.leaderStatus(0).inSync().size() == 3);
+  }
+}
