@@ -84,3 +84,55 @@ they hang up, and left the rule and its limits alone.
 `DurableIngestTest` turned the balancer off (5a70f98), because its moves rightly made one of the test's own fail
 with 409. A later review found no assertion weakened, and the count of moves had only ever been the test's own.
 What the test lost is the balancer's moves racing with its kills. The fault suite has those, with the balancer on.
+
+## Full log disks
+
+The promises tolerate a full log disk, but the suite never filled one, and `FullLogDiskTest` filled its
+disks with one writer. That test once got a 504 where a 503 was due. `--full-disks` was written to check the
+fix (75f5166, fcb7d3a) from outside. Three choices mattered.
+
+- **Requests of one line.** A request is refused if any of its regions is closed, so a wide one says nothing about
+  the others. In the first run the bulk writers and the recorder saw nothing wrong in any scenario.
+  Every failure came from the single lines.
+- **Room returns only after every answer.** A write that is wrongly let in waits 22 s before its 504. Had the
+  store come back sooner it would have got 204. Waiting for the answers costs 4 s when all is well.
+- **Two ways to fill.** With the store away regions hardly move and log nodes cannot start, and the room left is
+  known only roughly. So in `crowded` a file takes so much that even an empty log is short of room, and any 204 is wrong.
+
+The disks are mounted in the namespace of an idle process. Mounted by the node itself, as in `FullLogDiskTest`,
+a disk would vanish with a kill, which tests a wipe instead.
+
+| Scenario | 0130221, before the fix | 61af3ac and 3f5bead, with it |
+| --- | --- | --- |
+| `filled` | 25 writes in doubt, and 1 MiB left of a reserve of 4 | Passed, with 7.5 MiB left |
+| `filled-freeze-log` | 4 in doubt | Passed |
+| `filled-kill-storage` | Passed | 20 in doubt |
+| `filled-freeze-storage` | 34 in doubt | 23 in doubt |
+| `crowded` and its faults | 45 to 334 let in, in all five that ran | 45 to 86 let in, in all six |
+| `filled-kill-all-log` | The disks reached 0 bytes, and writes never resumed | Passed |
+| `overrun` | Not run | The disks reached 0 bytes, and writes never resumed |
+
+Each is one run. None lost or doubled a point, or showed a refused one, as far as it could be read back.
+
+The same `crowded` scenarios passed without moves, which pointed at the cause: a gateway forgot that a region was
+closed when its leader changed. 0f5717b fixed that. `overrun` was added because of the old commit's dead end, to
+see whether the fix had removed it or only made it harder to reach. It was only harder to reach.
+
+Killing one of two gateways passed three times, while `crowded-kill-everything` let in 84 to 115 writes. The writers
+had presumably all gone to the other gateway. With both killed, 82 and 41 were let in.
+
+Two scenarios run in `mvn verify`. They passed 18 times out of 18 on two cores of a busy machine, in 66 to 113 s.
+
+## Exports through a merge
+
+Since f996d37 a leader keeps the files that its exports read, but `export-merge` still allowed a broken export.
+It was also wrong: it waited for one of those files to be deleted, and timed out in its second round although
+every region had merged about ten times. It now waits for the merges themselves and for twice the deletion delay
+and more, requires three whole exports, and then requires that the files go. With the keeping of files patched out, all
+three exports broke and it failed. The old rule lives on in `export-merge-elsewhere`, for followers.
+
+## A node that exited by itself
+
+One run failed because a frozen controller woke early and stopped cleanly. The shell that had started the suite in
+the background had ended at that moment, and the kernel sends SIGHUP and SIGCONT to a stopped process whose group
+is orphaned. A script with one stopped and one running child showed the same. The seed passed when its shell waited.

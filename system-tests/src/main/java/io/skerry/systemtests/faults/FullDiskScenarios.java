@@ -80,6 +80,8 @@ final class FullDiskScenarios {
     all.add(
         new Scenario(
             "filling-freeze-log", MEMORY_PRESSURE, () -> whileFilling(() -> freeze(logLeader()))));
+    all.add(withoutGateway("crowded-kill-gateways", cluster.nodes("gateway")));
+    all.add(withoutGateway("crowded-kill-everything", cluster.nodes()));
     all.add(new Scenario("overrun", OUTAGE, () -> overrun(() -> () -> {})));
     all.add(new Scenario("overrun-kill-all-log", OUTAGE, () -> overrun(() -> kill(logs))));
     all.add(new Scenario("no-byte-left-one", RESUMES_IN_10_S, this::exhaustOne));
@@ -89,7 +91,14 @@ final class FullDiskScenarios {
 
   private void addBoth(List<Scenario> all, String suffix, Fault fault) {
     all.add(new Scenario("filled" + suffix, MEMORY_PRESSURE, () -> onceFilled(fault)));
-    all.add(new Scenario("crowded" + suffix, MEMORY_PRESSURE, () -> onceCrowded(fault)));
+    all.add(
+        new Scenario(
+            "crowded" + suffix, MEMORY_PRESSURE, () -> onceCrowded(fault, List.of("503"))));
+  }
+
+  private Scenario withoutGateway(String name, List<NodeProcess> victims) {
+    List<String> allowed = List.of("503", "broken", "unreachable");
+    return new Scenario(name, OUTAGE, () -> onceCrowded(() -> kill(victims), allowed));
   }
 
   /** While the disks have room, writers must not notice, whatever becomes of the moves. */
@@ -165,7 +174,7 @@ final class FullDiskScenarios {
    * Another program takes so much that even an empty log is short of room. The store is there, so
    * regions move and fail over and nodes restart. Through all that, no write may be let in.
    */
-  private void onceCrowded(Fault fault) throws Exception {
+  private void onceCrowded(Fault fault, List<String> allowed) throws Exception {
     Flood single;
     try {
       Await.until("the disks are crowded", this::crowdFurther);
@@ -184,7 +193,7 @@ final class FullDiskScenarios {
       freeAll();
     }
     awaitRecovery();
-    single.check(List.of("503"));
+    single.check(allowed);
   }
 
   /** Takes room as fast as the log gives it up, and always leaves more than the reserve. */
