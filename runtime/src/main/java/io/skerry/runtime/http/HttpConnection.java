@@ -246,6 +246,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         () -> onLoop(() -> writeLast(LastHttpContent.EMPTY_LAST_CONTENT)));
   }
 
+  /** Closes the connection unless a request is in hand. Called from any thread. */
+  void closeIfIdle() {
+    onLoop(
+        () -> {
+          if (call == null && pipelined.isEmpty()) {
+            close();
+          }
+        });
+  }
+
   private void markKeepAlive(HttpResponse head) {
     if (call != null) {
       call.keepAlive &= !server.closing();

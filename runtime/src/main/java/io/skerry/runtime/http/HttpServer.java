@@ -18,6 +18,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Listens on one port and serves a list of routes on I/O threads of its own. */
 public final class HttpServer implements AutoCloseable {
   private static final int MAX_READ_BYTES = 256 << 10;
+  private static final int QUIET_ROUNDS = 100;
 
   /** How to listen. Port 0 picks a free one. */
   public record Options(
@@ -54,6 +57,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final Channel listener;
   private final AtomicInteger connections = new AtomicInteger();
+  private final Set<HttpConnection> served = ConcurrentHashMap.newKeySet();
   private final AtomicInteger requests = new AtomicInteger();
   private volatile Router router = new Router(List.of());
   private volatile boolean closing;
@@ -107,16 +111,21 @@ public final class HttpServer implements AutoCloseable {
 
   /**
    * Stops listening, tells each client with its next answer to go elsewhere, and waits until no
-   * request has been open for a second, or the time is up.
+   * request has been open for a second. Then it closes the idle connections, since a process takes
+   * long enough to exit for a client to send on one and get no answer. Returns when no connection
+   * is left, or the time is up.
    */
   public void drain(Duration patience) {
     closing = true;
     listener.close().awaitUninterruptibly();
     long deadline = System.nanoTime() + patience.toNanos();
     int quietRounds = 0;
-    while (quietRounds < 100 && connections.get() > 0 && System.nanoTime() - deadline < 0) {
+    while (connections.get() > 0 && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
       quietRounds = requests.get() == 0 ? quietRounds + 1 : 0;
+      if (quietRounds == QUIET_ROUNDS) {
+        served.forEach(HttpConnection::closeIfIdle);
+      }
     }
   }
 
@@ -142,7 +151,10 @@ public final class HttpServer implements AutoCloseable {
             .setMaxInitialLineLength(HttpLimits.HEAD_BYTES)
             .setMaxHeaderSize(HttpLimits.HEAD_BYTES)
             .setMaxChunkSize(MAX_READ_BYTES);
-    channel.pipeline().addLast(new HttpServerCodec(decoding), new HttpConnection(this, channel));
+    HttpConnection connection = new HttpConnection(this, channel);
+    channel.pipeline().addLast(new HttpServerCodec(decoding), connection);
+    served.add(connection);
+    var _ = channel.closeFuture().addListener(_ -> served.remove(connection));
   }
 
   /** Finds the route and checks the token, or throws the refusal. */

@@ -169,6 +169,21 @@ class HttpServerTest {
   }
 
   @Test
+  void aDrainAnswersTheRequestInHandAndLeavesNoConnectionToSendOn() throws Exception {
+    try (Socket idle = send(server, "GET /later HTTP/1.1\r\n\r\n");
+        Socket busy = send(server, post("/echo", 2) + "Expect: 100-continue\r\n\r\n")) {
+      assertThat(new String(idle.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 204");
+      assertThat(new String(busy.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 100");
+      Thread draining = Thread.ofPlatform().start(() -> server.drain(Duration.ofMinutes(1)));
+      assertThat(draining.join(Duration.ofMillis(1500))).isFalse();
+      busy.getOutputStream().write("hi".getBytes(UTF_8));
+      assertThat(new String(busy.getInputStream().readAllBytes(), UTF_8)).endsWith("hi");
+      draining.join();
+      assertThat(server.openConnections()).isZero();
+    }
+  }
+
+  @Test
   void givesUpOnSilentClients() throws Exception {
     try (HttpServer hasty = start(Tokens.NONE, Duration.ofMillis(300));
         Socket _ = send(hasty, "GET /stream?kib=1000000000 HTTP/1.1\r\n\r\n")) {

@@ -35,7 +35,9 @@ public final class Logs {
       if (Files.exists(log)) {
         List<String> lines =
             new String(Files.readAllBytes(log), UTF_8).lines().filter(COMPLAINT).toList();
-        text.append("%s has %d complaints%n".formatted(log, lines.size()));
+        if (!lines.isEmpty()) {
+          text.append("%s has %d complaints%n".formatted(log, lines.size()));
+        }
         lines.stream()
             .skip(Math.max(0, lines.size() - LINES_PER_LOG))
             .forEach(line -> text.append(line.indent(2)));
