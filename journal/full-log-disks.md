@@ -53,7 +53,9 @@ died with the object store away, about 20 writes that had only been waiting ende
 A gateway knew a region's limit only as part of its node's room, and forgot it with the route. Listing closed topics
 in the room would have been small on the wire, but a dead node's list goes with it and a frozen one's never ends. Now a
 region that was closed, or whose node's connection broke, admits nothing until a node names itself as its leader. A new
-leader does so anyway when it opens, so an ordinary failover waits no longer, and a probe asks again in case that was lost.
+leader does so anyway when it opens, so an ordinary failover is not slowed, and a probe asks again in case that was lost.
+A gateway that started during the shortage still let 41 to 115 writes in, so all of a new gateway's regions begin that
+way too, and it asks as soon as it has their routes.
 
 ## The log could wedge itself for good
 

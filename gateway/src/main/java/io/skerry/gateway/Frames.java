@@ -2,33 +2,41 @@ package io.skerry.gateway;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.write.PartRecords;
 import io.skerry.write.WriteMessage;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Packs parts into one frame for each storage node. */
 final class Frames {
   /** A frame this large goes at once, which bounds the buffers kept for each node. */
   private static final int FULL_FRAME_BYTES = 1 << 20;
 
+  private final Loop loop;
   private final Network.Channel<WriteMessage> channel;
   private final GatewayIdentity identity;
   private final Cutter cutter;
   private final List<Peer> begun = new ArrayList<>();
+  private final Set<Peer> toAsk = new LinkedHashSet<>();
   private final Metrics.Counter framesSent;
   private final Metrics.Counter partsSent;
   private final Metrics.Counter bytesSent;
   private int parts;
 
   Frames(
+      NodeContext context,
       Network.Channel<WriteMessage> channel,
       GatewayIdentity identity,
-      Cutter cutter,
-      Metrics metrics) {
+      Cutter cutter) {
+    loop = context.loop();
+    Metrics metrics = context.metrics();
     this.channel = channel;
     this.identity = identity;
     this.cutter = cutter;
@@ -67,6 +75,18 @@ final class Frames {
     partsSent.add(parts);
     parts = 0;
     return nodes;
+  }
+
+  /** Asks about a node's unconfirmed regions before a write needs them, once in this turn. */
+  void probeSoon(Peer peer) {
+    if (toAsk.isEmpty()) {
+      loop.atTurnEnd(
+          () -> {
+            toAsk.stream().filter(asked -> !asked.unconfirmed.isEmpty()).forEach(this::probe);
+            toAsk.clear();
+          });
+    }
+    toAsk.add(peer);
   }
 
   void probe(Peer peer) {

@@ -209,9 +209,10 @@ public final class GatewayNode implements Node {
   }
 
   private void identified(GatewayIdentity identity) {
-    Frames frames = new Frames(channel, identity, cutter, context.metrics());
+    Frames frames = new Frames(context, channel, identity, cutter);
     sender =
         new Sender(identity, frames, new Courier(context, settings, frames, this::endAdmitted));
+    lanes.peers().forEach(frames::probeSoon);
     link.setReady(ready());
     retryWaiting();
   }
@@ -220,6 +221,7 @@ public final class GatewayNode implements Node {
     Lane lane = lanes.route(region, Objects.requireNonNull(routes().leader(region)));
     if (sender != null) {
       sender.courier.resendSoon(lane);
+      sender.frames.probeSoon(Objects.requireNonNull(lane.peer));
     }
     link.setReady(ready());
     retryWaiting();

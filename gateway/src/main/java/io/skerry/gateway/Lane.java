@@ -50,7 +50,9 @@ final class Lane {
   }
 
   void route(Peer leader) {
-    if (peer != null) {
+    if (peer == null) {
+      leader.unconfirmed.add(region);
+    } else {
       peer.heldBytes -= heldBytes;
       keepClosed();
       if (peer.unconfirmed.remove(region)) {

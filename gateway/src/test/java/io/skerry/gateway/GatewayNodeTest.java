@@ -75,6 +75,17 @@ class GatewayNodeTest {
   }
 
   @Test
+  void aNewGatewayAdmitsNothingToARegionThatWasClosedBeforeItStarted() {
+    Rig late =
+        new Rig(1, GatewaySettings.defaults(), node -> node.setRoom(1 << 20, new Room.Limit(0, 0)));
+    Sent closed = late.write(0);
+    Sent open = late.write(2);
+    assertThat(late.await(open)).isInstanceOf(Stored.class);
+    assertThat(open.took).isLessThan(ofMillis(20));
+    assertThat(late.await(closed)).isInstanceOf(Refused.class);
+  }
+
+  @Test
   void aSlowedRegionTakesSmallBatchesAndReopensUnasked() {
     announceRoom(1 << 20, new Room.Limit(0, 100));
     Sent heavy = rig.writeMany(0, 50);

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A gateway in front of two fake storage nodes. Region r starts on node r mod 2. */
@@ -42,6 +43,11 @@ final class Rig {
   private long writes;
 
   Rig(long seed, GatewaySettings settings) {
+    this(seed, settings, _ -> {});
+  }
+
+  /** Prepares the storage nodes before the gateway is ready. */
+  Rig(long seed, GatewaySettings settings, Consumer<FakeStorage> prepare) {
     world = new SimWorld(seed, SimWorld.spec(REGIONS, 1, 3));
     host = world.addHost(Role.GATEWAY, "g1");
     gateway =
@@ -54,6 +60,7 @@ final class Rig {
       hosts.add(world.addHost(Role.STORAGE, id));
       nodes.add(hosts.getLast().start(started -> new FakeStorage(started, regions)));
     }
+    nodes.forEach(prepare);
     for (int region = 0; region < REGIONS; region++) {
       regions.add(new FakeStorage.Region());
       regions.getLast().leader = address(region % 2);
@@ -62,6 +69,9 @@ final class Rig {
     }
     world.addHost(Role.CONTROLLER, "c1").start(this::identify);
     world.await("an identity", Duration.ofSeconds(1), gateway::ready);
+    // Time for the storage nodes to confirm their regions.
+    world.runFor(Duration.ofMillis(5));
+    nodes.forEach(node -> node.frames = 0);
   }
 
   Address address(int node) {

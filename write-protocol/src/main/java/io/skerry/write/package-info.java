@@ -25,8 +25,8 @@
  * whatever the state of its memory.
  *
  * <p>A room says nothing of regions that its node does not lead. So when a region was closed at its
- * last leader, or that leader's connection broke, the gateway admits nothing for it until a node
- * names itself as the leader. The room in that reply covers the region.
+ * last leader, or that leader's connection broke, or the gateway is new, it admits nothing for it
+ * until a node names itself as the leader. The room in that reply covers the region.
  */
 @NullMarked
 package io.skerry.write;
