@@ -155,6 +155,26 @@ class FullDisksTest {
   }
 
   @Test
+  void aRecoveryDoesNotFillItsDiskWithTheEntriesThatItMissed() {
+    String small = cluster.followers(0).getFirst();
+    cluster.host(small).disk().setCapacity(150_000);
+    world.runFor(Duration.ofSeconds(1));
+    Client.Lease lease = client.takeOver(0);
+    lease.flushesWhenAsked = false;
+    while (cluster.host(small).disk().usedBytes() < 138_000) {
+      client.write(lease, 1, 1000);
+    }
+    cluster.host(small).kill();
+    client.write(lease, 12, 1000);
+    cluster.start(small);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.host(small).disk().usedBytes()).isLessThan(145_000);
+
+    client.flush(lease);
+    cluster.await("three in sync", () -> cluster.leaderStatus(0).inSync().size() == 3);
+  }
+
+  @Test
   void oneFullDiskStopsNothingAndCatchesUpOnceThereIsRoom() {
     String full = cluster.leader(0);
     cluster.host(full).disk().setCapacity(0);

@@ -1,5 +1,7 @@
 package io.skerry.log.raft;
 
+import io.skerry.log.state.Command;
+import io.skerry.log.state.Entry;
 import io.skerry.log.state.Position;
 import io.skerry.log.store.TopicLog;
 
@@ -85,11 +87,33 @@ final class Adoption {
       return;
     }
     silentTicks = 0;
+    if (!fits(pulled)) {
+      // The snapshot tells of the checkpoints that free the disk.
+      replica.send(source, new PeerMessage.WantSnapshot());
+      return;
+    }
     log.accept(agreed.index(), pulled.entries());
     agreed = log.positionAt(agreed.index() + pulled.entries().size());
     log.commit(Math.min(pulled.committed(), agreed.index()), TopicLog.Listener.NONE);
     log.forget(0, replica.host().store().tailShare());
     reachedEnd = agreed.index() >= Math.min(standing.last().index(), pulled.lastIndex());
     pull();
+  }
+
+  /**
+   * Only committed appends that it lacks may wait for room: the other two replicas hold those, and
+   * can go on flushing. Both followers may lack an uncommitted one, and then nobody could.
+   */
+  private boolean fits(PeerMessage.Pulled pulled) {
+    long bytes = 0;
+    long index = agreed.index();
+    for (Entry entry : pulled.entries()) {
+      if (++index <= pulled.committed()
+          && entry.command() instanceof Command.Records
+          && !log.contains(new Position(entry.term(), index))) {
+        bytes += entry.weight();
+      }
+    }
+    return bytes == 0 || replica.host().store().fits(bytes);
   }
 }
