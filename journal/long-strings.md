@@ -38,5 +38,36 @@ On six cores of a busy shared machine, before and after.
 | Export of 300 strings of 120 KB, once | Refused | 1.5 s |
 | Export of 8,000 strings of 10 KB, a third overwritten | 32 s, once | 5.2, 4.8 and 3.7 s |
 
-Files from earlier releases keep their large chunks until they are merged. Such a chunk can still be too much for an
-export, which then needs a shorter range, or for a merge, if many small series hide it from the planner.
+## Files of earlier releases
+
+They keep their large chunks, and we first left it at that: we expected a refused export, or a failed merge where many small
+series hide a chunk from the planner. With files that 0.2.0 wrote it was worse. A scan holds a page of every file for its chunk
+headers, so plain reads ended the node too.
+
+Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| Leave such files out of merges | Does nothing for reads |
+| Rewrite each such file alone | Reads come before the rewrite, and followers cannot rewrite |
+| Load a large page for each use, and let go of it | 64 MiB for each scan thread, read again for every few strings |
+| **Read a page over 1 MiB in ranges** | Chosen. No format changes, and ordinary pages are read as before |
+
+The file has one checksum for a whole page. So the first use passes over the page, checks it, and notes a checksum for each
+32 KiB, against which later ranges are checked. The chunk is decoded with each string's place instead of its text. A read
+stops between two points when it is heavy enough, and a merge takes 256 KiB of strings from it in a slice.
+
+Strings of 260 KB in one series, written by commit 0130221 and read with default settings. One run each, on six
+cores of a busy shared machine. Every exported value and time was compared.
+
+| | Before | After |
+| --- | --- | --- |
+| Export of 14 files of 32 MiB | Refused. PromQL queries, eight at once, then end the node | Not run |
+| Export of 52 files of 32 MiB, 1.7 GB | The node exits | 76 s |
+| Export of 7 files of 64 MiB | Not run | 27 s, and 13 s once merged |
+| Merge of those 7, each with 30,000 small series, and a small eighth | The node exits | 5 s, into files of up to 51 MiB |
+
+With `--small` the 7 files were exported and merged too.
+
+A PromQL query still counts a series' strings against its memory, in old files as in new ones, although it then skips them. It is
+refused past about 23 MiB of them in its range.

@@ -8,11 +8,13 @@ import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.cache.MemoryCache.Slot;
 import io.skerry.lsm.file.FileIndex;
 import io.skerry.lsm.file.FileMerge;
+import io.skerry.lsm.file.PageSource;
 import io.skerry.lsm.scan.Source;
 import io.skerry.series.ScanGuard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
@@ -61,7 +63,7 @@ final class OpenFiles {
 
   FileMerge.Input mergeInput(FileInfo file) {
     OpenFile opened = load(file, ScanGuard.NONE);
-    return new FileMerge.Input(opened.index, number -> opened.page(number, ScanGuard.NONE));
+    return new FileMerge.Input(opened.index, opened.pages(ScanGuard.NONE));
   }
 
   void forget(String name) {
@@ -84,14 +86,19 @@ final class OpenFiles {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read file " + file.name() + ": " + e, e);
     } catch (MalformedException e) {
-      throw new MalformedException("file " + file.name() + " is damaged: " + e.getMessage());
+      throw damaged(file, String.valueOf(e.getMessage()));
     }
+  }
+
+  private static MalformedException damaged(FileInfo file, String how) {
+    return new MalformedException("file " + file.name() + " is damaged: " + how);
   }
 
   private final class OpenFile {
     private final FileInfo info;
     private final FileIndex index;
     private final AtomicReferenceArray<Slot<Slice>> pages;
+    private final Map<Integer, OversizedPage> oversized = new ConcurrentHashMap<>();
 
     OpenFile(FileInfo info, FileIndex index) {
       this.info = info;
@@ -100,7 +107,44 @@ final class OpenFiles {
     }
 
     Source source(ScanGuard guard) {
-      return index.source(number -> page(number, guard));
+      return index.source(pages(guard));
+    }
+
+    PageSource pages(ScanGuard guard) {
+      return new PageSource() {
+        @Override
+        public Slice page(int number) {
+          return OpenFile.this.page(number, guard);
+        }
+
+        @Override
+        public Slice range(int number, int offset, int length) {
+          OversizedPage.Reader reader =
+              (from, count, check) -> {
+                guard.check();
+                return read(info, index.pageOffset(number) + from, count, check);
+              };
+          OversizedPage page = oversized.get(number);
+          if (page == null) {
+            page = openOversized(number, reader);
+            oversized.put(number, page);
+          }
+          return page.range(offset, length, reader);
+        }
+      };
+    }
+
+    /** The damage may be in the local copy alone, so a second try goes to the store. */
+    private OversizedPage openOversized(int number, OversizedPage.Reader reader) {
+      for (int tries = 0; tries < 2; tries++) {
+        Optional<OversizedPage> page =
+            OversizedPage.open(index.pageLength(number), index.pageChecksum(number), reader);
+        if (page.isPresent()) {
+          return page.get();
+        }
+        objects.forget(info.name());
+      }
+      throw damaged(info, "the checksum of page " + number + " does not match");
     }
 
     private Slice page(int number, ScanGuard guard) {

@@ -43,4 +43,15 @@ final class SavedPoints {
     }
     return batch.build();
   }
+
+  /** For version 4: a series whose first chunk ends at its third point, and a full one after it. */
+  static Slice longStrings(Model model) {
+    BatchBuilder batch = new BatchBuilder();
+    for (int row = 0; row < 300; row++) {
+      String note = row < 3 ? row + "x".repeat(87_400) : "note " + row % 7;
+      batch.point("note", Map.of(), 1_000_000_000L * row, note);
+      model.put(Labels.of(Labels.METRIC_NAME, "note"), 1_000_000_000L * row, note);
+    }
+    return batch.build();
+  }
 }

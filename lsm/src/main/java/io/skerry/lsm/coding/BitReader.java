@@ -23,6 +23,11 @@ public final class BitReader {
     position = bitPosition;
   }
 
+  /** In bits from the start of the array. */
+  public long position() {
+    return position;
+  }
+
   /** Reads up to {@link BitWriter#STEP_BITS} bits. */
   public long read(int width) {
     long value = peek() & mask(width);

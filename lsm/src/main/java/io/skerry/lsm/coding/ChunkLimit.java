@@ -9,7 +9,7 @@ import io.skerry.series.ByteKeyTable;
  */
 public final class ChunkLimit {
   /** A chunk ends with the string that takes its dictionary past this. */
-  private static final int TEXT_BYTES = 256 << 10;
+  public static final int TEXT_BYTES = 256 << 10;
 
   private final ByteKeyTable distinct = new ByteKeyTable();
 

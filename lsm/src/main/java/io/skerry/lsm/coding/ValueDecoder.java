@@ -6,10 +6,27 @@ import java.util.Arrays;
 
 /** Reads what a {@link ChunkEncoder} writes. */
 public final class ValueDecoder {
+  /** Takes in a dictionary's next string, and returns the number that its points are to have. */
+  @FunctionalInterface
+  public interface Texts {
+    long next(BitReader in, Column column);
+  }
+
   private ValueDecoder() {}
+
+  /** Adds the next string to the column's text, and returns its span. */
+  public static long readText(BitReader in, Column column) {
+    int offset = column.text().size();
+    return Column.textSpan(offset, in.readBytes(column.text()));
+  }
 
   /** Fills in the values of {@code count} points that the column already has room for. */
   public static void read(BitReader in, Column column, int from, int count) {
+    read(in, column, from, count, ValueDecoder::readText);
+  }
+
+  /** The same, but leaves the strings to the caller. */
+  public static void read(BitReader in, Column column, int from, int count, Texts texts) {
     int tag = (int) in.read(ValueEncoder.TAG_BITS);
     boolean dense = tag == DenseEncoder.DENSE;
     if (dense) {
@@ -18,14 +35,15 @@ public final class ValueDecoder {
     if (tag == DenseEncoder.NEAR_DECIMALS) {
       NearDecimals.read(in, column, from, count);
     } else if (tag == ValueEncoder.MIXED) {
-      readMixed(in, dense, column, from, count);
+      readMixed(in, dense, column, from, count, texts);
     } else {
       Arrays.fill(column.tags(), from, from + count, checked(tag));
-      readSequence(tag, in, dense, column.numbers(), from, count, column);
+      readSequence(tag, in, dense, column.numbers(), from, count, column, texts);
     }
   }
 
-  private static void readMixed(BitReader in, boolean dense, Column column, int from, int count) {
+  private static void readMixed(
+      BitReader in, boolean dense, Column column, int from, int count, Texts texts) {
     byte[] tags = column.tags();
     long[] sequence = new long[count];
     readIntegers(in, dense, sequence, 0, count);
@@ -39,7 +57,7 @@ public final class ValueDecoder {
       for (int index = from; index < to; index++) {
         found += tags[index] == tag ? 1 : 0;
       }
-      readSequence(tag, in, dense, sequence, 0, found, column);
+      readSequence(tag, in, dense, sequence, 0, found, column, texts);
       int next = 0;
       for (int index = from; index < to; index++) {
         if (tags[index] == tag) {
@@ -50,7 +68,14 @@ public final class ValueDecoder {
   }
 
   private static void readSequence(
-      int tag, BitReader in, boolean dense, long[] numbers, int from, int count, Column column) {
+      int tag,
+      BitReader in,
+      boolean dense,
+      long[] numbers,
+      int from,
+      int count,
+      Column column,
+      Texts texts) {
     switch (tag) {
       case Values.DOUBLE -> {
         int shift = in.readAtMost(Long.SIZE - 1);
@@ -59,17 +84,16 @@ public final class ValueDecoder {
           numbers[index] <<= shift;
         }
       }
-      case Values.STRING -> readStrings(in, dense, numbers, from, count, column);
+      case Values.STRING -> readStrings(in, dense, numbers, from, count, column, texts);
       default -> readIntegers(in, dense, numbers, from, count);
     }
   }
 
   private static void readStrings(
-      BitReader in, boolean dense, long[] spans, int from, int count, Column column) {
+      BitReader in, boolean dense, long[] spans, int from, int count, Column column, Texts texts) {
     long[] dictionary = new long[in.readAtMost(count)];
     for (int entry = 0; entry < dictionary.length; entry++) {
-      int offset = column.text().size();
-      dictionary[entry] = Column.textSpan(offset, in.readBytes(column.text()));
+      dictionary[entry] = texts.next(in, column);
     }
     readIntegers(in, dense, spans, from, count);
     for (int index = from; index < from + count; index++) {

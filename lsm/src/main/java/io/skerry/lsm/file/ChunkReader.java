@@ -2,6 +2,8 @@ package io.skerry.lsm.file;
 
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.ValueDecoder;
+import io.skerry.series.ScanGuard;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's access to a file's chunks. */
 final class ChunkReader {
@@ -9,8 +11,13 @@ final class ChunkReader {
   private final TimeRuns runs;
   private final PageReader headerPages;
   private final PageReader valuePages;
+  private final ScanGuard guard;
 
-  ChunkReader(FileIndex index, PageSource pages) {
+  /** Kept because such a chunk is read in many parts. */
+  private @Nullable OversizedChunk lastOversized;
+
+  ChunkReader(FileIndex index, PageSource pages, ScanGuard guard) {
+    this.guard = guard;
     this.index = index;
     runs = new TimeRuns(index, pages);
     headerPages = new PageReader(index, pages);
@@ -27,8 +34,24 @@ final class ChunkReader {
     return runs.at(run);
   }
 
-  /** Appends those of a chunk's points that are in an inclusive range. */
-  void read(int run, long valuesBit, long minNanos, long maxNanos, Column into) {
+  /** The time up to which a chunk's points from {@code fromNanos} on may be held at once. */
+  long limitNanos(int run, long valuesBit, long fromNanos) {
+    OversizedChunk oversized = oversized(run, valuesBit);
+    return oversized == null ? Long.MAX_VALUE : oversized.limitNanos(fromNanos);
+  }
+
+  /**
+   * Appends those of a chunk's points that are in an inclusive range. Returns false if it left some
+   * out, to keep the column near a {@link Column#weight}.
+   */
+  boolean read(int run, long valuesBit, long minNanos, long maxNanos, int weightMax, Column into) {
+    if (into.weight() > weightMax) {
+      return false;
+    }
+    OversizedChunk oversized = oversized(run, valuesBit);
+    if (oversized != null) {
+      return oversized.read(minNanos, maxNanos, weightMax, guard, into);
+    }
     int count = runs.at(run).count();
     int textBytes = into.text().size();
     int first = into.extend(count);
@@ -38,5 +61,17 @@ final class ChunkReader {
     if (into.size() < first + count) {
       into.dropUnusedText(first, textBytes);
     }
+    return true;
+  }
+
+  /** Null for a chunk in an ordinary page. */
+  private @Nullable OversizedChunk oversized(int run, long valuesBit) {
+    if (lastOversized == null || lastOversized.valuesBit() != valuesBit) {
+      lastOversized =
+          valuePages.isOversizedAt(valuesBit)
+              ? new OversizedChunk(runs.at(run), valuesBit, valuePages)
+              : null;
+    }
+    return lastOversized;
   }
 }

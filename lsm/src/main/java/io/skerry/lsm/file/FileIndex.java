@@ -3,6 +3,7 @@ package io.skerry.lsm.file;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.ScanGuard;
@@ -16,11 +17,15 @@ import java.util.function.Consumer;
 
 /** A file's decoded index: where its pages, tables and blocks are. Immutable. */
 public final class FileIndex {
+  /** No page of chunks within the {@link ChunkLimit} is this large. */
+  private static final int OVERSIZED_PAGE_BYTES = 1 << 20;
+
   private final int[] pageOffsets;
   private final int[] pageChecksums;
   private final StoredIndex.Keys keys;
   private final StoredIndex.Runs runs;
   private final Map<String, Blocks> metrics = new LinkedHashMap<>();
+  private final int chunksEndOffset;
   private final long heapBytes;
 
   /**
@@ -80,6 +85,7 @@ public final class FileIndex {
         || pageChecksums.length != pageCount()) {
       throw new MalformedException("the pages do not fill the file");
     }
+    chunksEndOffset = offset;
     heapBytes = bytes;
   }
 
@@ -97,6 +103,18 @@ public final class FileIndex {
 
   public int pageLength(int page) {
     return pageOffsets[page + 1] - pageOffsets[page];
+  }
+
+  public int pageChecksum(int page) {
+    return pageChecksums[page];
+  }
+
+  /**
+   * Whether a page must never be held whole. Before version 4 a chunk had 256 points whatever their
+   * size, so a page can have 64 MiB of strings, and a read or merge uses a page of every file.
+   */
+  public boolean isOversized(int page) {
+    return pageLength(page) > OVERSIZED_PAGE_BYTES && pageOffsets[page + 1] <= chunksEndOffset;
   }
 
   /** Returns the bytes if they are this page's, or throws {@link MalformedException}. */

@@ -124,14 +124,14 @@ public final class FileMerge {
 
   /**
    * Takes the series' next slice of time. All points are in the chunks at hand, up to the earliest
-   * end of a chunk that has another after it.
+   * end of a chunk that has another after it. An oversized chunk is taken in several slices.
    */
   private void mergeSlice(FileWriter output, int metric) {
     long to = Long.MAX_VALUE;
     for (int index = 0; index < activeCount; index++) {
       MergeInput input = active[index];
-      if (input.rank() == rank && input.continues()) {
-        to = Math.min(to, input.maxNanos());
+      if (input.rank() == rank) {
+        to = Math.min(to, input.sliceEndNanos(fromNanos));
       }
     }
     for (int index = 0; index < activeCount; index++) {

@@ -49,7 +49,13 @@ final class FileScan implements SourceScan {
         ? Optional.empty()
         : Optional.of(
             new FileScan(
-                index, new ChunkReader(index, pages), keyIndex, selection, guard, keys, metrics));
+                index,
+                new ChunkReader(index, pages, guard),
+                keyIndex,
+                selection,
+                guard,
+                keys,
+                metrics));
   }
 
   private static List<String> selectMetrics(FileIndex index, Selection selection) {
@@ -151,11 +157,8 @@ final class FileScan implements SourceScan {
   }
 
   private boolean readChunk(long handle, long fromNanos, long toNanos, int weightMax, Column into) {
-    if (into.weight() > weightMax) {
-      return false;
-    }
-    chunks.read((int) (handle >>> POSITION_BITS), handle & POSITION_MASK, fromNanos, toNanos, into);
-    return true;
+    int run = (int) (handle >>> POSITION_BITS);
+    return chunks.read(run, handle & POSITION_MASK, fromNanos, toNanos, weightMax, into);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.skerry.lsm.file;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
+import io.skerry.series.ScanGuard;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -39,7 +40,7 @@ final class MergeInput {
     this.order = order;
     this.retainFromNanos = retainFromNanos;
     index = file.index();
-    chunks = new ChunkReader(index, file.pages());
+    chunks = new ChunkReader(index, file.pages(), ScanGuard.NONE);
     keys = new KeyIndex(index, file.pages());
     cursor = chunks.cursor(Blocks.NONE);
     bytesPerKey = (double) index.pageOffset(index.pageCount()) / Math.max(1, index.keyCount());
@@ -141,19 +142,23 @@ final class MergeInput {
     return rank;
   }
 
-  /** Whether the series has a later chunk in this input. */
-  boolean continues() {
-    return cursor.keyContinues();
+  /**
+   * The latest end for a slice of the series that starts at a time, or {@link Long#MAX_VALUE} if
+   * one {@link #take} can give all that is left of it.
+   */
+  long sliceEndNanos(long fromNanos) {
+    long limit = chunks.limitNanos(cursor.run(), cursor.valuesBit(), fromNanos);
+    return cursor.keyContinues() ? Math.min(limit, maxNanos()) : limit;
   }
 
-  long maxNanos() {
+  private long maxNanos() {
     return cursor.times().maxNanos();
   }
 
   /** Appends the chunk's points in a range of time, and moves on if it has none later. */
   void take(long from, long to, Column into) {
     if (cursor.times().minNanos() <= to) {
-      chunks.read(cursor.run(), cursor.valuesBit(), from, to, into);
+      chunks.read(cursor.run(), cursor.valuesBit(), from, to, Integer.MAX_VALUE, into);
     }
     if (maxNanos() <= to) {
       cursor.next();
