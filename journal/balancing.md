@@ -46,3 +46,14 @@ the added nodes are running when it fails.
 
 Twenty more runs at a6dc008, two at a time on eight cores and with their logs kept, all took 14.7 to 20.7 s. So it has
 happened once in 29, and is still unexplained.
+
+The guess was then measured, and is wrong as it stood. Linux gave the test odd ports only (7,055 different ones),
+and none of 3,000 outgoing connections took one of those. A port could be lost another way: six picks in a row
+held the same port twice in 95 of 50,000 trials. That would stop one added node in 500 runs, which is too rare
+to be a good explanation of 1 in 29. Tests now take their ports from held blocks, as `skerry up` does.
+
+No fault of the balancer was found either. A simulation of the same shape, with the nodes arriving seconds apart and
+a storage node or the controller stalled for up to 2.5 s after each, was even within a minute on all of 500 seeds.
+Eleven more real runs took 14.2 to 18.4 s. At small size, 4 runs of 11 took about 31 s and the rest 8 or 9, which
+looks like a wait for the cooldown and was not looked into. The cause of the one failure is still unknown. The test
+now stops as soon as an added node exits, and prints the nodes, the last moves, the writers' answers and the logs' warnings.
