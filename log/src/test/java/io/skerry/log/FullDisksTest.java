@@ -6,12 +6,17 @@ import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that run out of room stop new writes in time, and can always be freed. */
 class FullDisksTest {
+  /** Memory allows far more to be uncommitted than the reserve holds. */
+  private static final LogSettings FLOODED =
+      new LogSettings(1 << 19, 128 << 10, 1 << 20, Duration.ofMillis(4));
+
   private final LogCluster cluster = LogCluster.small(3);
   private final SimWorld world = cluster.world;
   private final History history = new History(world);
@@ -75,10 +80,44 @@ class FullDisksTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void aFloodOfAdmittedWritesLeavesRoomForCheckpoints(int seed) {
-    int topics = 1 + seed % 3;
-    var settings = new LogSettings(1 << 19, 128 << 10, 1 << 20, Duration.ofMillis(4));
-    var small = new LogCluster(seed, 6, topics, settings);
+    LogCluster small = new LogCluster(seed, 6, 1 + seed % 3, FLOODED);
     small.ids().forEach(id -> small.host(id).disk().setCapacity(1 << 20));
+    Map<Client, Client.Lease> leases = flood(small);
+    small.world.runFor(Duration.ofSeconds(10));
+    for (String id : small.ids()) {
+      assertThat((1L << 20) - small.host(id).disk().usedBytes())
+          .isBetween(FLOODED.diskReserveBytes() / 8, 4 * FLOODED.diskReserveBytes());
+    }
+
+    leases.values().forEach(lease -> lease.flushesWhenAsked = true);
+    leases.keySet().forEach(Client::settle);
+    assertThat(leases.values()).allMatch(lease -> lease.committed == 20);
+    small.awaitReady();
+  }
+
+  @Test
+  void unequalDisksAreFreedAfterAFloodAndRestarts() {
+    for (int seed = 0; seed < 30; seed++) {
+      LogCluster small = new LogCluster(seed, 6, 1 + seed % 3, FLOODED);
+      RandomGenerator random = small.world.random();
+      small
+          .ids()
+          .forEach(id -> small.host(id).disk().setCapacity(random.nextInt(1 << 20, 2 << 20)));
+      Map<Client, Client.Lease> leases = flood(small);
+      for (int restart = 0; restart < 3; restart++) {
+        small.world.runFor(Duration.ofMillis(random.nextInt(3_000)));
+        small.restart(small.world.pick(small.ids()));
+      }
+
+      leases.values().forEach(lease -> lease.flushesWhenAsked = true);
+      leases.forEach(Client::flush);
+      assertThat(leases.values()).allMatch(lease -> lease.committed == 20);
+      small.awaitReady();
+    }
+  }
+
+  /** Six writers send 2.4 MB without waiting for answers, and flush nothing. */
+  private static Map<Client, Client.Lease> flood(LogCluster small) {
     small.awaitReady();
     History record = new History(small.world);
     Map<Client, Client.Lease> leases = new LinkedHashMap<>();
@@ -91,16 +130,7 @@ class FullDisksTest {
       leases.forEach((writer, lease) -> writer.run(() -> lease.append(20_000)));
       small.world.runFor(Duration.ofMillis(3));
     }
-    small.world.runFor(Duration.ofSeconds(10));
-    for (String id : small.ids()) {
-      assertThat((1L << 20) - small.host(id).disk().usedBytes())
-          .isBetween(settings.diskReserveBytes() / 8, 4 * settings.diskReserveBytes());
-    }
-
-    leases.values().forEach(lease -> lease.flushesWhenAsked = true);
-    leases.keySet().forEach(Client::settle);
-    assertThat(leases.values()).allMatch(lease -> lease.committed == 20);
-    small.awaitReady();
+    return leases;
   }
 
   @Test
