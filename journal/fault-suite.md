@@ -120,8 +120,15 @@ see whether the fix had removed it or only made it harder to reach. It was only 
 
 Killing one of two gateways passed three times, while `crowded-kill-everything` let in 84 to 115 writes. The writers
 had presumably all gone to the other gateway. With both killed, 82 and 41 were let in.
+91ffca7 fixed that. `overrun-kill-log` then found a log node that wrote its disk to the last byte as it restarted,
+and never became ready. 17293d4 had just fixed such a case, and with it the scenario passed ten times out of ten.
 
-Two scenarios run in `mvn verify`. They passed 18 times out of 18 on two cores of a busy machine, in 66 to 113 s.
+One wait was wrong. `filling-freeze-log` waited for two nearly full disks, and once timed out amid correct refusals: a frozen
+node keeps its room, and one short disk among the other two is then enough. That run did not print its free space, but
+later ones showed such states, as 7,752 and 9,028 KiB with 11,860 on the frozen node. The wait now counts a node that is
+down as short of room. What writers may be told is unchanged.
+
+Two scenarios run in `mvn verify`. They passed 36 times out of 36 on two cores of a busy machine, in 66 to 125 s.
 
 ## Exports through a merge
 

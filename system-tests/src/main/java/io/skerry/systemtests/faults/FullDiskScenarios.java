@@ -52,6 +52,7 @@ final class FullDiskScenarios {
   private final Recorder recorder;
   private final Random random;
   private final List<NodeProcess> logs;
+  private List<NodeProcess> struck = List.of();
 
   /** Strikes, and returns what undoes it. */
   private interface Fault {
@@ -83,6 +84,7 @@ final class FullDiskScenarios {
     all.add(withoutGateway("crowded-kill-gateways", cluster.nodes("gateway")));
     all.add(withoutGateway("crowded-kill-everything", cluster.nodes()));
     all.add(new Scenario("overrun", OUTAGE, () -> overrun(() -> () -> {})));
+    all.add(new Scenario("overrun-kill-log", OUTAGE, () -> overrun(this::killLeader)));
     all.add(new Scenario("overrun-kill-all-log", OUTAGE, () -> overrun(() -> kill(logs))));
     all.add(new Scenario("no-byte-left-one", RESUMES_IN_10_S, this::exhaustOne));
     all.add(new Scenario("no-byte-left-all", OUTAGE, this::exhaustAll));
@@ -164,10 +166,13 @@ final class FullDiskScenarios {
         });
   }
 
+  /** A node that is down keeps its room, which is of no use to a quorum. */
   private void awaitLessRoomThan(long bytes) throws InterruptedException {
     Await.until(
-        "two log disks have under " + bytes + " bytes free",
-        () -> logs.stream().filter(node -> disks.freeBytes(node) < bytes).count() >= 2);
+        "no two working log nodes have " + bytes + " bytes free",
+        () ->
+            logs.stream().filter(n -> !struck.contains(n) && disks.freeBytes(n) >= bytes).count()
+                < 2);
   }
 
   /**
@@ -255,7 +260,8 @@ final class FullDiskScenarios {
       flood.finish();
     }
     System.out.printf(
-        "  KiB free: %s%n", logs.stream().map(node -> disks.freeBytes(node) >> 10).toList());
+        "  KiB free: %s; down: %s%n",
+        logs.stream().map(node -> disks.freeBytes(node) >> 10).toList(), struck);
   }
 
   private void awaitRecovery() throws InterruptedException {
@@ -281,21 +287,26 @@ final class FullDiskScenarios {
     return kill(List.of(logLeader()));
   }
 
-  private static Scenario.Action kill(List<NodeProcess> victims) throws InterruptedException {
+  private Scenario.Action kill(List<NodeProcess> victims) throws InterruptedException {
+    struck = victims;
     victims.forEach(NodeProcess::sendKill);
     for (NodeProcess victim : victims) {
       victim.kill();
     }
     return () -> {
+      struck = List.of();
       for (NodeProcess victim : victims) {
         victim.start();
       }
     };
   }
 
-  private static Scenario.Action freeze(NodeProcess victim)
-      throws IOException, InterruptedException {
+  private Scenario.Action freeze(NodeProcess victim) throws IOException, InterruptedException {
+    struck = List.of(victim);
     victim.freeze();
-    return victim::thaw;
+    return () -> {
+      struck = List.of();
+      victim.thaw();
+    };
   }
 }
