@@ -80,6 +80,40 @@ room above the reserve. On real processes a large one then never got in, while t
 Index files could point at unapplied entries instead of repeating them, which would remove the factor of two. That was not
 built: it changes a stored format and the start-up path, to save about the size of one commit for each 64 MiB segment.
 
+## Unequal disks and restarts
+
+A review found no fault of safety, and ran the flood again with disks of different sizes and three restarts.
+Its reserve is 128 KiB, with 1 MiB allowed uncommitted. Failures are seeds in which a disk or the topic never came back.
+
+First, a recovery pulled the entries that its replica had declined as a follower, and filled the disk. It now waits for room
+for committed appends, and asks for snapshots meanwhile. It must still take uncommitted ones, since both followers may lack them.
+
+| Step | No restart | Three restarts |
+| --- | --: | --: |
+| **Disks of 1 to 2 MiB, equal in half of the 400 seeds** | | |
+| With the recovery mended | 24 | 40 |
+| `fits` counts what is uncommitted afresh, not as of the last sync | 0 | 26 |
+| Instead, a backlog must fit eight times on a quorum (`a200fc2`, since removed) | 0 | 0 |
+| **One disk of 1 MiB and two of up to 17 MiB, 400 seeds** | | |
+| `a200fc2` | 18 | 98 |
+| And the fresh count | 1 | 83 |
+| And three times the room for a backlog, and no roll until its index file fits | 2 | 63 |
+| Instead, a backlog of an eighth of the reserve at most | 0 | 0 |
+| That limit, lifted while every disk is far from full | 0 | 11 |
+| And a follower that has not answered counts as full | 0 | 0 |
+
+The hint was that no seed failed at the defaults' proportions, where the backlog is an eighth of the reserve anyway. So the
+limit changes next to nothing at the defaults. It is lifted for roomy disks because an append over it is dropped, and resent only after 0.5 s.
+
+The seeded test then found a start whose index file did not fit, so `fits` also keeps room for three copies of what is uncommitted.
+That is not the end of it: with one disk of 1 MiB and two of up to 4 MiB, 2 seeds still failed in a run of 3,000 that was cut short.
+We did not trace them. We suspect that one append for each topic, 60 KB, is more than the last quarter of that reserve. Index files that
+point at unapplied entries would remove most of this arithmetic.
+
+We also expected the lead to go to and fro between a roomy node and two short ones, each round logging and shedding one append. It did
+not in our script, since a follower's first answer reached the new leader before the resent append. That is a race, but it has to be lost
+every time for the rounds to go on.
+
 ## What is left
 
 What is in flight must fit in one reserve. A gateway holds up to half its memory in admitted writes, 128 MiB by default,

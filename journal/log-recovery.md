@@ -74,6 +74,60 @@ fetching the entries of a snapshot at index 349, while the restarted `l3` knew o
 serves only what it knows to be committed, and could learn no more without a quorum. A replica kept the first snapshot that it was
 offered, so it ignored `l3`'s later offers.
 
-An earlier snapshot now replaces a later one that is still being fetched. That is the state that the two offers would have left had
-they arrived in the other order. The seed passes, with its read-back. The case has no scripted test yet, and any change to random
-draws loses the seed.
+The first fix (`095f271`) let an earlier snapshot replace a later one that is still being fetched. The seed passed.
+
+### The review of that fix
+
+**It is safe.** The snapshot being fetched is only a plan. Any snapshot is committed state, and all checks run when it is taken:
+the replica first applies what the snapshot shows of its own tail, and jumps only if it is still behind, so it discards only entries
+that the snapshot covers or contradicts. A recovery ends by comparing its own log with the position that its source first reported,
+whichever snapshot it took on the way.
+
+**It was not enough.** The cause is wider than a restart: knowing that an entry is committed is not durable, and not shared at once.
+So what one peer offered may be served by nobody until a quorum commits it again, and that quorum may need the replica that waits.
+Reading the code for that pattern gave three more cases, and a script reproduced each.
+
+| Case | What happened | Fix in `243a4e4` |
+| --- | --- | --- |
+| 1. The seed's | As above | The first fix stays |
+| 2. An offer commits the replica's own tail, and its sender restarts | The recovery went on pulling from the position before that tail. It was offered only what it had, for good | Whenever an offer commits anything, the pull moves up |
+| 3. The leader dies while a follower fetches its snapshot | The new leader knew less to be committed, and the follower asked for no other snapshot while it had one. **The topic stopped until the dead node returned**, with no restart and no bad disk | A follower goes on asking, every 0.3 s |
+| 4. The log itself comes to hold the snapshot's position | The follower still reported gaps. By our reading, that would keep a voter's removal from committing; the script shows only the report | Such a snapshot is dropped |
+
+`StaleSnapshotTest` has the first three, on three real replicas, and `ReplicaRulesTest` the fourth.
+
+We had suspected that an offer should name its sender's incarnation, and that it should not reset the timeout in `Adoption`.
+
+| Design | Cases that still hang or report gaps |
+| --- | --- |
+| Before any fix | 1, 2, 3, 4 |
+| Offers do not reset the timeout | 1, 3, 4. The new attempt inherits the snapshot |
+| The same, and a failed attempt drops its snapshot | 3, 4. It would also restart every transfer of over 2 s |
+| Offers name an incarnation | Not built. Nobody restarts in case 3, and it changes a message between releases |
+| An earlier offer replaces a later one | 2, 3, 4 |
+| The same, with the three fixes above | None |
+
+### Why the seeds had missed them
+
+The simulator aims faults at rare kinds of message, but all messages between log replicas travel in one envelope, and it counted them
+as one kind. So after the first fifty it aimed at none of them. It now looks inside. And every run started all nodes before it asked for
+progress, which hides case 3. `ChaosTest` now requires two sound replicas to get on without the third, shortens the tail so that more
+replicas need a snapshot, and strikes within 2 ms of an offer.
+
+| Code | `ChaosTest` as of `de45f10`, seeds 7000000 to 7005999 |
+| --- | --: |
+| Before any fix | 6 failed |
+| The first fix | 2 failed |
+| All fixes | 0 failed |
+
+Those rates are too low for the 150 seeds of a build, so the scripts are the guard.
+
+After these changes `sim/plant-bugs 500` still caught all 18 bugs. No new seed failed: `sim/simulate 7000000 20000`, then
+`sim/simulate 7020000 30000` at `0f5717b`, and 30,000 of `ChaosTest` from 7100000 at `de45f10`.
+
+### Left open
+
+While a voter's removal is uncommitted, only replicas without gaps count toward a commit, and the leaving voter is not asked for entries.
+If a follower then finds damage in one of the last entries, and neither a restarted leader nor the learner knows that entry to be
+committed, we see nothing that ends the wait. No data is lost. This comes from reading the code: no seed has shown it, and we have not
+scripted it. A leader could end it by committing the entries before the removal by the ordinary rule.

@@ -2,6 +2,7 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -102,7 +103,8 @@ class FullDisksTest {
       RandomGenerator random = small.world.random();
       small
           .ids()
-          .forEach(id -> small.host(id).disk().setCapacity(random.nextInt(1 << 20, 2 << 20)));
+          .forEach(id -> small.host(id).disk().setCapacity(random.nextInt(1 << 20, 4 << 20)));
+      small.host(small.world.pick(small.ids())).disk().setCapacity(1 << 20);
       Map<Client, Client.Lease> leases = flood(small);
       for (int restart = 0; restart < 3; restart++) {
         small.world.runFor(Duration.ofMillis(random.nextInt(3_000)));
@@ -113,6 +115,19 @@ class FullDisksTest {
       leases.forEach(Client::flush);
       assertThat(leases.values()).allMatch(lease -> lease.committed == 20);
       small.awaitReady();
+    }
+  }
+
+  @Test
+  void aFloodThatTheQuorumHasRoomForDoesNotOverrunTheThirdDisk() {
+    for (int seed = 0; seed < 30; seed++) {
+      LogCluster small = new LogCluster(seed, 6, 1, FLOODED);
+      SimDisk disk = small.host("l3").disk();
+      disk.setCapacity(1 << 20);
+      flood(small);
+      small.world.runFor(Duration.ofSeconds(3));
+      assertThat(small.status("l3", 0).orElseThrow().waiting()).doesNotContain("refuses");
+      assertThat((1L << 20) - disk.usedBytes()).isGreaterThan(FLOODED.diskReserveBytes() / 8);
     }
   }
 

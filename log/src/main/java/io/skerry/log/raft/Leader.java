@@ -175,6 +175,15 @@ final class Leader implements Phase {
         reachedByQuorum(own, follower -> follower.present() ? follower.room().spareBytes() : 0));
   }
 
+  /** The {@link Room#spareBytes} of the fullest member's disk, as last heard. */
+  long leastSpareBytes() {
+    long least = replica.host().store().room().spareBytes();
+    for (Progress follower : followers.values()) {
+      least = Math.min(least, follower.reportedSpareBytes());
+    }
+    return least;
+  }
+
   long settled() {
     long settled = log.committed();
     for (Progress follower : followers.values()) {

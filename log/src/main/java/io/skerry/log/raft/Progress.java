@@ -71,6 +71,11 @@ final class Progress {
     return room == null ? replica.host().store().room() : room;
   }
 
+  /** None until the follower has answered: clients resend all they have to a new leader at once. */
+  long reportedSpareBytes() {
+    return room == null ? 0 : room.spareBytes();
+  }
+
   boolean present() {
     return silentTicks < TICKS_UNTIL_AWAY;
   }

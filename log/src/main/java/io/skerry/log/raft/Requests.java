@@ -26,12 +26,6 @@ final class Requests implements TopicLog.Listener {
   /** Pressure stops admission for a second, which one large burst should not cost. */
   private static final int TICKS_BEHIND_UNTIL_PRESSURE = 5;
 
-  /**
-   * How often a backlog of appends must fit on the disks. Each start repeats it in another index
-   * file, and a recovery copies it even to a disk that is smaller than the quorum's.
-   */
-  private static final int BACKLOG_COPIES = 8;
-
   /** An answer that is due when an entry is committed. */
   private record Promise(long index, Address client, long id) {}
 
@@ -96,18 +90,25 @@ final class Requests implements TopicLog.Listener {
 
   /**
    * The checkpoints that free a disk commit only behind the appends before them, so a quorum must
-   * be able to take those. A lone append has to fit above the reserve twice, as an index file may
-   * repeat it, and beside as much of every other topic. While there is plenty, one append at a time
-   * is excused, or a large one might never get in.
+   * be able to take those. What is uncommitted has to fit above the reserve twice, as an index file
+   * may repeat it, and beside as much of every other topic. While there is plenty, one append at a
+   * time is excused, or a large one might never get in.
    */
   private boolean disksCanTake(int bytes) {
     long uncommitted = uncommitted();
     if (uncommitted == 0 && leader.quorumHasPlenty()) {
       return host.store().fits(bytes);
     }
-    int copies = uncommitted == 0 ? 2 : BACKLOG_COPIES;
-    return uncommitted + bytes
-        <= leader.spareBytesOnQuorum() / copies / host.store().topics().size();
+    return uncommitted <= safeBacklogBytes()
+        && uncommitted + bytes <= leader.spareBytesOnQuorum() / 2 / host.store().topics().size();
+  }
+
+  /**
+   * Every start repeats what is uncommitted in an index file, and a recovery must copy it, room or
+   * no room. So it has to fit in the last of the reserve, unless every disk is far from full.
+   */
+  private long safeBacklogBytes() {
+    return Math.max(host.settings().diskReserveBytes() / 8, leader.leastSpareBytes() / 64);
   }
 
   /** Checked before it is logged, since every replica would stop at a frame that it cannot read. */

@@ -122,10 +122,12 @@ public final class LogStore {
 
   /**
    * Whether appends of this size can be written, and repeated by an index file, with a quarter of
-   * the reserve left. A disk with no byte left cannot write the files that would free it.
+   * the reserve left. A disk with no byte left cannot write the files that would free it. What is
+   * uncommitted may be repeated by the next segment's index file, and by two starts.
    */
   public boolean fits(long bytes) {
-    return 2 * bytes + uncommittedBytes <= freeBytes() - settings.diskReserveBytes() / 4;
+    countUncommitted();
+    return 2 * bytes + 3 * uncommittedBytes <= freeBytes() - settings.diskReserveBytes() / 4;
   }
 
   /** Whether claims, checkpoints and votes can still be written. */
