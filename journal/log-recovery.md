@@ -123,7 +123,8 @@ replicas need a snapshot, and strikes within 2 ms of an offer.
 Those rates are too low for the 150 seeds of a build, so the scripts are the guard.
 
 After these changes `sim/plant-bugs 500` still caught all 18 bugs. No new seed failed: `sim/simulate 7000000 20000`, then
-`sim/simulate 7020000 30000` at `0f5717b`, and 30,000 of `ChaosTest` from 7100000 at `de45f10`.
+`sim/simulate 7020000 30000` at `0f5717b`, and 30,000 of `ChaosTest` from 7100000 at `de45f10`. At `c95762a`, after the
+work on [full disks](full-log-disks.md), 4,000 more from 7063000 passed, and 3,000 of `ChaosTest` from 7300000.
 
 ### Left open
 
