@@ -220,6 +220,24 @@ class FullDisksTest {
   }
 
   @Test
+  void aReplicaThatStartsWithNoByteLeftLearnsOfFlushesAndRecovers() {
+    Client.Lease lease = client.takeOver(0);
+    lease.flushesWhenAsked = false;
+    client.write(lease, 50, 1000);
+    String full = cluster.followers(0).getFirst();
+    cluster.host(full).kill();
+    other.claim(1);
+    cluster.host(full).disk().setCapacity(cluster.host(full).disk().usedBytes());
+    cluster.start(full);
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.node(full).ready()).isFalse();
+
+    client.flush(lease);
+    cluster.awaitReady();
+    assertThat(cluster.host(full).disk().usedBytes()).isLessThan(20_000);
+  }
+
+  @Test
   void oneFullDiskStopsNothingAndCatchesUpOnceThereIsRoom() {
     String full = cluster.leader(0);
     cluster.host(full).disk().setCapacity(0);

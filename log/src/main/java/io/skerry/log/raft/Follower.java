@@ -134,11 +134,12 @@ final class Follower implements Phase {
   /** Only appends are declined: the reserve is there for the other entries. */
   private List<Entry> thoseThatFit(List<Entry> entries) {
     declinedBytes = 0;
+    long roomBytes = entries.isEmpty() ? 0 : replica.host().store().roomForAppends();
     long bytes = 0;
     for (int i = 0; i < entries.size(); i++) {
       Entry entry = entries.get(i);
       bytes += entry.weight();
-      if (entry.command() instanceof Command.Records && !replica.host().store().fits(bytes)) {
+      if (entry.command() instanceof Command.Records && bytes > roomBytes) {
         declinedBytes = entry.weight();
         return entries.subList(0, i);
       }

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Recovery implements Phase {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+  private static final int TICKS_PER_SNAPSHOT_REQUEST = 3;
   private static final int TICKS_PER_REFRESH = 10;
   private static final int TICKS_PER_COMPLAINT = 100;
 
@@ -68,6 +69,9 @@ final class Recovery implements Phase {
     } else if (!adopted) {
       ask();
       decide();
+    } else if (replica.host().store().failing() && ticks % TICKS_PER_SNAPSHOT_REQUEST == 0) {
+      // The snapshots tell of the checkpoints that free the disk.
+      witnesses.forEach(witness -> replica.send(witness, new PeerMessage.WantSnapshot()));
     }
   }
 
@@ -80,6 +84,8 @@ final class Recovery implements Phase {
     if (adoption != null) {
       adoption.onMessage(from, message);
       proceed();
+    } else if (adopted && message instanceof PeerMessage.Offer offer && witnesses.contains(from)) {
+      log.learnFrom(offer.snapshot());
     } else if (!adopted
         && message instanceof PeerMessage.Standing standing
         && standing.nonce() == nonce

@@ -120,14 +120,19 @@ public final class LogStore {
         spareBytes >= Math.max(1, settings.diskReserveBytes()));
   }
 
+  public boolean fits(long appendBytes) {
+    return appendBytes <= roomForAppends();
+  }
+
   /**
-   * Whether appends of this size can be written, and repeated by an index file, with a quarter of
-   * the reserve left. A disk with no byte left cannot write the files that would free it. What is
-   * uncommitted may be repeated by the next segment's index file, and by two starts.
+   * How many bytes of appends can be written, and repeated by an index file, with a quarter of the
+   * reserve left. A disk with no byte left cannot write the files that would free it. What is
+   * uncommitted may be repeated by the next segment's index file, and by two starts. This looks at
+   * every topic, so it is too slow to ask for each entry.
    */
-  public boolean fits(long bytes) {
+  public long roomForAppends() {
     countUncommitted();
-    return 2 * bytes + 3 * uncommittedBytes <= freeBytes() - settings.diskReserveBytes() / 4;
+    return (freeBytes() - settings.diskReserveBytes() / 4 - 3 * uncommittedBytes) / 2;
   }
 
   /** Whether claims, checkpoints and votes can still be written. */
