@@ -107,8 +107,17 @@ limit changes next to nothing at the defaults. It is lifted for roomy disks beca
 
 The seeded test then found a start whose index file did not fit, so `fits` also keeps room for three copies of what is uncommitted.
 That is not the end of it: with one disk of 1 MiB and two of up to 4 MiB, 2 seeds still failed in a run of 3,000 that was cut short.
-We did not trace them. We suspect that one append for each topic, 60 KB, is more than the last quarter of that reserve. Index files that
-point at unapplied entries would remove most of this arithmetic.
+Both were then traced, and more seeds run.
+
+| Step | Seeds 1 to 9,000 that fail |
+| --- | --: |
+| A recovery that cannot sync what it adopted asks for snapshots, as a follower does. That cured one of the two | 8 |
+| A follower that nothing commits without takes an append if it fits twice above a sixteenth of the reserve | 5 |
+| The same, if it fits once. An index file that fails is deleted, and does not stop the journal | 1 |
+
+Of 6,000 new seeds, 1 failed. In both that are left, two disks have under half the reserve free, one replica is recovering or
+catching up, and the other follower declines an append. One append for each topic, 60 KB, is half of that reserve; at the defaults
+it is about 1 MiB a topic against 256. Index files that point at unapplied entries would remove most of this arithmetic.
 
 We also expected the lead to go to and fro between a roomy node and two short ones, each round logging and shedding one append. It did
 not in our script, since a follower's first answer reached the new leader before the resent append. That is a race, but it has to be lost
@@ -120,5 +129,5 @@ What is in flight must fit in one reserve. A gateway holds up to half its memory
 against a reserve of 256 MiB, so several gateways that all open on a full queue can still overshoot. Those writes
 end in doubt only if nothing can be flushed for 22 s either.
 
-If one replica is dead and the other follower declines a logged append, the topic waits until the dead one returns or
-space is freed. The leader's own rule makes that rare, not impossible.
+If one replica is dead or recovering and the other follower has no room at all for a logged append, the topic waits until
+space is freed by hand. The leader's own rule makes that rare, not impossible.

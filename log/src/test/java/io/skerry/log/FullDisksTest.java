@@ -238,6 +238,23 @@ class FullDisksTest {
   }
 
   @Test
+  void theOnlyFollowerLeftDipsIntoItsReserveForAnAppendThatHoldsUpCheckpoints() {
+    Client.Lease large = client.takeOver(0);
+    Client.Lease small = other.takeOver(1);
+    other.write(small, 3, 100);
+    cluster.host(cluster.followers(0).getLast()).disk().setCapacity(75_000);
+    cluster.host(cluster.followers(0).getFirst()).kill();
+    world.runFor(Duration.ofSeconds(2));
+    client.run(() -> large.append(34_000));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(large.committed).isZero();
+
+    other.flush(small);
+    client.settle();
+    assertThat(large.committed).isEqualTo(1);
+  }
+
+  @Test
   void oneFullDiskStopsNothingAndCatchesUpOnceThereIsRoom() {
     String full = cluster.leader(0);
     cluster.host(full).disk().setCapacity(0);

@@ -3,6 +3,7 @@ package io.skerry.log.raft;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Position;
+import io.skerry.log.store.LogStore;
 import io.skerry.log.store.TopicLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ final class Follower implements Phase {
   private static final int MIN_TIMEOUT_TICKS = 8;
   private static final int TICKS_PER_SNAPSHOT_REQUEST = 3;
   private static final int TICKS_PER_REFRESH = 20;
+
+  /** Longer than a leader takes to shed an append that both followers decline. */
+  private static final int TICKS_UNTIL_NEEDED = 20;
 
   private final Replica replica;
   private final TopicLog log;
@@ -33,6 +37,11 @@ final class Follower implements Phase {
 
   /** The weight of the appends that it last declined for lack of disk space; 0 if none. */
   private long declinedBytes;
+
+  /** For how long it has declined an append that the leader has not committed. */
+  private int ticksHoldingUp;
+
+  private long leaderCommitted;
 
   private Follower(Replica replica, int timeoutTicks) {
     this.replica = replica;
@@ -66,6 +75,7 @@ final class Follower implements Phase {
   @Override
   public void tick() {
     ticksSinceSnapshotRequest++;
+    ticksHoldingUp = declinedBytes > 0 && leaderCommitted <= matched ? ticksHoldingUp + 1 : 0;
     if (leader != null && (replica.host().store().failing() || outOfRoom())) {
       // The snapshot tells of checkpoints that cannot be logged here, and those free the disk.
       askForSnapshot(leader);
@@ -110,6 +120,7 @@ final class Follower implements Phase {
     hear(from);
     session = Math.max(session, message.session());
     round = Math.max(round, message.round());
+    leaderCommitted = Math.max(leaderCommitted, message.committed());
     Position previous = message.previous();
     if (previous.index() > log.committed() && !log.contains(previous)) {
       caughtUp &= !message.oldest();
@@ -126,15 +137,18 @@ final class Follower implements Phase {
     log.commit(Math.min(message.committed(), matched), TopicLog.Listener.NONE);
     log.forget(message.settled(), replica.host().store().tailShare());
     caughtUp |= matched >= message.committed();
-    if (entries.isEmpty() || declinedBytes > 0 || durable() > acknowledged) {
+    if (entries.isEmpty() || outOfRoom() || durable() > acknowledged) {
       answer(from, session, true, matched);
     }
   }
 
   /** Only appends are declined: the reserve is there for the other entries. */
   private List<Entry> thoseThatFit(List<Entry> entries) {
+    if (entries.isEmpty()) {
+      return entries;
+    }
     declinedBytes = 0;
-    long roomBytes = entries.isEmpty() ? 0 : replica.host().store().roomForAppends();
+    long roomBytes = roomBytes();
     long bytes = 0;
     for (int i = 0; i < entries.size(); i++) {
       Entry entry = entries.get(i);
@@ -149,7 +163,15 @@ final class Follower implements Phase {
 
   /** Whether it has declined appends, and still has no room for them. */
   boolean outOfRoom() {
-    return declinedBytes > 0 && !replica.host().store().fits(declinedBytes);
+    return declinedBytes > 0 && declinedBytes > roomBytes();
+  }
+
+  /** If nothing commits without this replica, then neither do the checkpoints that make room. */
+  private long roomBytes() {
+    LogStore store = replica.host().store();
+    return ticksHoldingUp < TICKS_UNTIL_NEEDED
+        ? store.roomForAppends()
+        : store.lastRoomForAppends();
   }
 
   private void hear(String from) {
@@ -209,7 +231,7 @@ final class Follower implements Phase {
             durable(),
             replica.host().store().room(),
             busy(),
-            outOfRoom() && replica.host().store().hasSomeReserve(),
+            outOfRoom() && replica.host().store().lastRoomForAppends() > 0,
             replica.backfill().complete(),
             replica.stopping()));
   }

@@ -135,9 +135,9 @@ public final class LogStore {
     return (freeBytes() - settings.diskReserveBytes() / 4 - 3 * uncommittedBytes) / 2;
   }
 
-  /** Whether claims, checkpoints and votes can still be written. */
-  public boolean hasSomeReserve() {
-    return freeBytes() > settings.diskReserveBytes() / 16;
+  /** How many bytes of appends can be written once, leaving only room for small entries. */
+  public long lastRoomForAppends() {
+    return freeBytes() - settings.diskReserveBytes() / 16;
   }
 
   /** What side files may take: they free space in the end, so they get half of the reserve too. */
