@@ -143,3 +143,17 @@ three exports broke and it failed. The old rule lives on in `export-merge-elsewh
 One run failed because a frozen controller woke early and stopped cleanly. The shell that had started the suite in
 the background had ended at that moment, and the kernel sends SIGHUP and SIGCONT to a stopped process whose group
 is orphaned. A script with one stopped and one running child showed the same. The seed passed when its shell waited.
+
+## The runs before 0.3.0
+
+All on d1556db, with seeds that had not been used. The points are those of the bulk load that were read back.
+
+| Options | Scenarios | Points | Result |
+| --- | --: | --: | --- |
+| `--seed 9101` | 46 | 49.3M | Passed |
+| `--full-disks --seed 9105` | 22 | 1.6M | Passed |
+| `--files --seed 9103`, after a full stop from 0.1.0 | 13 | 1.6M | Passed |
+| `--seed 9102`, after a full stop from 0.1.0: moves, and faults of log nodes and of everything | 15 | 9.5M | Passed |
+
+A first try of the last row failed, because its `--only` also matched `upgrade-log`. That is a rolling upgrade, which
+the changelog rules out, and the new node refused its old peers as it should.
