@@ -36,7 +36,7 @@ record StoredIndex(
         .decode(bytes);
   }
 
-  /** Names version 3 where that is enough, so that nodes can be upgraded one at a time. */
+  /** Names version 3 where that is enough, which keeps a way back to the release before. */
   Slice encode(boolean hasCutChunks) {
     return (hasCutChunks ? FORMAT : FORMAT_3).encode(this);
   }
