@@ -123,6 +123,12 @@ We also expected the lead to go to and fro between a roomy node and two short on
 not in our script, since a follower's first answer reached the new leader before the resent append. That is a race, but it has to be lost
 every time for the rounds to go on.
 
+## The cost
+
+Each append and each answer now looks at the disks' room. One run of `PeakBenchmark` at 44adfa4, on an idle machine, showed no
+change from 0.2.0: a p99 of 18.7 ms, 26.3 ms around the moves, 87 and 104 ms at the two kills, and 2.35M points per CPU-second, with all
+1.1G points read back. Old and new were not run alternately, so a few percent would not show.
+
 ## What is left
 
 What is in flight must fit in one reserve. A gateway holds up to half its memory in admitted writes, 128 MiB by default,

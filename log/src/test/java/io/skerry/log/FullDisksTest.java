@@ -96,15 +96,19 @@ class FullDisksTest {
     small.awaitReady();
   }
 
-  @Test
-  void unequalDisksAreFreedAfterAFloodAndRestarts() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unequalDisksAreFreedAfterAFloodAndRestarts(boolean allTight) {
+    int mostBytes = allTight ? 2 << 20 : 4 << 20;
     for (int seed = 0; seed < 30; seed++) {
       LogCluster small = new LogCluster(seed, 6, 1 + seed % 3, FLOODED);
       RandomGenerator random = small.world.random();
       small
           .ids()
-          .forEach(id -> small.host(id).disk().setCapacity(random.nextInt(1 << 20, 4 << 20)));
-      small.host(small.world.pick(small.ids())).disk().setCapacity(1 << 20);
+          .forEach(id -> small.host(id).disk().setCapacity(random.nextInt(1 << 20, mostBytes)));
+      if (!allTight) {
+        small.host(small.world.pick(small.ids())).disk().setCapacity(1 << 20);
+      }
       Map<Client, Client.Lease> leases = flood(small);
       for (int restart = 0; restart < 3; restart++) {
         small.world.runFor(Duration.ofMillis(random.nextInt(3_000)));
