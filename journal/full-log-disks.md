@@ -125,9 +125,13 @@ every time for the rounds to go on.
 
 ## The cost
 
-Each append and each answer now looks at the disks' room. One run of `PeakBenchmark` at 44adfa4, on an idle machine, showed no
-change from 0.2.0: a p99 of 18.7 ms, 26.3 ms around the moves, 87 and 104 ms at the two kills, and 2.35M points per CPU-second, with all
-1.1G points read back. Old and new were not run alternately, so a few percent would not show.
+Each append and each answer now looks at the disks' room. Two runs of `PeakBenchmark` on an idle machine, at 44adfa4 and
+5c22e02, had a p99 of 18.7 and 19.5 ms, 26 and 29 ms around the moves, and 87 to 104 ms at the kills. All 1.1G points read back in each.
+With ten moves a second they made 2.37M and 1.75M points per CPU-second, where two runs before these changes had made 2.09M and 2.05M.
+That spread would hide a small cost, and old and new were not run alternately.
+
+One of the first run's 1,000 requested moves failed, with no error for a writer. It may have met a move of the balancer's, but the
+benchmark did not print the cause. It does now.
 
 ## What is left
 

@@ -73,13 +73,14 @@ class PeakBenchmark {
     Report report = writing.get();
     Mover.Result moved = mover.result();
     System.out.printf(
-        "%-10s %,.0f points per CPU-second, %s, %d moves, %d failed%n"
+        "%-10s %,.0f points per CPU-second, %s, %d moves, %d failed %s%n"
             + "  wait       %s%n  pause      %s%n  worst wait %s%n",
         phase,
         report.pointsPerCpuSecond(),
         report.statuses(),
         moved.completed(),
         moved.failed(),
+        moved.firstFailure(),
         report.waits().text(),
         moved.pause().text(),
         moved.worstWait().text());
