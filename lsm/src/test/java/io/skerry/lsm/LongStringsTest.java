@@ -8,7 +8,6 @@ import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
 import io.skerry.series.Labels;
-import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
@@ -36,22 +35,7 @@ final class LongStringsTest {
   @Test
   void aReadInPartsHoldsFewOfThem() throws IOException {
     flush(300, row -> row, row -> row + FILLING);
-    int[] heaviest = {0};
-    ScanGuard export =
-        new ScanGuard() {
-          @Override
-          public void check() {}
-
-          @Override
-          public void admitPoints(int count) {
-            heaviest[0] = Math.max(heaviest[0], count);
-          }
-
-          @Override
-          public int partPoints() {
-            return 15_000;
-          }
-        };
+    ExportGuard export = new ExportGuard();
     int points = 0;
     try (SeriesCursor cursor = view(files).open(Selection.of(), export)) {
       while (cursor.next()) {
@@ -61,7 +45,7 @@ final class LongStringsTest {
       }
     }
     assertThat(points).isEqualTo(2 * 300);
-    assertThat(heaviest[0]).isLessThan(75_000);
+    assertThat(export.heaviest()).isLessThan(75_000);
   }
 
   @ParameterizedTest

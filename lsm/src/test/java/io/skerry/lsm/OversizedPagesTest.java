@@ -13,7 +13,6 @@ import io.skerry.lsm.file.FileWriter;
 import io.skerry.lsm.file.PackedKeys;
 import io.skerry.rows.Values;
 import io.skerry.series.Labels;
-import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
@@ -38,29 +37,14 @@ final class OversizedPagesTest {
   void aReadInPartsHoldsNeitherAChunkNorItsPage() {
     addFile(0, 300);
     addFile(0, 300);
-    int[] heaviest = {0};
-    ScanGuard export =
-        new ScanGuard() {
-          @Override
-          public void check() {}
-
-          @Override
-          public void admitPoints(int count) {
-            heaviest[0] = Math.max(heaviest[0], count);
-          }
-
-          @Override
-          public int partPoints() {
-            return 15_000;
-          }
-        };
+    ExportGuard export = new ExportGuard();
     SeriesSnapshot view = view(fixtures.start(SETTINGS), files);
     try (SeriesCursor cursor = view.open(Selection.of(), export)) {
       while (cursor.next()) {
         while (cursor.nextPart()) {}
       }
     }
-    assertThat(heaviest[0]).isBetween(15_000, 75_000);
+    assertThat(export.heaviest()).isBetween(15_000, 75_000);
     assertThat(fixtures.metrics.sum("skerry_file_cache_bytes") - fixtures.diskBytes())
         .isLessThan(2.0 * (1 << 20));
     assertThat(Model.read(view, Selection.of(), 15_000).equals(Model.read(view, Selection.of())))
