@@ -18,27 +18,29 @@
   </licenses>
 
   <modules>
-    <module>base</module>
-    <module>testkit</module>
-    <module>log-client</module>
-    <module>log</module>
-    <module>rows</module>
-    <module>ingest</module>
-    <module>series</module>
-    <module>lsm</module>
-    <module>write-protocol</module>
-    <module>control-protocol</module>
-    <module>promql</module>
-    <module>query</module>
-    <module>storage</module>
-    <module>controller</module>
-    <module>gateway</module>
-    <module>runtime</module>
-    <module>api</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>sim</module>
-    <module>system-tests</module>
+    <module>core/base</module>
+    <module>core/rows</module>
+    <module>core/series</module>
+    <module>protocol/log-client</module>
+    <module>protocol/write-protocol</module>
+    <module>protocol/control-protocol</module>
+    <module>protocol/read-protocol</module>
+    <module>engine/ingest</module>
+    <module>engine/lsm</module>
+    <module>engine/promql</module>
+    <module>nodes/log</module>
+    <module>nodes/storage</module>
+    <module>nodes/scan</module>
+    <module>nodes/controller</module>
+    <module>nodes/gateway</module>
+    <module>nodes/fan-out</module>
+    <module>edge/runtime</module>
+    <module>edge/api</module>
+    <module>edge/cli</module>
+    <module>testing/testkit</module>
+    <module>testing/sim</module>
+    <module>testing/system-tests</module>
+    <module>tools/bench</module>
   </modules>
 
   <properties>
@@ -108,7 +110,17 @@
       </dependency>
       <dependency>
         <groupId>io.skerry</groupId>
-        <artifactId>skerry-query</artifactId>
+        <artifactId>skerry-read-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.skerry</groupId>
+        <artifactId>skerry-scan</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.skerry</groupId>
+        <artifactId>skerry-fan-out</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -354,6 +366,13 @@
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.16.0</version>
+        <configuration>
+          <fork>true</fork>
+          <compilerArgs>
+            <arg>-J-XX:TieredStopAtLevel=1</arg>
+            <arg>-J-XX:+UseSerialGC</arg>
+          </compilerArgs>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
@@ -389,7 +408,6 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
-              <fork>true</fork>
               <showWarnings>true</showWarnings>
               <compilerArgs>
                 <arg>-Werror</arg>
