@@ -109,7 +109,7 @@ public final class LogNode implements Node {
   public void transferLeader(int topic, String to) {
     Replica replica = replicas.of(topic);
     if (replica != null) {
-      replica.handOverTo(to);
+      replica.transferLeadership(to);
     }
   }
 

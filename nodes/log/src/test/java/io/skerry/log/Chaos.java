@@ -85,10 +85,10 @@ final class Chaos {
 
   private static double interest(PeerMessage message) {
     return switch (message) {
-      case PeerMessage.Offer _ -> 1;
-      case PeerMessage.Pulled _, PeerMessage.Fetch _ -> 0.05;
-      case PeerMessage.Replicate replicate
-          when replicate.entries().stream()
+      case PeerMessage.InstallSnapshot _ -> 1;
+      case PeerMessage.PullEntriesResponse _, PeerMessage.FetchRegion _ -> 0.05;
+      case PeerMessage.AppendEntries append
+          when append.entries().stream()
               .anyMatch(entry -> entry.command() instanceof Command.Configure) ->
           0.3;
       default -> 0;

@@ -82,7 +82,7 @@ class MembershipTest {
         (_, to, message) ->
             !to.equals(lagging)
                 || !(message instanceof PeerMessage.Envelope envelope
-                    && envelope.body() instanceof PeerMessage.Fetched);
+                    && envelope.body() instanceof PeerMessage.FetchRegionResponse);
     world.network().heal();
     world.network().addFilter(noFetches);
     world.network().isolate(other);

@@ -61,9 +61,9 @@ class ReplicaRulesTest {
 
     private void hear(Address from, PeerMessage.Envelope envelope) {
       heard.add(envelope.body());
-      if (envelope.body() instanceof PeerMessage.Recover(long nonce)) {
-        send(from, new PeerMessage.Standing(nonce, 1, PEERS_TERM, Position.START, true, 0));
-      } else if (following && envelope.body() instanceof PeerMessage.Replicate asked) {
+      if (envelope.body() instanceof PeerMessage.RecoveryRequest(long nonce)) {
+        send(from, new PeerMessage.RecoveryResponse(nonce, 1, PEERS_TERM, Position.START, true, 0));
+      } else if (following && envelope.body() instanceof PeerMessage.AppendEntries asked) {
         hasGaps |=
             leapsAtRemoval
                 && asked.entries().stream()
@@ -93,25 +93,25 @@ class ReplicaRulesTest {
 
     boolean getsVote(long term, Position last) {
       heard.clear();
-      say(new PeerMessage.AskVote(1, term, last));
+      say(new PeerMessage.RequestVote(1, term, last));
       return heard.stream()
-          .anyMatch(message -> message instanceof PeerMessage.Vote vote && vote.granted());
+          .anyMatch(message -> message instanceof PeerMessage.VoteResponse vote && vote.granted());
     }
 
-    PeerMessage.Replicate elect() {
-      PeerMessage.AskTrialVote trial = next(PeerMessage.AskTrialVote.class);
-      send(host.info().address(), new PeerMessage.Vote(trial.nonce(), 0, true));
-      PeerMessage.AskVote request = next(PeerMessage.AskVote.class);
-      say(new PeerMessage.Vote(request.nonce(), request.term(), true));
-      return next(PeerMessage.Replicate.class);
+    PeerMessage.AppendEntries elect() {
+      PeerMessage.PreVote preVote = next(PeerMessage.PreVote.class);
+      send(host.info().address(), new PeerMessage.VoteResponse(preVote.nonce(), 0, true));
+      PeerMessage.RequestVote request = next(PeerMessage.RequestVote.class);
+      say(new PeerMessage.VoteResponse(request.nonce(), request.term(), true));
+      return next(PeerMessage.AppendEntries.class);
     }
 
-    void acknowledge(PeerMessage.Replicate asked, long index) {
+    void acknowledge(PeerMessage.AppendEntries asked, long index) {
       say(acknowledgement(asked, index));
     }
 
-    private PeerMessage acknowledgement(PeerMessage.Replicate asked, long index) {
-      return new PeerMessage.Replicated(
+    private PeerMessage acknowledgement(PeerMessage.AppendEntries asked, long index) {
+      return new PeerMessage.AppendEntriesResponse(
           asked.term(),
           asked.session(),
           asked.round(),
@@ -127,41 +127,41 @@ class ReplicaRulesTest {
     }
 
     long committedAtLeader() {
-      return next(PeerMessage.Replicate.class).committed();
+      return next(PeerMessage.AppendEntries.class).committed();
     }
   }
 
   @Test
   void aRecoveredReplicaAbstainsInEveryTermThatItsPeersReported() {
-    third.next(PeerMessage.AskTrialVote.class);
+    third.next(PeerMessage.PreVote.class);
     assertThat(second.getsVote(PEERS_TERM, Position.START)).isFalse();
     assertThat(second.getsVote(PEERS_TERM + 1, Position.START)).isTrue();
     assertThat(third.getsVote(PEERS_TERM + 1, Position.START)).isFalse();
 
     host.losePower();
     node = host.start(context -> new LogNode(context, LogSettings.tiny()));
-    third.next(PeerMessage.AskTrialVote.class);
+    third.next(PeerMessage.PreVote.class);
     assertThat(third.getsVote(PEERS_TERM + 1, Position.START)).isFalse();
   }
 
   @Test
   void aLateAcknowledgementFromBeforeAPeersRestartCommitsNothing() {
-    PeerMessage.Replicate before = second.elect();
-    second.say(new PeerMessage.Recover(1));
+    PeerMessage.AppendEntries before = second.elect();
+    second.say(new PeerMessage.RecoveryRequest(1));
     second.acknowledge(before, 1);
     assertThat(second.committedAtLeader()).isZero();
     assertThat(node.ready()).isFalse();
 
-    second.acknowledge(second.next(PeerMessage.Replicate.class), 1);
+    second.acknowledge(second.next(PeerMessage.AppendEntries.class), 1);
     assertThat(second.committedAtLeader()).isEqualTo(1);
   }
 
   @Test
   void anEarlierTermsEntryIsCommittedOnlyByOneOfTheLeadersOwn() {
-    third.next(PeerMessage.AskTrialVote.class);
-    List<Entry> earlier = List.of(new Entry(PEERS_TERM, new Command.Begin()));
-    third.say(new PeerMessage.Replicate(PEERS_TERM, 1, 0, Position.START, 0, 0, true, earlier));
-    PeerMessage.Replicate asked = second.elect();
+    third.next(PeerMessage.PreVote.class);
+    List<Entry> earlier = List.of(new Entry(PEERS_TERM, new Command.Noop()));
+    third.say(new PeerMessage.AppendEntries(PEERS_TERM, 1, 0, Position.START, 0, 0, true, earlier));
+    PeerMessage.AppendEntries asked = second.elect();
     second.acknowledge(asked, 1);
     assertThat(second.committedAtLeader()).isZero();
     second.acknowledge(asked, 2);
@@ -199,24 +199,27 @@ class ReplicaRulesTest {
     List<RegionState> regions =
         List.of(new RegionState(1, Owner.NONE, 2, Checkpoint.NONE), RegionState.INITIAL);
     Membership members = Membership.of(1, List.of("l1", "l2", "l3"));
-    List<Entry> lost = List.of(new Entry(PEERS_TERM - 1, new Command.Begin()));
-    third.next(PeerMessage.AskTrialVote.class);
-    third.say(new PeerMessage.Replicate(PEERS_TERM, 1, 0, Position.START, 0, 0, true, lost));
-    third.say(new PeerMessage.Offer(PEERS_TERM, new Snapshot(end, List.of(), members, regions)));
-    assertThat(third.heard).hasAtLeastOneElementOfType(PeerMessage.Fetch.class);
+    List<Entry> lost = List.of(new Entry(PEERS_TERM - 1, new Command.Noop()));
+    third.next(PeerMessage.PreVote.class);
+    third.say(new PeerMessage.AppendEntries(PEERS_TERM, 1, 0, Position.START, 0, 0, true, lost));
+    third.say(
+        new PeerMessage.InstallSnapshot(
+            PEERS_TERM, new Snapshot(end, List.of(), members, regions)));
+    assertThat(third.heard).hasAtLeastOneElementOfType(PeerMessage.FetchRegion.class);
 
     second.say(
-        new PeerMessage.Replicate(PEERS_TERM + 1, 1, 0, Position.START, 1, 0, true, entries));
+        new PeerMessage.AppendEntries(PEERS_TERM + 1, 1, 0, Position.START, 1, 0, true, entries));
     world.runFor(Duration.ofMillis(Replica.TICK_MILLIS));
-    second.say(new PeerMessage.Replicate(PEERS_TERM + 1, 1, 0, end, 1, 0, false, List.of()));
+    second.say(new PeerMessage.AppendEntries(PEERS_TERM + 1, 1, 0, end, 1, 0, false, List.of()));
     assertThat(second.heard.getLast())
         .isInstanceOfSatisfying(
-            PeerMessage.Replicated.class, answer -> assertThat(answer.complete()).isTrue());
+            PeerMessage.AppendEntriesResponse.class,
+            answer -> assertThat(answer.complete()).isTrue());
   }
 
   @Test
   void anEpochIsConfirmedOnlyByARoundThatBeganAfterTheQuestion() {
-    PeerMessage.Replicate before = second.elect();
+    PeerMessage.AppendEntries before = second.elect();
     second.acknowledge(before, 1);
     List<LogMessage> answers = new ArrayList<>();
     Network.Channel<LogMessage> client =
@@ -232,7 +235,7 @@ class ReplicaRulesTest {
     second.acknowledge(before, 1);
     assertThat(answers).isEmpty();
 
-    second.acknowledge(second.next(PeerMessage.Replicate.class), 1);
+    second.acknowledge(second.next(PeerMessage.AppendEntries.class), 1);
     assertThat(answers).singleElement().isInstanceOf(LogMessage.Confirmed.class);
   }
 

@@ -39,12 +39,12 @@ class StaleSnapshotTest {
     if (!(message instanceof PeerMessage.Envelope envelope)) {
       return true;
     }
-    if (envelope.body() instanceof PeerMessage.Offer offer) {
-      offered.put(to, offer.snapshot().position().index());
+    if (envelope.body() instanceof PeerMessage.InstallSnapshot install) {
+      offered.put(to, install.snapshot().position().index());
     }
     return !transfersLost
-        || !(envelope.body() instanceof PeerMessage.Fetched
-            || envelope.body() instanceof PeerMessage.Pulled);
+        || !(envelope.body() instanceof PeerMessage.FetchRegionResponse
+            || envelope.body() instanceof PeerMessage.PullEntriesResponse);
   }
 
   @Test

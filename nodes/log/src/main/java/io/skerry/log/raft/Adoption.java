@@ -18,7 +18,7 @@ final class Adoption {
   private final Replica replica;
   private final TopicLog log;
   private final String source;
-  private final PeerMessage.Standing standing;
+  private final PeerMessage.RecoveryResponse response;
 
   /** The two logs agree up to here, which is never before the last entry known to be committed. */
   private Position agreed;
@@ -27,10 +27,10 @@ final class Adoption {
   private boolean reachedEnd;
   private boolean failed;
 
-  Adoption(Replica replica, String source, PeerMessage.Standing standing) {
+  Adoption(Replica replica, String source, PeerMessage.RecoveryResponse response) {
     this.replica = replica;
     this.source = source;
-    this.standing = standing;
+    this.response = response;
     log = replica.log();
     agreed = log.state().applied();
     pull();
@@ -57,13 +57,13 @@ final class Adoption {
 
   void restartFromCommitted() {
     agreed = log.state().applied();
-    reachedEnd = agreed.index() >= standing.last().index();
+    reachedEnd = agreed.index() >= response.last().index();
     pull();
   }
 
   private void pull() {
     if (!reachedEnd && !replica.host().store().backlogged()) {
-      replica.send(source, new PeerMessage.Pull(standing.nonce(), agreed));
+      replica.send(source, new PeerMessage.PullEntries(response.nonce(), agreed));
     }
   }
 
@@ -71,32 +71,32 @@ final class Adoption {
     if (!from.equals(source)) {
       return;
     }
-    if (message instanceof PeerMessage.Offer offer) {
+    if (message instanceof PeerMessage.InstallSnapshot install) {
       silentTicks = 0;
-      replica.backfill().reach(offer.snapshot(), source);
-    } else if (message instanceof PeerMessage.Pulled pulled
-        && pulled.nonce() == standing.nonce()
+      replica.backfill().reach(install.snapshot(), source);
+    } else if (message instanceof PeerMessage.PullEntriesResponse pulled
+        && pulled.nonce() == response.nonce()
         && pulled.after().equals(agreed)) {
       take(pulled);
     }
   }
 
-  private void take(PeerMessage.Pulled pulled) {
-    if (!pulled.found() || pulled.incarnation() != standing.incarnation()) {
+  private void take(PeerMessage.PullEntriesResponse pulled) {
+    if (!pulled.found() || pulled.incarnation() != response.incarnation()) {
       failed = true;
       return;
     }
     silentTicks = 0;
     if (!fits(pulled)) {
       // The snapshot tells of the checkpoints that free the disk.
-      replica.send(source, new PeerMessage.WantSnapshot());
+      replica.send(source, new PeerMessage.RequestSnapshot());
       return;
     }
     log.accept(agreed.index(), pulled.entries());
     agreed = log.positionAt(agreed.index() + pulled.entries().size());
     log.commit(Math.min(pulled.committed(), agreed.index()), TopicLog.Listener.NONE);
     log.forget(0, replica.host().store().tailShare());
-    reachedEnd = agreed.index() >= Math.min(standing.last().index(), pulled.lastIndex());
+    reachedEnd = agreed.index() >= Math.min(response.last().index(), pulled.lastIndex());
     pull();
   }
 
@@ -104,7 +104,7 @@ final class Adoption {
    * Only committed appends that it lacks may wait for room: the other two replicas hold those, and
    * can go on flushing. Both followers may lack an uncommitted one, and then nobody could.
    */
-  private boolean fits(PeerMessage.Pulled pulled) {
+  private boolean fits(PeerMessage.PullEntriesResponse pulled) {
     long bytes = 0;
     long index = agreed.index();
     for (Entry entry : pulled.entries()) {

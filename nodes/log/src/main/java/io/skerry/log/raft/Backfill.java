@@ -29,19 +29,19 @@ final class Backfill {
 
   private record Gap(int region, long from, long until) {}
 
-  private static final class Fetch {
+  private static final class FetchRegion {
     final long from;
     int ticks;
     boolean storing;
 
-    Fetch(long from) {
+    FetchRegion(long from) {
       this.from = from;
     }
   }
 
   private final Replica replica;
   private final TopicLog log;
-  private final Map<Integer, Fetch> fetches = new TreeMap<>();
+  private final Map<Integer, FetchRegion> fetches = new TreeMap<>();
 
   /** Regions that a peer could not supply in this tick. */
   private final Set<Integer> resting = new HashSet<>();
@@ -89,10 +89,10 @@ final class Backfill {
    * leader or a restarted peer may know less than was offered, and it may need this replica to
    * learn more. So whoever waits for a snapshot must go on asking for offers.
    */
-  void reach(Snapshot snapshot, String offeredBy) {
+  void reach(Snapshot snapshot, String sentBy) {
     if (target == null || snapshot.position().index() < target.position().index()) {
       target = snapshot;
-      source = offeredBy;
+      source = sentBy;
     }
     long before = log.committed();
     log.learnFrom(snapshot);
@@ -160,8 +160,8 @@ final class Backfill {
         && !resting.contains(region)
         && !fetches.containsKey(region)
         && fetches.size() < MAX_FETCHES) {
-      fetches.put(region, new Fetch(gap.from));
-      replica.send(source, new PeerMessage.Fetch(region, gap.from, gap.until, maxBytes));
+      fetches.put(region, new FetchRegion(gap.from));
+      replica.send(source, new PeerMessage.FetchRegion(region, gap.from, gap.until, maxBytes));
     }
   }
 
@@ -170,8 +170,8 @@ final class Backfill {
     source = peers.isEmpty() ? "" : peers.get((peers.indexOf(source) + 1) % peers.size());
   }
 
-  void onFetched(String from, PeerMessage.Fetched fetched) {
-    Fetch fetch = fetches.get(fetched.region());
+  void onFetched(String from, PeerMessage.FetchRegionResponse fetched) {
+    FetchRegion fetch = fetches.get(fetched.region());
     RegionIndex region = log.region(fetched.region());
     if (fetch == null || region == null || fetch.storing || fetch.from != fetched.from()) {
       return;
@@ -213,7 +213,7 @@ final class Backfill {
   }
 
   /** Answers a peer from what is indexed here, all of which is committed. */
-  void serve(String peer, PeerMessage.Fetch fetch) {
+  void serve(String peer, PeerMessage.FetchRegion fetch) {
     RegionIndex region = log.region(fetch.region());
     if (region == null) {
       return;
@@ -223,7 +223,8 @@ final class Backfill {
           if (!replica.closed()) {
             replica.send(
                 peer,
-                new PeerMessage.Fetched(fetch.region(), fetch.from(), region.floor(), entries));
+                new PeerMessage.FetchRegionResponse(
+                    fetch.region(), fetch.from(), region.floor(), entries));
           }
         };
     if (fetch.from() <= region.floor()) {

@@ -15,7 +15,7 @@ final class Ballot {
   private String votedFor = "";
 
   /** A vote that has been granted, and is sent once its term is durable. */
-  private PeerMessage.@Nullable Vote unsent;
+  private PeerMessage.@Nullable VoteResponse unsent;
 
   Ballot(Replica replica, TopicLog log) {
     this.replica = replica;
@@ -29,21 +29,21 @@ final class Ballot {
     unsent = null;
   }
 
-  void onTrial(String candidate, PeerMessage.AskTrialVote request, boolean loyal) {
-    boolean granted = !loyal && request.proposedTerm() > log.term() && fit(request.last());
-    replica.send(candidate, new PeerMessage.Vote(request.nonce(), log.term(), granted));
+  void onPreVote(String candidate, PeerMessage.PreVote request, boolean inLease) {
+    boolean granted = !inLease && request.proposedTerm() > log.term() && fit(request.last());
+    replica.send(candidate, new PeerMessage.VoteResponse(request.nonce(), log.term(), granted));
   }
 
-  void onRequest(String candidate, PeerMessage.AskVote request) {
+  void onRequest(String candidate, PeerMessage.RequestVote request) {
     if (request.term() == log.term()
         && (votedTerm < log.term() || votedFor.equals(candidate))
         && fit(request.last())) {
       votedTerm = log.term();
       votedFor = candidate;
-      unsent = new PeerMessage.Vote(request.nonce(), log.term(), true);
+      unsent = new PeerMessage.VoteResponse(request.nonce(), log.term(), true);
       onDurable();
     } else {
-      replica.send(candidate, new PeerMessage.Vote(request.nonce(), log.term(), false));
+      replica.send(candidate, new PeerMessage.VoteResponse(request.nonce(), log.term(), false));
     }
   }
 

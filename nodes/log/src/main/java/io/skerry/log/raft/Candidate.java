@@ -4,7 +4,7 @@ import io.skerry.log.store.TopicLog;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Stands for election: first on trial, so that a replica that cannot win disturbs nobody. */
+/** Stands for election: first in a pre-vote, so that a replica that cannot win disturbs nobody. */
 final class Candidate implements Phase {
   private static final int TICKS_PER_REFRESH = 20;
 
@@ -13,12 +13,12 @@ final class Candidate implements Phase {
   private final boolean invited;
   private final Set<String> votes = new HashSet<>();
   private long nonce;
-  private boolean trial;
+  private boolean preVote;
   private boolean asked;
   private int ticksLeft;
   private int ticks;
 
-  /** One that the leader has invited skips the trial. */
+  /** One that the leader has invited skips the pre-vote. */
   Candidate(Replica replica, boolean invited) {
     this.replica = replica;
     this.invited = invited;
@@ -31,12 +31,12 @@ final class Candidate implements Phase {
     begin(!invited);
   }
 
-  private void begin(boolean onTrial) {
-    trial = onTrial;
+  private void begin(boolean asPreVote) {
+    preVote = asPreVote;
     nonce = replica.random().nextLong();
     votes.clear();
     asked = false;
-    if (!trial) {
+    if (!preVote) {
       log.raiseTerm(log.term() + 1);
       replica.abstain();
       ticksLeft = replica.electionTicks();
@@ -52,9 +52,9 @@ final class Candidate implements Phase {
     for (String voter : replica.othersAmong(replica.membership().voters())) {
       replica.send(
           voter,
-          trial
-              ? new PeerMessage.AskTrialVote(nonce, log.term() + 1, log.last())
-              : new PeerMessage.AskVote(nonce, log.term(), log.last()));
+          preVote
+              ? new PeerMessage.PreVote(nonce, log.term() + 1, log.last())
+              : new PeerMessage.RequestVote(nonce, log.term(), log.last()));
     }
     count(replica.id());
   }
@@ -64,7 +64,7 @@ final class Candidate implements Phase {
     if (++ticks % TICKS_PER_REFRESH == 0) {
       replica.host().directory().refresh();
     }
-    if (!trial && asked && --ticksLeft <= 0) {
+    if (!preVote && asked && --ticksLeft <= 0) {
       begin(true);
     } else {
       ask();
@@ -80,9 +80,11 @@ final class Candidate implements Phase {
 
   @Override
   public void onMessage(String from, PeerMessage message) {
-    if (message instanceof PeerMessage.Vote vote && vote.nonce() == nonce && vote.granted()) {
+    if (message instanceof PeerMessage.VoteResponse vote
+        && vote.nonce() == nonce
+        && vote.granted()) {
       count(from);
-    } else if (message instanceof PeerMessage.Replicate) {
+    } else if (message instanceof PeerMessage.AppendEntries) {
       Follower follower = Follower.expectant(replica);
       replica.become(follower);
       follower.onMessage(from, message);
@@ -94,7 +96,7 @@ final class Candidate implements Phase {
     if (votes.size() < replica.membership().quorum()) {
       return;
     }
-    if (trial) {
+    if (preVote) {
       begin(false);
     } else {
       replica.become(new Leader(replica));

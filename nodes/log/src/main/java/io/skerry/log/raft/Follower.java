@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes a leader's entries, acknowledges them once they are synced, and notices its silence. */
 final class Follower implements Phase {
   /** For this long after hearing a leader, a follower helps nobody to depose it. */
-  private static final int LOYAL_TICKS = 6;
+  private static final int LEASE_TICKS = 6;
 
   private static final int MIN_TIMEOUT_TICKS = 8;
   private static final int TICKS_PER_SNAPSHOT_REQUEST = 3;
@@ -63,8 +63,8 @@ final class Follower implements Phase {
     return leader;
   }
 
-  boolean loyal() {
-    return leader != null && silentTicks < LOYAL_TICKS;
+  boolean inLease() {
+    return leader != null && silentTicks < LEASE_TICKS;
   }
 
   @Override
@@ -108,15 +108,16 @@ final class Follower implements Phase {
   @Override
   public void onMessage(String from, PeerMessage message) {
     switch (message) {
-      case PeerMessage.Replicate replicate -> replicate(from, replicate);
-      case PeerMessage.Offer offer -> replica.backfill().leapTo(offer.snapshot(), from);
-      case PeerMessage.TakeOver(long term) when term == log.term() && replica.mayStand() ->
+      case PeerMessage.AppendEntries append -> appendEntries(from, append);
+      case PeerMessage.InstallSnapshot install ->
+          replica.backfill().leapTo(install.snapshot(), from);
+      case PeerMessage.TimeoutNow(long term) when term == log.term() && replica.mayStand() ->
           replica.become(new Candidate(replica, true));
       default -> {}
     }
   }
 
-  private void replicate(String from, PeerMessage.Replicate message) {
+  private void appendEntries(String from, PeerMessage.AppendEntries message) {
     hear(from);
     session = Math.max(session, message.session());
     round = Math.max(round, message.round());
@@ -188,7 +189,7 @@ final class Follower implements Phase {
   private void askForSnapshot(String from) {
     if (ticksSinceSnapshotRequest >= TICKS_PER_SNAPSHOT_REQUEST) {
       ticksSinceSnapshotRequest = 0;
-      replica.send(from, new PeerMessage.WantSnapshot());
+      replica.send(from, new PeerMessage.RequestSnapshot());
     }
   }
 
@@ -221,7 +222,7 @@ final class Follower implements Phase {
     }
     replica.send(
         to,
-        new PeerMessage.Replicated(
+        new PeerMessage.AppendEntriesResponse(
             log.term(),
             inSession,
             round,

@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
 final class Leader implements Phase {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
-  /** Writes pause during a hand-over, so one that takes longer than this is given up. */
-  private static final int HAND_OVER_TICKS = 5;
+  /** Writes pause during a leadership transfer, so one that takes longer than this is given up. */
+  private static final int TRANSFER_TICKS = 5;
 
   private final Replica replica;
   private final TopicLog log;
@@ -43,8 +43,8 @@ final class Leader implements Phase {
   /** Entries up to here are part of a group commit; later ones wait for the next. */
   private long released;
 
-  private @Nullable Progress successor;
-  private int handOverTicks;
+  private @Nullable Progress transferee;
+  private int transferTicks;
 
   Leader(Replica replica) {
     this.replica = replica;
@@ -59,7 +59,7 @@ final class Leader implements Phase {
     replica.host().elections().increment();
     replica.onLeaderKnown();
     trackMembers();
-    propose(new Command.Begin());
+    propose(new Command.Noop());
     announce();
   }
 
@@ -99,8 +99,8 @@ final class Leader implements Phase {
     return log.state().applied().term() == log.term();
   }
 
-  boolean handingOver() {
-    return successor != null;
+  boolean transferring() {
+    return transferee != null;
   }
 
   /** Logs a command and returns its index. */
@@ -207,22 +207,22 @@ final class Leader implements Phase {
       replica.become(Follower.expectant(replica));
       return;
     }
-    if (successor != null && ++handOverTicks > HAND_OVER_TICKS) {
-      successor = null;
+    if (transferee != null && ++transferTicks > TRANSFER_TICKS) {
+      transferee = null;
       replica.tellOwners(new LogMessage.Leading(log.topic()));
     }
     LogStore store = replica.host().store();
     if (replica.stopping() || store.failing() || store.backlogged()) {
-      handOverToAny();
+      transferLeadershipToAny();
     } else if (!store.room().plenty()) {
       followers.values().stream()
           .filter(follower -> follower.room().plenty())
-          .forEach(follower -> handOverTo(follower.peer()));
+          .forEach(follower -> transferLeadership(follower.peer()));
     }
     shedWhatNobodyTakes();
     requests.tick();
     reconfiguration.proceed();
-    inviteSuccessor();
+    sendTimeoutNow();
   }
 
   /**
@@ -238,16 +238,16 @@ final class Leader implements Phase {
             .toList();
     if (stuck.size() >= membership.quorum()) {
       Progress furthest = Collections.max(stuck, Comparator.comparingLong(Progress::durable));
-      replica.send(furthest.peer(), new PeerMessage.TakeOver(log.term()));
+      replica.send(furthest.peer(), new PeerMessage.TimeoutNow(log.term()));
     }
   }
 
   @Override
   public void onMessage(String from, PeerMessage message) {
-    Invariant.check(!(message instanceof PeerMessage.Replicate), "a term has one leader");
+    Invariant.check(!(message instanceof PeerMessage.AppendEntries), "a term has one leader");
     Progress follower = followers.get(from);
     if (follower != null
-        && message instanceof PeerMessage.Replicated answer
+        && message instanceof PeerMessage.AppendEntriesResponse answer
         && answer.term() == log.term()) {
       follower.onAnswer(this, answer);
       advance();
@@ -271,7 +271,7 @@ final class Leader implements Phase {
     }
     log.forget(settled(), replica.host().store().tailShare());
     requests.answerConfirms();
-    inviteSuccessor();
+    sendTimeoutNow();
   }
 
   /** A removed voter deletes its copy, so only replicas without gaps may commit its removal. */
@@ -293,28 +293,28 @@ final class Leader implements Phase {
   }
 
   /** Begins to hand over to some voter, and says whether there is one fit for it. */
-  boolean handOverToAny() {
+  boolean transferLeadershipToAny() {
     List<String> voters = new ArrayList<>(replica.othersAmong(replica.membership().voters()));
     Collections.rotate(voters, log.topic());
-    voters.forEach(this::handOverTo);
-    return handingOver();
+    voters.forEach(this::transferLeadership);
+    return transferring();
   }
 
-  void handOverTo(String voter) {
+  void transferLeadership(String voter) {
     Progress follower = followers.get(voter);
-    if (successor == null
+    if (transferee == null
         && follower != null
         && follower.fitToLead()
         && replica.membership().voters().contains(voter)) {
-      successor = follower;
-      handOverTicks = 0;
-      inviteSuccessor();
+      transferee = follower;
+      transferTicks = 0;
+      sendTimeoutNow();
     }
   }
 
-  private void inviteSuccessor() {
-    if (successor != null && successor.durable() == log.lastIndex()) {
-      replica.send(successor.peer(), new PeerMessage.TakeOver(log.term()));
+  private void sendTimeoutNow() {
+    if (transferee != null && transferee.durable() == log.lastIndex()) {
+      replica.send(transferee.peer(), new PeerMessage.TimeoutNow(log.term()));
     }
   }
 

@@ -30,7 +30,7 @@ public sealed interface PeerMessage {
    * @param oldest whether the leader holds no entry before these
    */
   @Tag(1)
-  record Replicate(
+  record AppendEntries(
       long term,
       long session,
       long round,
@@ -54,7 +54,7 @@ public sealed interface PeerMessage {
    * @param stopping whether its process is about to end, so that it should not lead
    */
   @Tag(2)
-  record Replicated(
+  record AppendEntriesResponse(
       long term,
       long session,
       long round,
@@ -71,23 +71,23 @@ public sealed interface PeerMessage {
 
   /** Asks whether a vote for the term would be granted, and changes nothing. */
   @Tag(3)
-  record AskTrialVote(long nonce, long proposedTerm, Position last) implements PeerMessage {}
+  record PreVote(long nonce, long proposedTerm, Position last) implements PeerMessage {}
 
   /** Sent only once the term is durable at the candidate, which recoveries rely on. */
   @Tag(4)
-  record AskVote(long nonce, long term, Position last) implements Termed {}
+  record RequestVote(long nonce, long term, Position last) implements Termed {}
 
   /** The answer to either request. */
   @Tag(5)
-  record Vote(long nonce, long term, boolean granted) implements Termed {}
+  record VoteResponse(long nonce, long term, boolean granted) implements Termed {}
 
   /** From a leader to a follower with its whole log: stand for election now. */
   @Tag(6)
-  record TakeOver(long term) implements Termed {}
+  record TimeoutNow(long term) implements Termed {}
 
   /** From a replica that has started: forget what it acknowledged, and say where you stand. */
   @Tag(10)
-  record Recover(long nonce) implements PeerMessage {}
+  record RecoveryRequest(long nonce) implements PeerMessage {}
 
   /**
    * Where a replica stands, recovering or not.
@@ -96,13 +96,13 @@ public sealed interface PeerMessage {
    * @param storedVersion the latest membership that it has seen in the object store
    */
   @Tag(11)
-  record Standing(
+  record RecoveryResponse(
       long nonce, long incarnation, long term, Position last, boolean whole, long storedVersion)
       implements PeerMessage {}
 
   /** From a recovering replica to the peer with the best log: send what follows this position. */
   @Tag(12)
-  record Pull(long nonce, Position after) implements PeerMessage {}
+  record PullEntries(long nonce, Position after) implements PeerMessage {}
 
   /**
    * The entries that were pulled.
@@ -110,7 +110,7 @@ public sealed interface PeerMessage {
    * @param found false if the log does not hold the position
    */
   @Tag(13)
-  record Pulled(
+  record PullEntriesResponse(
       long nonce,
       long incarnation,
       long term,
@@ -123,15 +123,15 @@ public sealed interface PeerMessage {
 
   /** From a replica that is behind the entries that its peer still holds. */
   @Tag(20)
-  record WantSnapshot() implements PeerMessage {}
+  record RequestSnapshot() implements PeerMessage {}
 
   /** The sender's committed state. */
   @Tag(21)
-  record Offer(long term, Snapshot snapshot) implements Termed {}
+  record InstallSnapshot(long term, Snapshot snapshot) implements Termed {}
 
   /** Asks any replica for committed entries of one region. */
   @Tag(22)
-  record Fetch(int region, long from, long until, int maxBytes) implements PeerMessage {}
+  record FetchRegion(int region, long from, long until, int maxBytes) implements PeerMessage {}
 
   /**
    * Some of the entries asked for, or none.
@@ -139,7 +139,8 @@ public sealed interface PeerMessage {
    * @param floor a sequence that a committed checkpoint covers
    */
   @Tag(23)
-  record Fetched(int region, long from, long floor, Slice entries) implements PeerMessage {}
+  record FetchRegionResponse(int region, long from, long floor, Slice entries)
+      implements PeerMessage {}
 
   /** A hint that the object store has a new membership. */
   @Tag(30)

@@ -140,7 +140,7 @@ final class Progress {
     }
     replica.send(
         peer,
-        new PeerMessage.Replicate(
+        new PeerMessage.AppendEntries(
             log.term(),
             session,
             leader.round(),
@@ -152,7 +152,7 @@ final class Progress {
     sent += entries.size();
   }
 
-  void onAnswer(Leader leader, PeerMessage.Replicated answer) {
+  void onAnswer(Leader leader, PeerMessage.AppendEntriesResponse answer) {
     silentTicks = 0;
     round = Math.max(round, answer.round());
     if (answer.session() != session) {

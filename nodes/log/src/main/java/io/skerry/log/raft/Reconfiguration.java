@@ -41,7 +41,7 @@ final class Reconfiguration {
     }
     StoredMembership stored = replica.stored();
     Membership current = replica.membership();
-    if (stored == null || !leader.established() || leader.handingOver()) {
+    if (stored == null || !leader.established() || leader.transferring()) {
       return;
     }
     if (stored.forced() && current.version() == stored.version()) {
@@ -87,7 +87,7 @@ final class Reconfiguration {
       }
     }
     if (!wanted.contains(replica.id())) {
-      wanted.forEach(leader::handOverTo);
+      wanted.forEach(leader::transferLeadership);
     }
   }
 }

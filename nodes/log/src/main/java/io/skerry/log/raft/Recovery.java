@@ -29,7 +29,7 @@ final class Recovery implements Phase {
   private final long nonce;
   private final @Nullable StoredMembership stored;
   private final List<String> witnesses;
-  private final Map<String, PeerMessage.Standing> standings = new TreeMap<>();
+  private final Map<String, PeerMessage.RecoveryResponse> responses = new TreeMap<>();
   private @Nullable Adoption adoption;
   private boolean adopted;
   private String obstacle = "";
@@ -71,12 +71,12 @@ final class Recovery implements Phase {
       decide();
     } else if (replica.host().store().failing() && ticks % TICKS_PER_SNAPSHOT_REQUEST == 0) {
       // The snapshots tell of the checkpoints that free the disk.
-      witnesses.forEach(witness -> replica.send(witness, new PeerMessage.WantSnapshot()));
+      witnesses.forEach(witness -> replica.send(witness, new PeerMessage.RequestSnapshot()));
     }
   }
 
   private void ask() {
-    witnesses.forEach(witness -> replica.send(witness, new PeerMessage.Recover(nonce)));
+    witnesses.forEach(witness -> replica.send(witness, new PeerMessage.RecoveryRequest(nonce)));
   }
 
   @Override
@@ -84,29 +84,31 @@ final class Recovery implements Phase {
     if (adoption != null) {
       adoption.onMessage(from, message);
       proceed();
-    } else if (adopted && message instanceof PeerMessage.Offer offer && witnesses.contains(from)) {
-      log.learnFrom(offer.snapshot());
-    } else if (!adopted
-        && message instanceof PeerMessage.Standing standing
-        && standing.nonce() == nonce
+    } else if (adopted
+        && message instanceof PeerMessage.InstallSnapshot install
         && witnesses.contains(from)) {
-      if (standing.storedVersion() > (stored == null ? 0 : stored.version())) {
+      log.learnFrom(install.snapshot());
+    } else if (!adopted
+        && message instanceof PeerMessage.RecoveryResponse response
+        && response.nonce() == nonce
+        && witnesses.contains(from)) {
+      if (response.storedVersion() > (stored == null ? 0 : stored.version())) {
         replica.host().directory().refresh();
       } else {
-        standings.put(from, standing);
+        responses.put(from, response);
         decide();
       }
     }
   }
 
   private void decide() {
-    if (standings.size() < witnesses.size()) {
+    if (responses.size() < witnesses.size()) {
       return;
     }
     List<String> blank = new ArrayList<>(log.whole() ? List.of() : List.of(replica.id()));
     String source = replica.id();
     Position best = log.last();
-    for (Map.Entry<String, PeerMessage.Standing> peer : standings.entrySet()) {
+    for (Map.Entry<String, PeerMessage.RecoveryResponse> peer : responses.entrySet()) {
       if (!peer.getValue().whole()) {
         blank.add(peer.getKey());
       }
@@ -137,8 +139,8 @@ final class Recovery implements Phase {
   }
 
   private void adopt(String source) {
-    standings.values().forEach(standing -> log.raiseTerm(standing.term()));
-    PeerMessage.Standing best = standings.get(source);
+    responses.values().forEach(response -> log.raiseTerm(response.term()));
+    PeerMessage.RecoveryResponse best = responses.get(source);
     if (best == null) {
       adopted = true;
     } else {
@@ -186,7 +188,7 @@ final class Recovery implements Phase {
     if (adoption != null) {
       return "recovering: copying the log of " + adoption.source();
     }
-    List<String> silent = witnesses.stream().filter(id -> !standings.containsKey(id)).toList();
+    List<String> silent = witnesses.stream().filter(id -> !responses.containsKey(id)).toList();
     return "recovering: "
         + (silent.isEmpty() ? obstacle : "no answer from " + String.join(" and ", silent));
   }

@@ -88,18 +88,18 @@ public final class Replica {
       }
     }
     switch (message) {
-      case PeerMessage.Recover(long nonce) -> answerRecovery(from, nonce);
-      case PeerMessage.Pull pull -> answerPull(from, pull);
-      case PeerMessage.WantSnapshot _ -> offerSnapshot(from);
-      case PeerMessage.Fetch fetch -> backfill.serve(from, fetch);
-      case PeerMessage.Fetched fetched -> backfill.onFetched(from, fetched);
+      case PeerMessage.RecoveryRequest(long nonce) -> answerRecovery(from, nonce);
+      case PeerMessage.PullEntries pull -> answerPull(from, pull);
+      case PeerMessage.RequestSnapshot _ -> sendSnapshot(from);
+      case PeerMessage.FetchRegion fetch -> backfill.serve(from, fetch);
+      case PeerMessage.FetchRegionResponse fetched -> backfill.onFetched(from, fetched);
       case PeerMessage.MembershipChanged _ -> host.directory().refresh();
-      case PeerMessage.AskTrialVote request when !(phase instanceof Recovery) ->
-          answerTrial(from, request);
-      case PeerMessage.AskVote request when !(phase instanceof Recovery) ->
+      case PeerMessage.PreVote request when !(phase instanceof Recovery) ->
+          answerPreVote(from, request);
+      case PeerMessage.RequestVote request when !(phase instanceof Recovery) ->
           ballot.onRequest(from, request);
-      case PeerMessage.Replicate stale when stale.term() < log.term() ->
-          send(from, new PeerMessage.Vote(0, log.term(), false));
+      case PeerMessage.AppendEntries stale when stale.term() < log.term() ->
+          send(from, new PeerMessage.VoteResponse(0, log.term(), false));
       default -> phase.onMessage(from, message);
     }
   }
@@ -111,20 +111,21 @@ public final class Replica {
     long version = stored == null ? 0 : stored.version();
     send(
         from,
-        new PeerMessage.Standing(nonce, incarnation, log.term(), log.last(), log.whole(), version));
+        new PeerMessage.RecoveryResponse(
+            nonce, incarnation, log.term(), log.last(), log.whole(), version));
     phase.onPeerLost(from);
   }
 
-  private void answerPull(String from, PeerMessage.Pull pull) {
+  private void answerPull(String from, PeerMessage.PullEntries pull) {
     Position after = pull.after();
     if (after.index() < log.base().index()) {
-      offerSnapshot(from);
+      sendSnapshot(from);
       return;
     }
     boolean found = log.contains(after);
     send(
         from,
-        new PeerMessage.Pulled(
+        new PeerMessage.PullEntriesResponse(
             pull.nonce(),
             incarnation,
             log.term(),
@@ -135,14 +136,18 @@ public final class Replica {
             found ? log.entriesAfter(after.index(), host.settings().pageBytes()) : List.of()));
   }
 
-  private void offerSnapshot(String to) {
-    send(to, new PeerMessage.Offer(log.term(), log.state().snapshot()));
+  private void sendSnapshot(String to) {
+    send(to, new PeerMessage.InstallSnapshot(log.term(), log.state().snapshot()));
   }
 
-  private void answerTrial(String from, PeerMessage.AskTrialVote request) {
-    boolean loyal = phase instanceof Follower follower ? follower.loyal() : phase instanceof Leader;
-    ballot.onTrial(from, request, loyal);
-    if (!loyal && phase instanceof Follower && request.last().isBefore(log.last()) && mayStand()) {
+  private void answerPreVote(String from, PeerMessage.PreVote request) {
+    boolean inLease =
+        phase instanceof Follower follower ? follower.inLease() : phase instanceof Leader;
+    ballot.onPreVote(from, request, inLease);
+    if (!inLease
+        && phase instanceof Follower
+        && request.last().isBefore(log.last())
+        && mayStand()) {
       // The topic has no leader and that peer cannot win, so there is nothing to wait for.
       become(new Candidate(this, false));
     }
@@ -199,16 +204,16 @@ public final class Replica {
     }
   }
 
-  public void handOverTo(String voter) {
+  public void transferLeadership(String voter) {
     if (phase instanceof Leader leader) {
-      leader.handOverTo(voter);
+      leader.transferLeadership(voter);
     }
   }
 
   /** Stops standing for election, and says whether the lead is still being handed over. */
   public boolean retire() {
     stopping = true;
-    return phase instanceof Leader leader && leader.handOverToAny();
+    return phase instanceof Leader leader && leader.transferLeadershipToAny();
   }
 
   /** Ends the replica, which is no longer a member. */

@@ -132,7 +132,7 @@ final class Requests implements TopicLog.Listener {
   }
 
   private void propose(Address client, LogMessage.Request request, Command command) {
-    if (leader.handingOver()) {
+    if (leader.transferring()) {
       turnedAway.put(client, request.id());
     } else if (!host.store().backlogged() && uncommitted() < 2L * host.settings().tailBytes()) {
       promises.addLast(new Promise(leader.propose(command), client, request.id()));

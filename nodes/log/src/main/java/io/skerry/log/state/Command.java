@@ -11,7 +11,7 @@ import io.skerry.logclient.Owner;
 public sealed interface Command {
   /** A new leader's first entry, whose commit also commits all that came before. */
   @Tag(1)
-  record Begin() implements Command {}
+  record Noop() implements Command {}
 
   /** One client frame of {@link AppendRecords}. */
   @Tag(2)

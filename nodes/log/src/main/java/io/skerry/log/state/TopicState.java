@@ -116,7 +116,7 @@ public final class TopicState {
         membership = next;
         yield Verdict.CLEAN;
       }
-      case Command.Begin _ -> Verdict.CLEAN;
+      case Command.Noop _ -> Verdict.CLEAN;
     };
   }
 

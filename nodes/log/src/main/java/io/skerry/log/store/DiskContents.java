@@ -169,7 +169,7 @@ public final class DiskContents implements TopicLog.Recorder {
         topics.computeIfAbsent(
             record.topic(), topic -> TopicLog.empty(cluster, topic, segment.generation, this));
     switch (record) {
-      case JournalRecord.Standing standing -> log.restore(standing.term(), standing.whole());
+      case JournalRecord.HardState hard -> log.restore(hard.term(), hard.whole());
       case JournalRecord.Logged logged -> {
         if (logged.index() > log.lastIndex() + 1) {
           return false;

@@ -20,5 +20,5 @@ sealed interface JournalRecord {
 
   /** The replica's term, and whether it has ever finished a recovery on this disk. */
   @Tag(2)
-  record Standing(int topic, long term, boolean whole) implements JournalRecord {}
+  record HardState(int topic, long term, boolean whole) implements JournalRecord {}
 }

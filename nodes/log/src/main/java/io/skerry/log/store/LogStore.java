@@ -90,7 +90,7 @@ public final class LogStore {
   /** Replaces a log by a later snapshot, whose unflushed entries are fetched apart. */
   public void install(TopicLog log, Snapshot snapshot) {
     journal.roll(catalog.nextSegment(), true);
-    log.reset(snapshot, recorder.record(log.standing(), false));
+    log.reset(snapshot, recorder.record(log.hardState(), false));
     images.capture(topics.values());
   }
 

@@ -96,7 +96,7 @@ public final class TopicLog {
   public void raiseTerm(long higher) {
     if (higher > term) {
       term = higher;
-      termBatch = recorder.record(standing(), false);
+      termBatch = recorder.record(hardState(), false);
     }
   }
 
@@ -114,7 +114,7 @@ public final class TopicLog {
   public void markWhole() {
     if (!whole) {
       whole = true;
-      wholeBatch = recorder.record(standing(), false);
+      wholeBatch = recorder.record(hardState(), false);
     }
   }
 
@@ -271,8 +271,8 @@ public final class TopicLog {
     recorder = live;
   }
 
-  JournalRecord standing() {
-    return new JournalRecord.Standing(topic, term, whole);
+  JournalRecord hardState() {
+    return new JournalRecord.HardState(topic, term, whole);
   }
 
   /** Whether an unapplied entry lies in the segment. */
