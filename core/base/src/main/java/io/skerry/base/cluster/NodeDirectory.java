@@ -1,5 +1,8 @@
 package io.skerry.base.cluster;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
@@ -11,6 +14,7 @@ import java.util.List;
  * peers. An entry is a hint: its node may be long gone. Calls block.
  */
 public final class NodeDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeDirectory.class);
   private static final StoredFormat<NodeInfo> FORMAT =
       StoredFormat.of("skerry-node", 1, NodeInfo.class);
 
@@ -24,7 +28,15 @@ public final class NodeDirectory {
   public static List<NodeInfo> list(ObjectStore store, Role role) throws IOException {
     List<NodeInfo> nodes = new ArrayList<>();
     for (String key : store.list(prefix(role))) {
-      store.get(key).map(FORMAT::decode).ifPresent(nodes::add);
+      try {
+        store
+            .get(key)
+            .map(FORMAT::decode)
+            .filter(node -> key.equals(prefix(role) + node.id()))
+            .ifPresent(nodes::add);
+      } catch (MalformedException stray) {
+        LOG.warn("ignoring {} in the object store: {}", key, stray.getMessage());
+      }
     }
     return nodes;
   }

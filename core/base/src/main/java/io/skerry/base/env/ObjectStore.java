@@ -7,7 +7,8 @@ import java.util.Optional;
 
 /**
  * The cluster's shared store of whole objects, under keys such as {@code a/b/c}. Calls block and
- * may come from any thread.
+ * may come from any thread. Each part of a key is made of letters, digits, dots, dashes and
+ * underscores, and does not start with a dot; files with other names are not listed.
  *
  * <p>A change that returns is atomic, durable and visible to all. One that throws has an unknown
  * outcome: it may have happened, or may still happen later.

@@ -1,5 +1,6 @@
 package io.skerry.cli.local;
 
+import io.skerry.runtime.store.ConditionalPutCheck;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.runtime.StartupException;
@@ -38,7 +39,9 @@ final class FormatOptions {
   ClusterSpec loadOrFormat(ObjectStore store, Map<String, String> logZones) throws IOException {
     Optional<ClusterSpec> stored = ClusterSpec.load(store);
     if (stored.isEmpty()) {
-      plan(logZones).format(store);
+      ClusterSpec planned = plan(logZones);
+      ConditionalPutCheck.run(store);
+      planned.format(store);
       stored = ClusterSpec.load(store);
     }
     ClusterSpec cluster = stored.orElseThrow(() -> new IOException("the store lost a write"));

@@ -28,6 +28,13 @@ public final class S3Options {
       description = "The bucket's region (default: AWS_REGION, or us-east-1).")
   @Nullable String region;
 
+  @Option(
+      names = "--s3-addressing",
+      paramLabel = "STYLE",
+      description =
+          "path or virtual-hosted (default: path with an endpoint, virtual-hosted on Amazon).")
+  @Nullable String addressing;
+
   /** The form of a store's location that means the same from any working directory. */
   public static String absolute(String store) {
     if (store.startsWith(SCHEME) && store.length() > SCHEME.length()) {
@@ -56,11 +63,22 @@ public final class S3Options {
     if (url != null && !url.matches("https?://[\\w.:/\\[\\]-]+")) {
       throw new StartupException("the S3 endpoint " + url + " is not an http:// or https:// URL");
     }
-    return S3Store.withLocalKeys(
+    return S3Store.open(
         store,
-        url == null ? null : URI.create(url),
+        new S3Store.Service(url == null ? null : URI.create(url),
         Objects.requireNonNullElse(
-            firstSet(region, "AWS_REGION", "AWS_DEFAULT_REGION"), "us-east-1"));
+            firstSet(region, "AWS_REGION", "AWS_DEFAULT_REGION"), "us-east-1"), pathStyle(url != null)));
+  }
+
+  private boolean pathStyle(boolean hasEndpoint) {
+    return switch (addressing) {
+      case null -> hasEndpoint;
+      case "path" -> true;
+      case "virtual-hosted" -> false;
+      default ->
+          throw new StartupException(
+              "--s3-addressing is path or virtual-hosted, not " + addressing);
+    };
   }
 
   private static @Nullable String firstSet(@Nullable String flag, String variable, String other) {

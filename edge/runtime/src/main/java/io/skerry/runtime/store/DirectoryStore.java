@@ -52,8 +52,9 @@ public final class DirectoryStore implements ObjectStore {
     long cutoffMillis = Instant.now().minus(ABANDONED_AFTER).toEpochMilli();
     try (Stream<Path> uploads = Files.list(staging)) {
       for (Path upload : uploads.toList()) {
+        // What cannot be deleted, such as a file that an NFS client holds open, does no harm.
         if (upload.toFile().lastModified() < cutoffMillis) {
-          Files.deleteIfExists(upload);
+          var _ = upload.toFile().delete();
         }
       }
     }
@@ -130,17 +131,24 @@ public final class DirectoryStore implements ObjectStore {
   public List<String> list(String prefix) throws IOException {
     List<String> keys = new ArrayList<>();
     Files.walkFileTree(
-        resolve(prefix),
+        resolve(prefix.replaceFirst("/$", "")),
         new SimpleFileVisitor<>() {
           @Override
+          public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
+            return isForeign(directory) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
+          }
+
+          @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-            keys.add(root.relativize(file).toString());
+            if (!isForeign(file)) {
+              keys.add(root.relativize(file).toString());
+            }
             return FileVisitResult.CONTINUE;
           }
 
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException cause) throws IOException {
-            if (cause instanceof NoSuchFileException) {
+            if (cause instanceof NoSuchFileException || isForeign(file)) {
               return FileVisitResult.CONTINUE;
             }
             throw cause;
@@ -159,6 +167,10 @@ public final class DirectoryStore implements ObjectStore {
     } else {
       checkPresent();
     }
+  }
+
+  private boolean isForeign(Path path) {
+    return !StoreKeys.isValid(root.relativize(path).toString());
   }
 
   private void checkPresent() throws IOException {
@@ -184,7 +196,7 @@ public final class DirectoryStore implements ObjectStore {
   }
 
   private Path resolve(String key) {
-    if (key.isEmpty() || key.startsWith("/") || key.startsWith(".") || key.contains("/.")) {
+    if (!StoreKeys.isValid(key)) {
       throw new IllegalArgumentException("not an object key: " + key);
     }
     return root.resolve(key);

@@ -4,22 +4,39 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
-/** Counts and times the calls to a store, and can hold a node's uploads to a rate. */
+/** Counts and times the calls to a store, logs failures, and can hold a node's uploads to a rate. */
 public final class MeteredStore implements ObjectStore {
   private interface Call<T> {
     T run() throws IOException;
   }
 
-  private record Meter(Metrics.Durations time, Metrics.Counter failures) {
-    static Meter of(Metrics metrics, String call) {
-      return new Meter(
-          metrics.durations("skerry_store_call_seconds", "Object store calls", "call", call),
-          metrics.counter("skerry_store_failures_total", "Calls that failed", "call", call));
+  private static final Logger LOG = LoggerFactory.getLogger(MeteredStore.class);
+  private static final long WARN_EVERY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** The metrics of one kind of call, and its warnings. */
+  private static final class Meter {
+    private final String name;
+    private final Metrics.Durations time;
+    private final Metrics.Counter failures;
+    private final Metrics.Counter timeouts;
+    private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
+
+    Meter(Metrics metrics, String call) {
+      name = call;
+      time = metrics.durations("skerry_store_call_seconds", "Object store calls", "call", call);
+      failures = metrics.counter("skerry_store_failures_total", "Calls that failed", "call", call);
+      timeouts =
+          metrics.counter(
+              "skerry_store_timeouts_total", "Calls that failed by their deadline", "call", call);
     }
 
     <T> T measure(Call<T> call) throws IOException {
@@ -27,10 +44,28 @@ public final class MeteredStore implements ObjectStore {
       try {
         return call.run();
       } catch (IOException failure) {
-        failures.increment();
+        report(failure, start);
         throw failure;
       } finally {
         time.recordNanos(System.nanoTime() - start);
+      }
+    }
+
+    private void report(IOException failure, long start) {
+      failures.increment();
+      boolean late = failure instanceof InterruptedIOException;
+      if (late) {
+        timeouts.increment();
+      }
+      long now = System.nanoTime();
+      long due = nextWarningNanos.get();
+      if (now - due >= 0 && nextWarningNanos.compareAndSet(due, now + WARN_EVERY_NANOS)) {
+        LOG.warn(
+            "a {} in the object store {} after {} ms: {}",
+            name,
+            late ? "timed out" : "failed",
+            Duration.ofNanos(now - start).toMillis(),
+            failure.toString());
       }
     }
   }
@@ -49,10 +84,10 @@ public final class MeteredStore implements ObjectStore {
   public MeteredStore(ObjectStore store, long uploadBytesPerSecond, Metrics metrics) {
     this.store = store;
     this.uploadBytesPerSecond = uploadBytesPerSecond;
-    puts = Meter.of(metrics, "put");
-    gets = Meter.of(metrics, "get");
-    lists = Meter.of(metrics, "list");
-    deletes = Meter.of(metrics, "delete");
+    puts = new Meter(metrics, "put");
+    gets = new Meter(metrics, "get");
+    lists = new Meter(metrics, "list");
+    deletes = new Meter(metrics, "delete");
     writtenBytes = metrics.counter("skerry_store_written_bytes_total", "Bytes uploaded");
     readBytes = metrics.counter("skerry_store_read_bytes_total", "Bytes downloaded");
   }

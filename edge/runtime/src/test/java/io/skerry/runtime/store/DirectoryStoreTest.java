@@ -1,13 +1,20 @@
 package io.skerry.runtime.store;
 
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.NodeDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.skerry.base.env.Address;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +45,36 @@ class DirectoryStoreTest extends ObjectStoreContract {
     Files.delete(obstacle);
     store.put("a/key", ONE);
     assertThat(store.list("a/")).containsExactly("a/key");
+  }
+
+  @Test
+  void whatOtherProgramsLeaveIsNotListedAndStopsNothing() throws IOException {
+    Path root = directory.resolve("store");
+    emptyStore().put("a/key", ONE);
+    for (String stray :
+        List.of(
+            "a/.nfs0001",
+            "a/.snapshot/hourly/key",
+            "a/key~",
+            "a/key (copy)",
+            "a/@eaDir/key",
+            "a/lost+found/1",
+            ".staging/folder/file")) {
+      Files.createDirectories(root.resolve(stray).getParent());
+      Files.createFile(root.resolve(stray));
+    }
+    Files.setLastModifiedTime(root.resolve(".staging/folder"), FileTime.fromMillis(0));
+    assertThat(new DirectoryStore(root).list("a/")).containsExactly("a/key");
+  }
+
+  @Test
+  void strayFilesAmongTheNodesAddressesAreIgnored() throws IOException {
+    ObjectStore store = emptyStore();
+    NodeInfo node = new NodeInfo(Role.LOG, "l1", new Address("127.0.0.1", 1), "a");
+    NodeDirectory.register(store, node);
+    store.put("nodes/log/Thumbs.db", ONE);
+    store.put("nodes/log/l1.bak", Slice.of(store.get("nodes/log/l1").orElseThrow()));
+    assertThat(NodeDirectory.list(store, Role.LOG)).containsExactly(node);
   }
 
   @Test

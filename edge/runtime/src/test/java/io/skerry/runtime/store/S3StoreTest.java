@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.runtime.net.Ports;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -80,14 +82,29 @@ class S3StoreTest extends ObjectStoreContract {
   private static ObjectStore open(String location) {
     return new S3Store(
         location,
-        endpoint,
-        "us-east-1",
-        StaticCredentialsProvider.create(AwsBasicCredentials.create(KEY, KEY)));
+        new S3Store.Service(endpoint, "us-east-1", true),
+        StaticCredentialsProvider.create(AwsBasicCredentials.create(KEY, KEY)),
+        Duration.ofSeconds(30));
   }
 
   @Override
   ObjectStore emptyStore() {
     return open("s3://bucket/" + UUID.randomUUID() + "/");
+  }
+
+  @Test
+  void minioPassesTheConditionalPutCheck() throws IOException {
+    ConditionalPutCheck.run(open("s3://bucket/checked"));
+    assertThat(open("s3://bucket").list("checked/")).isEmpty();
+  }
+
+  @Test
+  void folderMarkersAndHiddenFilesAreNotListed() throws IOException {
+    ObjectStore store = emptyStore();
+    store.put("a/folder/", Slice.EMPTY);
+    store.put("a/.DS_Store", ONE);
+    store.put("a/key", ONE);
+    assertThat(store.list("a/")).containsExactly("a/key");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.skerry.log.raft;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
@@ -26,6 +28,7 @@ public record StoredMembership(
     long forcedVersion,
     List<String> survivors) {
   private static final String PREFIX = "log/members/";
+  private static final Pattern KEY = Pattern.compile(PREFIX + "([0-9]+)/([0-9]+)");
   private static final StoredFormat<StoredMembership> FORMAT =
       StoredFormat.of("skerry-log-members", 1, StoredMembership.class);
 
@@ -71,11 +74,10 @@ public record StoredMembership(
       ObjectStore store, Map<Integer, StoredMembership> known) throws IOException {
     Map<Integer, Long> versions = new TreeMap<>();
     for (String key : store.list(PREFIX)) {
-      int slash = key.lastIndexOf('/');
-      versions.merge(
-          Integer.parseInt(key.substring(PREFIX.length(), slash)),
-          Long.parseLong(key.substring(slash + 1)),
-          Math::max);
+      Matcher parts = KEY.matcher(key);
+      if (parts.matches()) {
+        versions.merge(Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2)), Math::max);
+      }
     }
     Map<Integer, StoredMembership> latest = new TreeMap<>(known);
     for (Map.Entry<Integer, Long> newest : versions.entrySet()) {

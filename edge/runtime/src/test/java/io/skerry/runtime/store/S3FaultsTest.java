@@ -1,0 +1,101 @@
+package io.skerry.runtime.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.runtime.StartupException;
+import io.skerry.runtime.store.MockAws.Reply;
+import io.skerry.runtime.store.MockAws.Request;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+
+/** What the client does when a service misbehaves in ways that MinIO does not. */
+class S3FaultsTest {
+  private static final Slice ABC = new Slice("-abc-".getBytes(UTF_8), 1, 3);
+  private static final String MD5_OF_ABC = "kAFQmDzST7DWlj99KOF/cg==";
+
+  static ObjectStore open(URI endpoint, Duration baseDeadline) {
+    return new S3Store(
+        "s3://bucket",
+        new S3Store.Service(endpoint, "us-east-1", true),
+        StaticCredentialsProvider.create(AwsBasicCredentials.create("key", "secret")),
+        baseDeadline);
+  }
+
+  private static ObjectStore open(MockAws s3) {
+    return open(s3.url(), Duration.ofMinutes(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"409, ConditionalRequestConflict", "400, BadDigest"})
+  void anUploadCarriesItsChecksumAndIsSentAgainAfter(int status, String code) throws IOException {
+    AtomicInteger seen = new AtomicInteger();
+    try (MockAws s3 =
+        new MockAws(_ -> seen.getAndIncrement() % 2 == 0 ? Reply.error(status, code) : Reply.OK)) {
+      ObjectStore store = open(s3);
+      assertThat(store.putIfAbsent("a/key", ABC)).isTrue();
+      store.put("a/other", ABC);
+      assertThat(s3.requests)
+          .hasSize(4)
+          .allMatch(put -> put.body().equals("abc"))
+          .allMatch(put -> MD5_OF_ABC.equals(put.headers().getFirst("Content-MD5")));
+    }
+  }
+
+  @Test
+  void theSdksOwnRetriesStayOn() throws IOException {
+    AtomicInteger seen = new AtomicInteger();
+    try (MockAws s3 =
+        new MockAws(_ -> seen.getAndIncrement() == 0 ? Reply.error(503, "SlowDown") : Reply.OK)) {
+      open(s3).put("a/key", ABC);
+      assertThat(s3.requests).hasSize(2);
+    }
+  }
+
+  @Test
+  void aServiceThatIgnoresIfNoneMatchIsRefused() throws IOException {
+    try (MockAws s3 = new MockAws(_ -> Reply.OK)) {
+      assertThatThrownBy(() -> ConditionalPutCheck.run(open(s3)))
+          .isInstanceOf(StartupException.class)
+          .hasMessageContaining("If-None-Match");
+      assertThat(s3.requests).extracting(Request::method).containsExactly("PUT", "PUT", "DELETE");
+    }
+  }
+
+  @Test
+  void burstsOfCallsReuseTheirConnections() throws Exception {
+    int callers = 8;
+    Phaser together = new Phaser(callers);
+    try (MockAws s3 =
+        new MockAws(
+            _ -> {
+              together.arriveAndAwaitAdvance();
+              return Reply.OK;
+            })) {
+      ObjectStore store = open(s3);
+      for (int burst = 0; burst < 3; burst++) {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+          for (int caller = 0; caller < callers; caller++) {
+            var _ = threads.submit(() -> store.putIfAbsent("a/key", ABC));
+          }
+        }
+      }
+      assertThat(s3.requests).hasSize(3 * callers);
+      assertThat(s3.requests.stream().map(Request::clientPort).distinct()).hasSize(callers);
+    }
+  }
+}
