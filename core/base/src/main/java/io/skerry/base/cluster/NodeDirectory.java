@@ -1,13 +1,13 @@
 package io.skerry.base.cluster;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Where nodes last said they listen, kept in the object store so that a node needs no list of its

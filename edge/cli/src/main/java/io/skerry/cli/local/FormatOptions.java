@@ -1,9 +1,9 @@
 package io.skerry.cli.local;
 
-import io.skerry.runtime.store.ConditionalPutCheck;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.runtime.StartupException;
+import io.skerry.runtime.store.ConditionalPutCheck;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -15,7 +15,15 @@ import picocli.CommandLine.Model.OptionSpec;
 final class Layout {
   private static final String FILE = "layout.properties";
   private static final List<String> REMEMBERED =
-      List.of("store", "s3-endpoint", "s3-region", "s3-addressing", "log", "storage", "controllers", "gateways");
+      List.of(
+          "store",
+          "s3-endpoint",
+          "s3-region",
+          "s3-addressing",
+          "log",
+          "storage",
+          "controllers",
+          "gateways");
 
   private Layout() {}
 

@@ -65,9 +65,11 @@ public final class S3Options {
     }
     return S3Store.open(
         store,
-        new S3Store.Service(url == null ? null : URI.create(url),
-        Objects.requireNonNullElse(
-            firstSet(region, "AWS_REGION", "AWS_DEFAULT_REGION"), "us-east-1"), pathStyle(url != null)));
+        new S3Store.Service(
+            url == null ? null : URI.create(url),
+            Objects.requireNonNullElse(
+                firstSet(region, "AWS_REGION", "AWS_DEFAULT_REGION"), "us-east-1"),
+            pathStyle(url != null)));
   }
 
   private boolean pathStyle(boolean hasEndpoint) {

@@ -7,13 +7,15 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Counts and times the calls to a store, logs failures, and can hold a node's uploads to a rate. */
+/**
+ * Counts and times the calls to a store, logs failures, and can hold a node's uploads to a rate.
+ */
 public final class MeteredStore implements ObjectStore {
   private interface Call<T> {
     T run() throws IOException;

@@ -1,13 +1,13 @@
 package io.skerry.runtime.store;
 
-import io.skerry.base.bytes.Slice;
-import io.skerry.base.cluster.NodeInfo;
-import io.skerry.base.cluster.Role;
-import io.skerry.base.cluster.NodeDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;

@@ -18,7 +18,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class S3ProcessTest {
   private static final String ROLE = "arn:aws:iam::123456789012:role/skerry";
-  private static final String EXPIRY = Instant.now().plus(Duration.ofHours(6)).toString();
+  private static final String EXPIRY = "2100-01-01T00:00:00Z";
   private static final Path JDK = Path.of(System.getProperty("java.home"), "bin");
 
   @TempDir Path directory;
@@ -161,7 +160,8 @@ class S3ProcessTest {
   @Test
   void aStalledHttpsUploadEndsByItsDeadlineAndIsCounted() throws Exception {
     String keytool =
-        " -genkeypair -keyalg EC -keystore keys -storepass secret -dname CN=s3 -ext san=ip:127.0.0.1";
+        " -genkeypair -keyalg EC -keystore keys -storepass secret -dname CN=s3 -ext"
+            + " san=ip:127.0.0.1";
     run(new ProcessBuilder((JDK.resolve("keytool") + keytool).split(" ")));
     List<String> arguments = new ArrayList<>();
     for (String store : List.of("key", "trust")) {
@@ -169,7 +169,8 @@ class S3ProcessTest {
       arguments.add("-Djavax.net.ssl." + store + "StorePassword=secret");
     }
     arguments.add(StalledUpload.class.getName());
-    assertThat(runJava(arguments, Map.of())).contains("skerry_store_timeouts_total{call=\"put\"} 1");
+    assertThat(runJava(arguments, Map.of()))
+        .contains("skerry_store_timeouts_total{call=\"put\"} 1");
   }
 
   private void assertSignedBy(String key, Map<String, String> variables) throws Exception {

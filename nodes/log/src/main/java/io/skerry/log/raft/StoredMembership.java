@@ -1,7 +1,5 @@
 package io.skerry.log.raft;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
@@ -11,6 +9,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A committed membership, as the object store holds it. Each is stored before the next is proposed,

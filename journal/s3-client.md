@@ -1,0 +1,40 @@
+# An S3 client whose deadlines work
+
+## The problem
+
+Over HTTPS, an upload to a peer that had stopped reading never ended. The SDK's deadline fired, but
+aborting the JDK's `HttpURLConnection` waits for the lock that the blocked writer holds. A node has four
+flush slots, so four such uploads ended its flushes for good, with no log line. Every one of 150 to 1,000
+JVMs has a client, so its start and its idling count too.
+
+## Options
+
+The SDK 2.59.7 on each of its three pure-Java HTTP clients, against a TLS server on loopback. One run
+each, on a shared machine, with the serial collector, C1 and one processor.
+
+| | url-connection (0.3.0) | Apache 5 | Netty, asynchronous |
+| --- | --: | --: | --: |
+| A stalled 32 MiB upload with a 2 s deadline ends after | Still blocked at 12 s | 2.05 s | 2.03 s |
+| Connections for 20 bursts of 8 uploads | 62 | 8 | 8 |
+| CPU for those 160 uploads of 100 kB | 2.85 s | 2.21 s | 2.80 s |
+| CPU from launch to the first upload's end | 1.82 s | 1.82 s | 2.42 s |
+| Resident memory then | 79 MB | 82 MB | 100 MB |
+| Threads then, and after the bursts | 14, 26 | 14, 26 | 16, 35 |
+| CPU in 5 idle seconds | 0 | 0 | 10 ms |
+
+We expected Netty to be the cheap one, since a node has it already. It is the dearest to start, and the
+SDK's client is built on Netty 4.1 where we run 4.2. Apache 5 costs 2 MB more than before and nothing else.
+
+## Other choices
+
+These were reasoned, not measured.
+
+- **A deadline that follows the size.** Apache's socket timeout covers reads only, so a stalled write is
+  ended by the call's deadline alone. The fixed two minutes were too long for a manifest and too short
+  for a large file on a poor link.
+- **One deadline for the call, not one for each attempt.** The SDK retries a timed-out attempt in
+  silence. A call that fails reaches the log and the metric, and its caller retries.
+- **Content-MD5, not CRC32C.** CRC32C is cheaper, but a service that does not know the header ignores it,
+  and the check would then be missing without a sign. A refused digest is sent again.
+- **Missing credentials are an I/O failure, not a mistake in settings.** They may come from a service
+  that is briefly away, and a supervisor should start the node again.
