@@ -38,6 +38,7 @@ final class ActiveController implements ControllerNode.Duty {
   private final TopicKeeper topicKeeper;
   private final Identities identities;
   private final Views views;
+  private final SettingsKeeper settings;
   private final Admin admin;
   private final Metrics.Counter messages;
   private final Metrics.Counter regionVisits;
@@ -65,7 +66,8 @@ final class ActiveController implements ControllerNode.Duty {
     topicKeeper = new TopicKeeper(around, roster);
     identities = new Identities(around.context(), writer);
     views = new Views(around, roster, regions);
-    admin = new Admin(around, roster, regions, moves, surveys, views);
+    settings = new SettingsKeeper(around, roster);
+    admin = new Admin(around, roster, regions, moves, surveys, views, settings);
     Metrics metrics = around.metrics();
     messages = metrics.counter("skerry_controller_messages_total", "Messages taken while active");
     regionVisits =
@@ -114,6 +116,7 @@ final class ActiveController implements ControllerNode.Duty {
     founding.tick();
     moves.tick();
     surveys.finishRounds();
+    settings.tick();
     admin.tick();
     if (ticks.every(Ticks.PER_SECOND)) {
       if (founding.placed() && !regionKeeper.gathering() && !drainer.working()) {
@@ -141,11 +144,13 @@ final class ActiveController implements ControllerNode.Duty {
   public void stop() {
     stopped = true;
     writer.close();
+    settings.stop();
     admin.stop();
     views.publishMetrics(views.topics(), false);
   }
 
   private void onHeartbeat(Heartbeat heartbeat) {
+    settings.onHeartbeat(heartbeat);
     Member node = roster.onHeartbeat(heartbeat);
     Member.Incarnation process = node == null ? null : node.process;
     if (node == null || process == null) {

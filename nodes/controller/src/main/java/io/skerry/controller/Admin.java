@@ -29,6 +29,7 @@ final class Admin {
   private final Moves moves;
   private final Surveys surveys;
   private final Views views;
+  private final SettingsKeeper settings;
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private final SequencedMap<Long, AdminReply> answered = new LinkedHashMap<>();
   private final Map<Long, Member> drains = new LinkedHashMap<>();
@@ -42,13 +43,15 @@ final class Admin {
       RegionMap regions,
       Moves moves,
       Surveys surveys,
-      Views views) {
+      Views views,
+      SettingsKeeper settings) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;
     this.moves = moves;
     this.surveys = surveys;
     this.views = views;
+    this.settings = settings;
   }
 
   static AdminReply conflict(String cause) {
@@ -107,6 +110,8 @@ final class Admin {
       case AdminRequest.Drain(String node) -> setDrained(id, node, true);
       case AdminRequest.Undrain(String node) -> setDrained(id, node, false);
       case AdminRequest.Forget(String node) -> forget(id, node);
+      case AdminRequest.Configure(String name, byte[] value) ->
+          settings.storeAndSpread(old -> old.withCoded(name, value), reply -> answer(id, reply));
       case AdminRequest.FlushAll() -> {
         if (flushes.size() >= MAX_FLUSHES) {
           answer(id, busy(MAX_FLUSHES + " flushes"));

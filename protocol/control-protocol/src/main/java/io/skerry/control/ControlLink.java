@@ -1,8 +1,11 @@
 package io.skerry.control;
 
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
@@ -20,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,10 +43,15 @@ public abstract class ControlLink {
 
   private static final Logger LOG = LoggerFactory.getLogger(ControlLink.class);
 
+  private record Found(List<NodeInfo> controllers, ClusterSettings settings) {}
+
   protected final NodeContext context;
   private final Network.Channel<ControlMessage> channel;
   private final Set<Address> controllers = new LinkedHashSet<>();
   private final List<Runnable> onReleased = new ArrayList<>();
+  private final List<Consumer<ClusterSettings>> settingsWatchers = new ArrayList<>();
+  private volatile ClusterSettings settings = ClusterSettings.NONE;
+  private boolean settingsLoaded;
   private Session session = Session.NONE;
   private @Nullable Address active;
   private long received;
@@ -95,6 +104,28 @@ public abstract class ControlLink {
   /** Whether an active controller has been heard in the last 3 s. */
   public final boolean connected() {
     return active != null && silentBeats < BEATS_UNTIL_LOST;
+  }
+
+  /**
+   * The latest settings that this node knows; any thread may ask. A node reads them from the store
+   * before it joins a controller, and so before it has regions or takes writes.
+   */
+  public final ClusterSettings settings() {
+    return settings;
+  }
+
+  /** Calls back on the loop with each newer version of the settings. */
+  public final void watchSettings(Consumer<ClusterSettings> watcher) {
+    settingsWatchers.add(watcher);
+  }
+
+  /** Takes in stored settings, unless it has newer ones. */
+  public final void adopt(ClusterSettings stored) {
+    settingsLoaded = true;
+    if (stored.version() > settings.version()) {
+      settings = stored;
+      settingsWatchers.forEach(watcher -> watcher.accept(stored));
+    }
   }
 
   /** The role's measurements. */
@@ -152,7 +183,12 @@ public abstract class ControlLink {
         addController(from);
         channel.send(from, heartbeat(new NodeStatus.None()));
       }
-      case Offer offer -> accept(from, offer);
+      case Offer offer -> {
+        if (settingsLoaded || context.self().role() == Role.CONTROLLER) {
+          accept(from, offer);
+        }
+      }
+      case ControlMessage.Settings(ClusterSettings stored) -> adopt(stored);
       case Ack ack when ack.session().equals(session) -> onAck(ack);
       case Update update when update.session().equals(session) -> {
         if (update.delta().follows(received)) {
@@ -214,7 +250,15 @@ public abstract class ControlLink {
 
   private Heartbeat heartbeat(NodeStatus status) {
     return new Heartbeat(
-        context.self(), context.incarnation(), session, received, ready, leaving, status);
+        context.self(),
+        context.incarnation(),
+        session,
+        received,
+        ready,
+        leaving,
+        settings.version(),
+        context.loop().wallMillis(),
+        status);
   }
 
   /** Controllers need no search: the log tells them which one is active. */
@@ -223,18 +267,24 @@ public abstract class ControlLink {
       return;
     }
     searching = true;
+    boolean withSettings = !settingsLoaded;
     context
         .loop()
         .offload(
             Loop.Pool.IO,
-            () -> NodeDirectory.list(context.store(), Role.CONTROLLER),
+            () ->
+                new Found(
+                    NodeDirectory.list(context.store(), Role.CONTROLLER),
+                    withSettings ? SettingsStore.load(context.store()) : ClusterSettings.NONE),
             found -> {
               searching = false;
-              found.forEach(controller -> addController(controller.address()));
+              adopt(found.settings);
+              found.controllers.forEach(controller -> addController(controller.address()));
             },
             failure -> {
               searching = false;
-              LOG.warn("cannot list the controllers in the object store: {}", failure.toString());
+              LOG.warn(
+                  "cannot read the controllers and settings in the store: {}", failure.toString());
             });
   }
 }

@@ -1,5 +1,6 @@
 package io.skerry.control.admin;
 
+import io.skerry.base.cluster.Setting;
 import io.skerry.base.codec.Tag;
 
 /** Something an operator asks for. Asking twice does no harm. */
@@ -39,4 +40,12 @@ public sealed interface AdminRequest {
   /** Gets {@link AdminReply.Done} once a node that is down and empty is no longer listed. */
   @Tag(9)
   record Forget(String node) implements AdminRequest {}
+
+  /** Gets {@link AdminReply.Done} once a setting is stored and every live node has it. */
+  @Tag(30)
+  record Configure(String name, byte[] value) implements AdminRequest {
+    public static <T> Configure of(Setting<T> setting, T value) {
+      return new Configure(setting.name(), setting.codec().encode(value));
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package io.skerry.control.wire;
 
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Address;
@@ -27,6 +28,7 @@ public sealed interface ControlMessage {
    *
    * @param received the version of the controller's feed that the node has in this session
    * @param leaving whether the process is about to stop and wants its work taken away
+   * @param wallMillis the node's clock
    */
   @Tag(1)
   record Heartbeat(
@@ -36,6 +38,8 @@ public sealed interface ControlMessage {
       long received,
       boolean ready,
       boolean leaving,
+      long settingsVersion,
+      long wallMillis,
       NodeStatus status)
       implements ToController {}
 
@@ -107,4 +111,8 @@ public sealed interface ControlMessage {
   /** A {@link Call} has been heard and is still being worked on. */
   @Tag(19)
   record Working(long id) implements ToNode {}
+
+  /** The cluster's settings, for a node whose heartbeat showed an older version. */
+  @Tag(30)
+  record Settings(ClusterSettings settings) implements ToNode {}
 }

@@ -1,0 +1,69 @@
+package io.skerry.base.cluster;
+
+import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.env.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * Keeps the {@link ClusterSettings} in the object store, so that they need no running cluster and
+ * survive the loss or rollback of the log. Each version is an object of its own, which only one
+ * writer can create, and the highest counts. Calls block.
+ */
+public final class SettingsStore {
+  private static final String PREFIX = "cluster/settings/";
+  private static final int ATTEMPTS = 8;
+  private static final StoredFormat<ClusterSettings> FORMAT =
+      StoredFormat.of("skerry-settings", 1, ClusterSettings.class);
+
+  private SettingsStore() {}
+
+  public static ClusterSettings load(ObjectStore store) throws IOException {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      List<String> keys = versions(store);
+      if (keys.isEmpty()) {
+        return ClusterSettings.NONE;
+      }
+      Optional<byte[]> latest = store.get(keys.getLast());
+      if (latest.isPresent()) {
+        return FORMAT.decode(latest.get());
+      }
+    }
+    throw new IOException("the cluster's settings keep changing while they are read");
+  }
+
+  /**
+   * Changes the latest settings, and returns the result. When writers race, {@code change} runs
+   * again, perhaps on settings that already show its effect, so applying it twice must do no harm.
+   */
+  public static ClusterSettings update(ObjectStore store, UnaryOperator<ClusterSettings> change)
+      throws IOException {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      ClusterSettings current = load(store);
+      ClusterSettings changed = change.apply(current);
+      if (changed.values().equals(current.values())) {
+        return current;
+      }
+      ClusterSettings next = new ClusterSettings(current.version() + 1, changed.values());
+      String key = String.format(Locale.ROOT, "%s%016x", PREFIX, next.version());
+      if (store.putIfAbsent(key, FORMAT.encode(next))) {
+        // A slow writer can create a version that others have already replaced and deleted.
+        List<String> keys = versions(store);
+        if (!keys.isEmpty() && keys.getLast().equals(key)) {
+          for (String replaced : keys.subList(0, keys.size() - 1)) {
+            store.delete(replaced);
+          }
+          return next;
+        }
+      }
+    }
+    throw new IOException("others keep changing the cluster's settings");
+  }
+
+  private static List<String> versions(ObjectStore store) throws IOException {
+    return store.list(PREFIX).stream().filter(key -> key.matches(PREFIX + "[0-9a-f]{16}")).toList();
+  }
+}

@@ -1,0 +1,70 @@
+package io.skerry.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.Setting;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** How the cluster's settings are stored and reach the nodes. */
+class SettingsTest {
+  private static final Setting<Long> SIZE = Setting.of("size", Long.class, 5L);
+  private static final Setting<String> COLOUR = Setting.of("colour", String.class, "");
+
+  private final ModelCluster cluster = ModelCluster.running(1, 4, 2, ControllerSettings.defaults());
+  private final ObjectStore store = cluster.world.store();
+
+  @Test
+  void aChangeIsOnEveryNodeWhenItIsAnsweredAndOutlivesItsController() {
+    cluster.start(cluster.world.addHost(Role.GATEWAY, "g2"));
+    cluster.run(1_000);
+    assertThat(cluster.gateway.settings().get(SIZE)).isEqualTo(5);
+    assertThat(cluster.call(AdminRequest.Configure.of(SIZE, 7L))).isEqualTo(new AdminReply.Done());
+    assertThat(cluster.gateways.values()).allMatch(link -> link.settings().get(SIZE) == 7);
+
+    cluster.activeController().kill();
+    cluster.call(AdminRequest.Configure.of(COLOUR, "red"));
+    assertThat(cluster.gateway.settings().get(SIZE)).isEqualTo(7);
+    assertThat(cluster.gateway.settings().get(COLOUR)).isEqualTo("red");
+  }
+
+  @Test
+  void aChangeMadeInTheStoreReachesARunningCluster() {
+    set(SIZE, 9L);
+    cluster.await("the change", 11_000, () -> cluster.gateway.settings().get(SIZE) == 9);
+  }
+
+  @Test
+  void aWriterThatOthersOvertookLosesNeitherTheirChangesNorItsOwn() throws IOException {
+    AtomicBoolean overtaken = new AtomicBoolean();
+    SettingsStore.update(
+        store,
+        old -> {
+          if (!overtaken.getAndSet(true)) {
+            set(SIZE, 1L);
+            set(SIZE, 2L);
+          }
+          return old.with(COLOUR, "blue");
+        });
+    ClusterSettings stored = SettingsStore.load(store);
+    assertThat(stored.get(SIZE)).isEqualTo(2);
+    assertThat(stored.get(COLOUR)).isEqualTo("blue");
+    assertThat(store.list("cluster/settings/")).hasSize(1);
+  }
+
+  private <T> void set(Setting<T> setting, T value) {
+    try {
+      SettingsStore.update(store, old -> old.with(setting, value));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
