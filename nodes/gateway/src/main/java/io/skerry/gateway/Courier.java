@@ -104,7 +104,7 @@ final class Courier {
   }
 
   /** Gives up on every part cut at or before a moment. */
-  void abandon(Lane lane, long cutByNanos, String cause) {
+  private void abandon(Lane lane, long cutByNanos, String cause) {
     for (Part part = lane.oldest;
         part != null && part.cut.nanos - cutByNanos <= 0;
         part = lane.oldest) {

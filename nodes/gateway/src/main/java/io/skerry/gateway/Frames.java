@@ -7,8 +7,10 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.write.Deadline;
 import io.skerry.write.PartRecords;
 import io.skerry.write.WriteMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ final class Frames {
   private final Network.Channel<WriteMessage> channel;
   private final GatewayIdentity identity;
   private final Cutter cutter;
+  private final long lifetimeNanos;
   private final List<Peer> begun = new ArrayList<>();
   private final Set<Peer> toAsk = new LinkedHashSet<>();
   private final Metrics.Counter framesSent;
@@ -34,7 +37,9 @@ final class Frames {
       NodeContext context,
       Network.Channel<WriteMessage> channel,
       GatewayIdentity identity,
-      Cutter cutter) {
+      Cutter cutter,
+      Duration partLifetime) {
+    lifetimeNanos = partLifetime.toNanos();
     loop = context.loop();
     Metrics metrics = context.metrics();
     this.channel = channel;
@@ -49,6 +54,9 @@ final class Frames {
   void add(Peer peer, Part part) {
     if (peer.frame.size() == 0) {
       begun.add(peer);
+      peer.frameCutNanos = part.cut.nanos;
+    } else if (part.cut.nanos - peer.frameCutNanos < 0) {
+      peer.frameCutNanos = part.cut.nanos;
     }
     Slice batch = cutter.encode(part);
     PartRecords.write(
@@ -97,7 +105,8 @@ final class Frames {
   private void sendFrame(Peer peer) {
     if (peer.frame.size() > 0) {
       Slice packed = peer.frame.slice();
-      send(peer, new WriteMessage.Parts(identity.slot(), identity.generation(), packed));
+      Deadline deadline = peer.clock.noLaterThan(peer.frameCutNanos + lifetimeNanos);
+      send(peer, new WriteMessage.Parts(identity.slot(), identity.generation(), deadline, packed));
       bytesSent.add(packed.length());
       peer.frame.reset();
       if (peer.frame.array().length > 2 * FULL_FRAME_BYTES) {

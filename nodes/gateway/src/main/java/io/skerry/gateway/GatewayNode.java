@@ -44,6 +44,7 @@ public final class GatewayNode implements Node {
   private final Cutter cutter;
   private final Admission admission;
   private final Pacer pacer;
+  private final Pauses pauses;
   private final WriteMeters meters;
   private final GatewayLink link;
   private final Network.Channel<WriteMessage> channel;
@@ -72,6 +73,7 @@ public final class GatewayNode implements Node {
     meters = new WriteMeters(context.metrics());
     admission =
         new Admission(settings, lanes, (write, why) -> end(write, new WriteResult.Refused(why)));
+    pauses = new Pauses(loop);
     pacer = new Pacer(loop, settings.coalesce(), this::tick);
     channel = context.network().open(WriteMessage.PROTOCOL, new Replies());
     link = new GatewayLink(context, this::identified);
@@ -96,14 +98,24 @@ public final class GatewayNode implements Node {
     return settings;
   }
 
+  /** Safe to use from any thread. */
+  public Pauses pauses() {
+    return pauses;
+  }
+
   /** Writes a batch whose rows may be for any regions. */
   public void write(Slice batch, WriteListener listener) {
     write(RoutedRows.of(batch, partitioner), listener);
   }
 
-  /** Writes rows that were routed with {@link #partitioner}. */
+  /** Writes rows that were routed with {@link #partitioner}, and have only just been read. */
   public void write(RoutedRows rows, WriteListener listener) {
-    Write write = new Write(writesBegun++, rows, listener, loop.nowNanos());
+    write(rows, pauses.arrivalOf(loop.nowNanos()), listener);
+  }
+
+  /** Writes rows whose deadlines count from an earlier moment. */
+  public void write(RoutedRows rows, long arrivedNanos, WriteListener listener) {
+    Write write = new Write(writesBegun++, rows, listener, arrivedNanos);
     writesOpen++;
     if (rows.count() == 0 || superseded) {
       WriteResult result = superseded ? new WriteResult.Refused(SUPERSEDED) : STORED;
@@ -209,7 +221,7 @@ public final class GatewayNode implements Node {
   }
 
   private void identified(GatewayIdentity identity) {
-    Frames frames = new Frames(context, channel, identity, cutter);
+    Frames frames = new Frames(context, channel, identity, cutter, settings.partLifetime());
     sender =
         new Sender(identity, frames, new Courier(context, settings, frames, this::endAdmitted));
     lanes.peers().forEach(frames::probeSoon);
@@ -242,6 +254,7 @@ public final class GatewayNode implements Node {
     Peer node = lanes.peer(from);
     if (node != null) {
       node.heard(reply.room());
+      node.clock.heard(reply, nowNanos);
     }
     retryWaiting();
   }
@@ -276,7 +289,6 @@ public final class GatewayNode implements Node {
           superseded = true;
           link.setReady(false);
         }
-        courier.abandon(lane, loop.nowNanos(), SUPERSEDED);
       }
     }
   }

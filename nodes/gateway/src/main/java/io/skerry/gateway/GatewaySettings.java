@@ -32,6 +32,11 @@ public record GatewaySettings(
         Duration.ofSeconds(22));
   }
 
+  /** For how long after it is cut a storage node may log a part. The rest is for its commit. */
+  Duration partLifetime() {
+    return doubtAfter.minus(doubtAfter.dividedBy(11));
+  }
+
   public GatewaySettings withMemory(long bytes, int smallBytes) {
     return new GatewaySettings(
         bytes, smallBytes, coalesce, admissionDeadline, resendAfter, doubtAfter);

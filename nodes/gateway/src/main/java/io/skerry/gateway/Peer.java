@@ -2,6 +2,7 @@ package io.skerry.gateway;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.env.Address;
+import io.skerry.write.NodeClock;
 import io.skerry.write.Room;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -14,7 +15,11 @@ final class Peer {
   private static final int NO_LIMIT = Integer.MAX_VALUE;
 
   final Address address;
+  final NodeClock clock = new NodeClock();
   ByteWriter frame = new ByteWriter();
+
+  /** When the oldest part in the frame was cut. */
+  long frameCutNanos;
 
   /** The bytes of the unacknowledged parts of the regions that it is believed to lead. */
   long heldBytes;

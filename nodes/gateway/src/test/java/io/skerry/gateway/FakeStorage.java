@@ -52,7 +52,13 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
       var notices = Arrays.stream(probe.regions()).mapToObj(this::whoLeads).toList();
       channel.send(
           from,
-          new WriteMessage.Reply(probe.slot(), probe.generation(), Slice.EMPTY, notices, room));
+          new WriteMessage.Reply(
+              probe.slot(),
+              probe.generation(),
+              Slice.EMPTY,
+              notices,
+              room,
+              context.loop().nowNanos()));
       return;
     }
     WriteMessage.Parts frame = (WriteMessage.Parts) message;
@@ -76,7 +82,13 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
     }
     channel.send(
         from,
-        new WriteMessage.Reply(frame.slot(), frame.generation(), done.slice(), notices, room));
+        new WriteMessage.Reply(
+            frame.slot(),
+            frame.generation(),
+            done.slice(),
+            notices,
+            room,
+            context.loop().nowNanos()));
   }
 
   private WriteMessage.Notice whoLeads(int id) {

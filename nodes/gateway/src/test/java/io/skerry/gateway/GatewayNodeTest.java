@@ -133,6 +133,19 @@ class GatewayNodeTest {
   }
 
   @Test
+  void aWriteThatLayInTheSocketOfAPausedGatewayIsRefused() {
+    rig.host.pause();
+    Sent stale = rig.write(0);
+    rig.world.runFor(ofSeconds(31));
+    rig.host.resume();
+
+    assertThat(rig.await(stale)).isInstanceOf(Refused.class);
+    assertThat(rig.rowsStored(stale, 0)).isZero();
+    rig.world.runFor(ofSeconds(1));
+    assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
+  }
+
+  @Test
   void aFailoverIsInvisible() {
     rig.await(rig.write(0));
     rig.hosts.getFirst().kill();

@@ -149,7 +149,12 @@ final class Gateways {
       channel.send(
           session.address,
           new WriteMessage.Reply(
-              session.slot, session.generation, session.done.slice(), session.notices, room));
+              session.slot,
+              session.generation,
+              session.done.slice(),
+              session.notices,
+              room,
+              context.loop().nowNanos()));
       session.done.reset();
       session.notices.clear();
       session.owed = false;

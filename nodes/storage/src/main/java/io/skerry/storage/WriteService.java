@@ -18,6 +18,7 @@ final class WriteService {
   /** Regions keep arrays by slot. */
   private static final int MAX_SLOTS = 1 << 16;
 
+  private final NodeContext context;
   private final Regions regions;
   private final @Nullable Intake[] intakes;
   private final StorageMetrics metrics;
@@ -28,7 +29,7 @@ final class WriteService {
 
   /** Calls {@code onFirstFrame} when a frame comes after a lull. */
   WriteService(Services services, Regions regions, Runnable onFirstFrame) {
-    NodeContext context = services.context();
+    context = services.context();
     metrics = services.metrics();
     intakes = new Intake[context.cluster().regions()];
     this.regions = regions;
@@ -75,10 +76,15 @@ final class WriteService {
 
   private void takeApart(Address from, WriteMessage.Parts frame) {
     Gateways.Session session = heardFrom(from, frame.slot(), frame.generation());
+    boolean late = frame.deadline().hasPassed(context);
     try {
       parts.reset(frame.parts());
       while (parts.next()) {
-        accept(session, parts.entry());
+        if (late) {
+          session.tell(new WriteMessage.Wait(parts.region()));
+        } else {
+          accept(session, parts.entry());
+        }
       }
     } catch (MalformedException e) {
       LOG.warn("dropped the rest of a frame from {}: {}", from, e.getMessage());

@@ -57,6 +57,21 @@ class ResendTest {
   }
 
   @Test
+  void aPartThatLayInTheSocketOfAPausedNodePastItsDeadlineIsNotLogged() {
+    Rig rig = new Rig(1, 1);
+    rig.write(0, 1, 0);
+    rig.host("s1").pause();
+    rig.host("g1").post(() -> rig.sender.write(0));
+    rig.runMillis(10);
+    rig.host("g1").kill();
+    rig.runMillis(21_000);
+    rig.host("s1").resume();
+    rig.runMillis(1_000);
+
+    assertThat(rig.log.entries(0)).hasSize(1);
+  }
+
+  @Test
   void marksSurviveInTheManifest() {
     Rig rig = new Rig(3, 1);
     rig.world.network().cut("s1", "g1");

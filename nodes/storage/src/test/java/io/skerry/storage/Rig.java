@@ -50,6 +50,8 @@ final class Rig {
     for (int region = 0; region < regions; region++) {
       lead("s1", region);
     }
+    // Time for the sender to read the leader's clock.
+    runMillis(2);
   }
 
   Sender addSender(long generation) {

@@ -6,13 +6,17 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.write.Deadline;
 import io.skerry.write.DoneRecords;
+import io.skerry.write.NodeClock;
 import io.skerry.write.PartRecords;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -20,6 +24,8 @@ import java.util.TreeMap;
  * so a region's content shows which parts it has, whether each is whole, and which came last.
  */
 final class Sender {
+  private static final long LIFETIME_NANOS = 20_000_000_000L;
+
   private static final class Stream {
     final TreeMap<Long, Slice> held = new TreeMap<>();
     Address leader = new Address("s1", 1);
@@ -35,6 +41,8 @@ final class Sender {
   private final Network.Channel<WriteMessage> channel;
   private final Map<Integer, Stream> streams = new TreeMap<>();
   private final Map<Address, Room> rooms = new HashMap<>();
+  private final Map<Address, NodeClock> clocks = new HashMap<>();
+  private final Set<Long> incarnationsHeard = new HashSet<>();
   private boolean superseded;
 
   Sender(NodeContext context, long generation) {
@@ -98,6 +106,7 @@ final class Sender {
     if (epoch > stream.epoch) {
       stream.epoch = epoch;
       stream.leader = leader;
+      channel.send(leader, new WriteMessage.Probe(0, generation, new int[0]));
       sendAgain(region);
     }
   }
@@ -148,13 +157,23 @@ final class Sender {
                 batch.array(),
                 batch.offset(),
                 batch.length()));
-    channel.send(stream.leader, new WriteMessage.Parts(0, generation, out.slice()));
+    Deadline deadline =
+        clockOf(stream.leader).noLaterThan(context.loop().nowNanos() + LIFETIME_NANOS);
+    channel.send(stream.leader, new WriteMessage.Parts(0, generation, deadline, out.slice()));
+  }
+
+  private NodeClock clockOf(Address node) {
+    return clocks.computeIfAbsent(node, _ -> new NodeClock());
   }
 
   private void receive(Address from, WriteMessage message) {
     WriteMessage.Reply reply = (WriteMessage.Reply) message;
     if (reply.generation() != generation) {
       return;
+    }
+    clockOf(from).heard(reply, context.loop().nowNanos());
+    if (incarnationsHeard.add(reply.room().incarnation())) {
+      streams.keySet().forEach(this::sendAgain);
     }
     if (reply.room().replaces(rooms.getOrDefault(from, Room.INITIAL))) {
       rooms.put(from, reply.room());

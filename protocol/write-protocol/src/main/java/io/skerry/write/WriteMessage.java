@@ -20,18 +20,21 @@ public sealed interface WriteMessage {
    * @param slot the gateway's number, the same across its restarts
    * @param generation higher at each start of the gateway
    * @param parts packed by {@link PartRecords}, all with this slot and generation
+   * @param deadline past it, every part gets {@link Wait}
    */
   @Tag(1)
-  record Parts(int slot, long generation, Slice parts) implements WriteMessage {}
+  record Parts(int slot, long generation, Deadline deadline, Slice parts) implements WriteMessage {}
 
   /**
    * To a gateway, which ignores it unless the slot and generation are its own. It answers no frame
    * in particular, and also comes unasked when the room or a region's leader changes.
    *
    * @param done packed by {@link DoneRecords}; true whoever leads the regions by now
+   * @param clockNanos the node's monotonic clock, for {@link NodeClock}
    */
   @Tag(2)
-  record Reply(int slot, long generation, Slice done, List<Notice> notices, Room room)
+  record Reply(
+      int slot, long generation, Slice done, List<Notice> notices, Room room, long clockNanos)
       implements WriteMessage {}
 
   /** To a storage node, which replies at once with its room and a notice for each region named. */

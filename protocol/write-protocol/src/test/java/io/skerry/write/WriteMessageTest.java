@@ -44,7 +44,8 @@ class WriteMessageTest {
                 new WriteMessage.Wait(3),
                 new WriteMessage.Leader(4, 5, "s1", new Address("127.0.0.1", 9)),
                 new WriteMessage.Superseded(6)),
-            new Room(8, 9, 10, List.of(new Room.Limit(3, 0))));
+            new Room(8, 9, 10, List.of(new Room.Limit(3, 0))),
+            -11);
     Codec<WriteMessage> codec = WriteMessage.PROTOCOL.codec();
     assertThat(codec.decode(Slice.of(codec.encode(reply)))).isEqualTo(reply);
   }

@@ -7,6 +7,8 @@ import java.util.List;
 
 /** For one region, the moment by which each write is known to have been in the log. */
 final class Sightings {
+  private static final long OLD_NANOS = 30_000_000_000L;
+
   private final List<Read> reads;
   private final long[] storedByNanos;
 
@@ -26,6 +28,17 @@ final class Sightings {
 
   long storedByNanos(Write write) {
     return storedByNanos[write.id()];
+  }
+
+  /**
+   * Whether the first, if it is in the region's log at all, must come before the second: it was
+   * stored, given up as in doubt or 30 s old when the second was sent.
+   */
+  boolean yieldsTo(Write first, Write second) {
+    // A jump of its clock makes a gateway give up early, which no real monotonic clock does.
+    long givenUpNanos = first.gatewayDisturbed() ? Write.NEVER : first.answeredNanos();
+    return precedes(first, second)
+        || Math.min(givenUpNanos, first.sentNanos() + OLD_NANOS) < second.sentNanos();
   }
 
   /** Whether the first must come before the second in the region's log. */

@@ -30,7 +30,7 @@ final class WritesApplyOnceAndInOrder implements Promise {
               continue;
             }
             overwrites.add(pair(winner, loser));
-            if (sightings.precedes(winner, loser) || overwrites.contains(pair(loser, winner))) {
+            if (sightings.yieldsTo(winner, loser) || overwrites.contains(pair(loser, winner))) {
               throw new Violation(
                   this, read + " shows " + winner + " at " + cell + " over the later " + loser);
             }
