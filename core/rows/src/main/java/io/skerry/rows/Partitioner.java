@@ -72,6 +72,11 @@ public final class Partitioner {
         : OptionalInt.empty();
   }
 
+  /** Whether partition labels are named and a key has none of them. */
+  public boolean lacksPartitionLabels(Slice key) {
+    return names.length > 0 && hashPartitionLabels(key.array(), key.offset(), key.end()) == 0;
+  }
+
   private long hashPartitionLabels(byte[] array, int position, int end) {
     long hash = 0;
     int missing = names.length;

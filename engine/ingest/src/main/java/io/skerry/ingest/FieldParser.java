@@ -105,6 +105,9 @@ final class FieldParser {
     if (next == from || !LineText.endsValue(text[next])) {
       return fail("the timestamp is not a whole number");
     }
+    if (unitNanos == 0) {
+      unitNanos = Precision.guessNanos(number);
+    }
     long nanos = number * unitNanos;
     if (overflowed
         || Math.multiplyHigh(number, unitNanos) != 0
@@ -209,7 +212,7 @@ final class FieldParser {
       return fail("the string has no closing quote, or an unescaped quote inside");
     }
     int length = 0;
-    for (int index = from; index < to; index += LineText.isStringEscape(text, index) ? 2 : 1) {
+    for (int index = from; index < to; index += LineText.stringEscape(text, index) != 0 ? 2 : 1) {
       length++;
     }
     if (length > outLimit - at) {
@@ -220,8 +223,9 @@ final class FieldParser {
     }
     at = Values.putStringHead(out, at, length);
     while (from < to) {
-      from += LineText.isStringEscape(text, from) ? 1 : 0;
-      out[at++] = text[from++];
+      byte escaped = LineText.stringEscape(text, from);
+      out[at++] = escaped != 0 ? escaped : text[from];
+      from += escaped != 0 ? 2 : 1;
     }
     written = at;
     return to + 1;

@@ -1,5 +1,7 @@
 package io.skerry.ingest;
 
+import java.util.function.Predicate;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.airlift.compress.v3.MalformedInputException;
@@ -12,15 +14,20 @@ import java.util.Arrays;
 
 /**
  * A private, decompressed copy of a body. Line feeds follow it, so a scan needs no check for the
- * end and may read whole words. After those comes the label {@code db}, so that parsers can treat
- * it like a label of the body.
+ * end and may read whole words. After those come the {@link RequestLabels}, so that parsers can treat
+ * them like labels of the body.
  */
 final class Input {
-  static final String DATABASE_LABEL = "db";
-  private static final byte[] DATABASE_BYTES = DATABASE_LABEL.getBytes(UTF_8);
+  /** Where one of the request's labels is: its name ends where its value starts. */
+  record Label(String name, int nameOffset, int valueOffset, int valueLength) {
+    int nameLength() {
+      return valueOffset - nameOffset;
+    }
+  }
+
   private static final int SLACK_BYTES = 32;
 
-  /** The most that follows a body. */
+  /** What follows a body, unless its request has unusually long labels. */
   static final int TAIL_BYTES = 3 * SLACK_BYTES + Limits.NAME_BYTES;
 
   /** No snappy element yields more than 64 bytes from 3. */
@@ -31,7 +38,9 @@ final class Input {
   private final ByteWriter bytes = new ByteWriter();
   private final Runnable onLarge;
   private int end;
-  private int databaseLength;
+  private RequestLabels requestLabels = RequestLabels.NONE;
+  private Label[] labels = new Label[0];
+  private String labelNames = "";
 
   Input(Runnable onLarge) {
     this.onLarge = onLarge;
@@ -60,18 +69,21 @@ final class Input {
     }
   }
 
-  /** Ends the body. An empty database name means that there is none. */
-  void seal(String database) {
-    byte[] name = database.getBytes(UTF_8);
-    if (name.length > Limits.NAME_BYTES) {
-      throw BodyException.undecodable("the database name is over " + Limits.NAME_BYTES + " bytes");
-    }
+  /** Ends the body. */
+  void seal(RequestLabels given) {
     end = bytes.size();
-    databaseLength = name.length;
-    byte[] array = bytes.reserve(2 * SLACK_BYTES + DATABASE_BYTES.length + name.length);
-    Arrays.fill(array, end, end + SLACK_BYTES, (byte) '\n');
-    System.arraycopy(DATABASE_BYTES, 0, array, databaseLabelOffset(), DATABASE_BYTES.length);
-    System.arraycopy(name, 0, array, databaseOffset(), name.length);
+    Arrays.fill(bytes.reserve(SLACK_BYTES), end, end + SLACK_BYTES, (byte) '\n');
+    bytes.setSize(end + SLACK_BYTES);
+    requestLabels = given;
+    labelNames = String.join("=", given.byName().keySet());
+    labels = new Label[given.byName().size()];
+    int index = 0;
+    for (Map.Entry<String, String> label : given.byName().entrySet()) {
+      int name = append(label.getKey());
+      int value = append(label.getValue());
+      labels[index++] = new Label(label.getKey(), name, value, bytes.size() - value);
+    }
+    bytes.reserve(SLACK_BYTES);
   }
 
   byte[] array() {
@@ -83,26 +95,30 @@ final class Input {
     return end;
   }
 
-  int databaseLabelOffset() {
-    return end + SLACK_BYTES;
+  Label[] labels() {
+    return labels;
   }
 
-  int databaseOffset() {
-    return databaseLabelOffset() + DATABASE_BYTES.length;
+  /** Equal for two requests whose labels have the same names. */
+  String labelNames() {
+    return labelNames;
   }
 
-  int databaseLength() {
-    return databaseLength;
+  /** The name for a series' own label that one of the request's has displaced. */
+  String exportedName(Label label, Predicate<String> seriesHas) {
+    return RequestLabels.exportedName(label.name(), seriesHas.or(requestLabels.byName()::containsKey));
   }
 
-  /** Whether the two bytes at an offset are the label's name. */
-  boolean isDatabaseLabel(int offset) {
-    return array()[offset] == DATABASE_BYTES[0] && array()[offset + 1] == DATABASE_BYTES[1];
+  boolean isSameText(int offset, int length, int otherOffset, int otherLength) {
+    return Arrays.equals(
+        array(), offset, offset + length, array(), otherOffset, otherOffset + otherLength);
   }
 
-  boolean isDatabase(int offset, int length) {
-    int from = databaseOffset();
-    return Arrays.equals(array(), offset, offset + length, array(), from, from + databaseLength);
+  /** Returns where the text starts. */
+  private int append(String text) {
+    int offset = bytes.size();
+    bytes.write(Slice.of(text.getBytes(UTF_8)));
+    return offset;
   }
 
   private ByteWriter begin(long length) {

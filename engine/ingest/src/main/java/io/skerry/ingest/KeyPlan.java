@@ -2,6 +2,7 @@ package io.skerry.ingest;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.rows.Keys;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,22 +11,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to make a key from the values of tags that were sent in some order.
  *
+ * @param requestNames the {@link Input#labelNames} for which the plan holds
  * @param names the sorted names as a key holds them, end to end, with slack
  * @param nameEnds where each ends in {@code names}
- * @param tags for each, its place in the line; the place after the last stands for the request's
- *     database
- * @param databaseTag the place of a tag that must equal the request's database, or -1
+ * @param tags for each, its place in the line, or {@link #FIRST_REQUEST_LABEL} plus its place among
+ *     the request's labels
+ * @param contested pairs of places: a tag, and the request's label of the same name. The plan has
+ *     such a tag under its exported name, to be left out if the two values are equal
  * @param flaw why no line with these tags can be stored
  */
 record KeyPlan(
-    boolean withDatabase,
+    String requestNames,
     byte[] names,
     int[] nameEnds,
     int[] tags,
-    int databaseTag,
+    int[] contested,
     @Nullable String flaw) {
+  static final int FIRST_REQUEST_LABEL = Limits.LABELS;
 
-  static KeyPlan of(List<String> tagNames, boolean withDatabase) {
+  static KeyPlan of(List<String> tagNames, Input input) {
     Map<String, Integer> places = new TreeMap<>(Keys.NAME_ORDER);
     String flaw = null;
     for (int place = 0; place < tagNames.size(); place++) {
@@ -36,8 +40,7 @@ record KeyPlan(
     if (places.containsKey("__name__")) {
       flaw = "the tag name __name__ is reserved";
     }
-    Integer databaseTag =
-        withDatabase ? places.putIfAbsent(Input.DATABASE_LABEL, tagNames.size()) : null;
+    int[] contested = addRequestLabels(places, input);
     ByteWriter names = new ByteWriter();
     int[] nameEnds = new int[places.size()];
     int[] tags = new int[places.size()];
@@ -48,11 +51,27 @@ record KeyPlan(
       tags[index++] = tag.getValue();
     }
     byte[] padded = names.reserve(2 * Long.BYTES);
-    return new KeyPlan(
-        withDatabase, padded, nameEnds, tags, databaseTag == null ? -1 : databaseTag, flaw);
+    return new KeyPlan(input.labelNames(), padded, nameEnds, tags, contested, flaw);
   }
 
   int heapBytes() {
-    return 100 + names.length + 2 * Integer.BYTES * tags.length;
+    return 120 + names.length + Integer.BYTES * (2 * tags.length + contested.length);
+  }
+
+  /** Returns the contested pairs. */
+  private static int[] addRequestLabels(Map<String, Integer> places, Input input) {
+    int[] contested = new int[2 * input.labels().length];
+    int count = 0;
+    int place = FIRST_REQUEST_LABEL;
+    for (Input.Label label : input.labels()) {
+      Integer own = places.put(label.name(), place);
+      if (own != null) {
+        places.put(input.exportedName(label, places::containsKey), own);
+        contested[count++] = own;
+        contested[count++] = place;
+      }
+      place++;
+    }
+    return Arrays.copyOf(contested, count);
   }
 }

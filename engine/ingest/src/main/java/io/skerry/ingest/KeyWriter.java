@@ -1,5 +1,6 @@
 package io.skerry.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Rows;
@@ -19,7 +20,7 @@ final class KeyWriter {
   private int length;
 
   /** Where each label starts, and once they are being sorted, in the order found so far. */
-  private final int[] starts = new int[Limits.LABELS + 1];
+  private final int[] starts = new int[Limits.LABELS + Limits.REQUEST_LABELS];
 
   private int count;
   private long lastPrefix;
@@ -32,10 +33,6 @@ final class KeyWriter {
     lastPrefix = Long.MIN_VALUE;
     sorted = true;
     flaw = null;
-  }
-
-  int labels() {
-    return count;
   }
 
   void add(byte[] text, int name, int nameLength, int value, int valueLength) {
@@ -52,6 +49,17 @@ final class KeyWriter {
       int at = Words.copySized(text, name, nameLength, key, length);
       length = Words.copySized(text, value, valueLength, key, at);
     }
+  }
+
+  boolean has(String name) {
+    byte[] wanted = name.getBytes(UTF_8);
+    for (int index = 0; index < count; index++) {
+      int label = starts[index];
+      if (Arrays.equals(wanted, 0, wanted.length, key, textStart(label), textEnd(label))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Completes the key, or returns why it cannot be stored. */

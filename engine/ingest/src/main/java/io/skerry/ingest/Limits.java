@@ -8,10 +8,14 @@ public final class Limits {
   /** A request's rows, with labels and names spelled out in each. */
   public static final int ROWS_BYTES = 48 << 20;
 
-  /** A measurement, field, label or metric name, and the database name. */
+  /** A measurement, field, label or metric name, and the value of a label that a parameter gives. */
   public static final int NAME_BYTES = 1024;
 
   public static final int LABELS = 256;
+
+  /** The labels that a request's parameters give, which come on top of a series' own. */
+  public static final int REQUEST_LABELS = 32;
+
   public static final int FIELDS = 10_000;
 
   /** Entries in the symbol table of a remote write 2.0 request. */

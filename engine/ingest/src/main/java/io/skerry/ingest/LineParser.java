@@ -22,16 +22,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class LineParser {
   private static final int BYTE_ORDER_MARK = 0xBFBBEF;
+  private static final long ONE_IN_EACH_BYTE = 0x0101010101010101L;
   private static final int EXCERPT_BYTES = 40;
   private static final String NO_NAME = "a tag or field has no name";
 
   private final Input input;
   private final Output output;
   private final TokenTree tokens = new TokenTree();
+  private final Spellings spellings = new Spellings();
   private final FieldParser fields = new FieldParser();
   private final ValueReader values = new ValueReader();
-  private final int[] tagOffsets = new int[Limits.LABELS + 1];
-  private final int[] tagLengths = new int[Limits.LABELS + 1];
+  private final int[] tagOffsets = new int[Limits.LABELS + Limits.REQUEST_LABELS];
+  private final int[] tagLengths = new int[Limits.LABELS + Limits.REQUEST_LABELS];
   private byte[] text = Slice.EMPTY.array();
   private long unitNanos;
   private long defaultNanos;
@@ -49,34 +51,51 @@ final class LineParser {
     this.output = output;
   }
 
-  void parse(Precision precision, long nowNanos) {
+  /** Returns false if the body must be parsed once more, because of what {@link Spellings} found. */
+  boolean parse(Precision precision, long nowNanos) {
     text = input.array();
     unitNanos = precision.nanos();
     defaultNanos = nowNanos;
     countedLine = 1;
     countedTo = 0;
     checkIsText();
+    if (spellings.beginRequest()) {
+      tokens.clear();
+    }
+    int place = KeyPlan.FIRST_REQUEST_LABEL;
+    for (Input.Label label : input.labels()) {
+      tagOffsets[place] = label.valueOffset();
+      tagLengths[place++] = label.valueLength();
+    }
     int end = input.end();
     for (int position = 0; position < end; ) {
-      int first = text[position];
-      if (first > '#' || startsPoint(position)) {
-        int next = readLine(position);
-        position = (next == BAD ? rejectLine(position) : next) + 1;
-      } else if (first == '#') {
-        position = LineText.lineEnd(text, position);
-      } else {
-        position += first < 0 ? 3 : 1;
+      int next = text[position] > '#' ? position : skipNonPoint(position);
+      if (next == position) {
+        next = readLine(position);
+        next = (next == BAD ? rejectLine(position) : next) + 1;
       }
+      position = next;
     }
+    return !spellings.newlyAmbiguous();
   }
 
-  private boolean startsPoint(int position) {
-    int first = text[position];
-    return first != '#'
-        && first != ' '
-        && first != '\t'
-        && !LineText.isLineEnd(first)
-        && (Bytes.getInt(text, position) & 0xFFFFFF) != BYTE_ORDER_MARK;
+  /** Steps over a blank, line end, comment or byte-order mark, if one is at a position. */
+  private int skipNonPoint(int position) {
+    if (text[position] == ' ' || LineText.isLineEnd(text, position)) {
+      return position + 1;
+    } else if (text[position] == '#') {
+      int stop = LineText.nextBreak(text, position);
+      if (LineText.isLineEnd(text, stop)) {
+        return stop;
+      }
+      // In a file with CR line ends, one comment would silently swallow every point.
+      fail(LineText.controlFlaw(text, stop), stop);
+      return rejectLine(position);
+    } else if (text[position] == '\t') {
+      int next = LineText.skipBlanks(text, position);
+      return text[next] == '#' || LineText.isLineEnd(text, next) ? next : position;
+    }
+    return (Bytes.getInt(text, position) & 0xFFFFFF) == BYTE_ORDER_MARK ? position + 3 : position;
   }
 
   private void checkIsText() {
@@ -151,27 +170,34 @@ final class LineParser {
       return fail(FieldParser.VALUES_TOO_LARGE, position);
     }
     position = readTimestamp(position);
-    if (position != BAD) {
-      addRow(measurement, token, count, out, from, at);
+    if (position == BAD) {
+      return BAD;
     }
-    return position;
+    String flaw = addRow(measurement, token, count, out, from, at);
+    return flaw == null ? position : fail(flaw, position);
   }
 
   private int readTimestamp(int position) {
     position = LineText.skipBlanks(text, position);
-    if (LineText.isLineEnd(text[position])) {
+    if (LineText.isLineEnd(text, position)) {
       fields.timestamp = defaultNanos;
       return position;
     }
     int next = fields.readTimestamp(text, position, unitNanos);
     if (next == BAD) {
-      return fail(fields.cause, position);
+      return failAtEnd(fields.cause, position);
     }
     next = LineText.skipBlanks(text, next);
-    return LineText.isLineEnd(text[next]) ? next : fail("text follows the timestamp", next);
+    return LineText.isLineEnd(text, next) ? next : failAtEnd("text follows the timestamp", next);
   }
 
-  private void addRow(Token measurement, Token last, int count, byte[] out, int from, int to) {
+  /** Fails where a line could have ended, naming a lone CR if that is what is there. */
+  private int failAtEnd(String why, int position) {
+    return fail(text[position] == '\r' ? LineText.controlFlaw(text, position) : why, position);
+  }
+
+  /** Returns why the row was not added, or null. */
+  private @Nullable String addRow(Token measurement, Token last, int count, byte[] out, int from, int to) {
     Schema schema = last.schema == null ? makeSchema(measurement, last, count) : last.schema;
     if (last.replaced != null) {
       to = dropReplaced(last.replaced, out, from);
@@ -179,7 +205,11 @@ final class LineParser {
     }
     int body = output.end();
     Rows.putHeader(out, body, from - Rows.keyOffset(body), to - from, fields.timestamp);
-    output.addRow(schema, count);
+    String flaw = last.ambiguous == null ? null : spellings.addRow(last.ambiguous, out, body);
+    if (flaw == null) {
+      output.addRow(schema, count);
+    }
+    return flaw;
   }
 
   /** Notes where a tag's value is, and returns the offset past the comma or space after it. */
@@ -188,11 +218,12 @@ final class LineParser {
     long marks;
     do {
       long word = Bytes.getLong(text, to);
+      // The last term finds DEL and all that is not ASCII.
       marks =
           Words.markBelow(word, ',' + 1)
               | Words.markEqual(word, '=')
               | Words.markEqual(word, '\\')
-              | (word & Words.HIGH_BITS);
+              | ((word | (word + ONE_IN_EACH_BYTE)) & Words.HIGH_BITS);
       to += Words.firstMarked(marks);
     } while (marks == 0);
     tagOffsets[tag] = from;
@@ -204,51 +235,62 @@ final class LineParser {
 
   private int readUnusualTagValue(int tag, int from) {
     int to = LineText.nameEnd(text, from, true);
-    if (to == from) {
+    if (isStrayControl(to)) {
+      return fail(LineText.controlFlaw(text, to), from);
+    } else if (to == from) {
       return fail("a tag has no value", from);
     } else if (text[to] == '=') {
       return fail("a tag value has an equals sign that is not escaped", from);
-    } else if (LineText.isLineEnd(text[to])) {
+    } else if (LineText.isLineEnd(text, to)) {
       return fail("the line has no fields", to);
     } else if (!Words.isUtf8(text, from, to)) {
       return fail(Output.NOT_UTF8, from);
     }
-    tagLengths[tag] = LineText.unescapeName(text, from, to, text, from) - from;
+    tagLengths[tag] = LineText.unescapeName(text, from, to, true, text, from) - from;
     return to + 1;
   }
 
   /** Writes the row's key and returns its end. */
   private int writeKey(Token last, int tags, byte[] out, int position) {
-    boolean withDatabase = input.databaseLength() > 0;
     KeyPlan plan = last.keyPlan;
-    if (plan == null || plan.withDatabase() != withDatabase) {
-      plan = KeyPlan.of(last.lastNames(tags), withDatabase);
+    if (plan == null || !plan.requestNames().equals(input.labelNames())) {
+      plan = KeyPlan.of(last.lastNames(tags), input);
       last.keyPlan = plan;
       tokens.charge(plan.heapBytes());
     }
     if (plan.flaw() != null) {
       return fail(plan.flaw(), position);
     }
-    int own = plan.databaseTag();
-    if (own >= 0 && !input.isDatabase(tagOffsets[own], tagLengths[own])) {
-      return fail(Output.OTHER_DATABASE, position);
+    if (plan.contested().length > 0) {
+      dropRepeatedLabels(plan.contested());
     }
-    tagOffsets[tags] = input.databaseOffset();
-    tagLengths[tags] = input.databaseLength();
     int at = Rows.keyOffset(output.end());
     int limit = at + Rows.MAX_KEY_BYTES;
     int name = 0;
     for (int index = 0; index < plan.tags().length; index++) {
       int nameEnd = plan.nameEnds()[index];
       int tag = plan.tags()[index];
-      at = Words.copy(plan.names(), name, nameEnd - name, out, at);
-      if (tagLengths[tag] + Bytes.varLongSize(tagLengths[tag]) > limit - at) {
-        return fail(Output.KEY_TOO_LARGE, position);
+      if (tagLengths[tag] > 0) {
+        at = Words.copy(plan.names(), name, nameEnd - name, out, at);
+        if (tagLengths[tag] + Bytes.varLongSize(tagLengths[tag]) > limit - at) {
+          return fail(Output.KEY_TOO_LARGE, position);
+        }
+        at = Words.copySized(text, tagOffsets[tag], tagLengths[tag], out, at);
       }
-      at = Words.copySized(text, tagOffsets[tag], tagLengths[tag], out, at);
       name = nameEnd;
     }
     return at;
+  }
+
+  /** Empties each tag that only repeats one of the request's labels. */
+  private void dropRepeatedLabels(int[] pairs) {
+    for (int index = 0; index < pairs.length; index += 2) {
+      int own = pairs[index];
+      int given = pairs[index + 1];
+      if (input.isSameText(tagOffsets[own], tagLengths[own], tagOffsets[given], tagLengths[given])) {
+        tagLengths[own] = 0;
+      }
+    }
   }
 
   private @Nullable Token next(Token previous, int position, boolean afterBlanks) {
@@ -287,12 +329,14 @@ final class LineParser {
       return null;
     }
     byte[] name = new byte[to - from];
-    int length = LineText.unescapeName(text, from, to, name, 0);
+    int length = LineText.unescapeName(text, from, to, !measurement, name, 0);
     return tokens.add(previous, text, position, to + 1, new String(name, 0, length, UTF_8));
   }
 
   private @Nullable String flawOfName(int from, int to, boolean measurement) {
-    if (LineText.isLineEnd(text[to]) && (measurement || from == to)) {
+    if (isStrayControl(to)) {
+      return LineText.controlFlaw(text, to);
+    } else if (LineText.isLineEnd(text, to) && (measurement || from == to)) {
       return measurement ? "the line has no fields" : "the line ends where a name should be";
     } else if (from == to) {
       return measurement ? "the line has no measurement" : NO_NAME;
@@ -302,6 +346,10 @@ final class LineParser {
     return to - from > Limits.NAME_BYTES ? Output.NAME_TOO_LONG : null;
   }
 
+  private boolean isStrayControl(int position) {
+    return LineText.isControl(text[position]) && !LineText.isLineEnd(text, position);
+  }
+
   private Schema makeSchema(Token measurement, Token last, int count) {
     List<String> names = last.lastNames(count);
     SequencedSet<String> kept = new LinkedHashSet<>();
@@ -309,10 +357,13 @@ final class LineParser {
     for (int index = count - 1; index >= 0; index--) {
       replaced[index] = !kept.add(names.get(index));
     }
-    Schema schema = Schema.of(measurement.name + "_", List.copyOf(kept.reversed()));
+    List<String> fieldNames = List.copyOf(kept.reversed());
+    Schema schema = Schema.of(measurement.name + "_", fieldNames);
+    last.ambiguous = spellings.addSchema(measurement.name, fieldNames);
     last.schema = schema;
     last.replaced = kept.size() < count ? replaced : null;
-    tokens.charge(schema.bytes().length() + count);
+    int ambiguous = last.ambiguous == null ? 0 : last.ambiguous.size();
+    tokens.charge(schema.bytes().length() + count + ambiguous * (100 + measurement.length));
     return schema;
   }
 
@@ -340,11 +391,11 @@ final class LineParser {
   private int rejectLine(int start) {
     if (output.reject()) {
       for (; countedTo < start; countedTo++) {
-        if (text[countedTo] == '\n' || (text[countedTo] == '\r' && text[countedTo + 1] != '\n')) {
+        if (text[countedTo] == '\n') {
           countedLine++;
         }
       }
-      int length = Math.min(EXCERPT_BYTES, LineText.lineEnd(text, failedAt) - failedAt);
+      int length = Math.min(EXCERPT_BYTES, LineText.nextBreak(text, failedAt) - failedAt);
       String excerpt = new String(text, failedAt, length, UTF_8).strip();
       output.explain(
           "line "

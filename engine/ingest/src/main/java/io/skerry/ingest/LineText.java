@@ -1,15 +1,38 @@
 package io.skerry.ingest;
 
-/** The byte-by-byte rules of line protocol text: where things end, and what escapes mean. */
+/**
+ * The byte-by-byte rules of line protocol text: where things end, and what escapes mean. They are
+ * those of InfluxDB's reference parser, which its writers assume.
+ */
 final class LineText {
+  private static final int DELETE = 0x7F;
+
   private LineText() {}
 
-  static boolean isLineEnd(int character) {
-    return character == '\n' || character == '\r';
+  /** Whether LF or CRLF is at a position. A lone CR ends nothing. */
+  static boolean isLineEnd(byte[] text, int position) {
+    return text[position] == '\n' || (text[position] == '\r' && text[position + 1] == '\n');
+  }
+
+  static boolean isControl(int character) {
+    return (character >= 0 && character < ' ') || character == DELETE;
+  }
+
+  /** Why a line cannot have the control character at a position. */
+  static String controlFlaw(byte[] text, int position) {
+    return switch (text[position]) {
+      case '\r' -> "a carriage return does not end a line; use LF or CRLF";
+      case '\t' -> "a name or tag value cannot hold a tab, nor a line start with one";
+      default -> "a name or tag value holds the control character %#04x".formatted(text[position]);
+    };
   }
 
   static boolean endsValue(int character) {
-    return character == ',' || character == ' ' || character == '\t' || isLineEnd(character);
+    return character == ','
+        || character == ' '
+        || character == '\t'
+        || character == '\n'
+        || character == '\r';
   }
 
   static int skipBlanks(byte[] text, int position) {
@@ -19,32 +42,33 @@ final class LineText {
     return position;
   }
 
-  static int lineEnd(byte[] text, int position) {
-    while (!isLineEnd(text[position])) {
+  /** The next CR or LF. */
+  static int nextBreak(byte[] text, int position) {
+    while (text[position] != '\n' && text[position] != '\r') {
       position++;
     }
     return position;
   }
 
-  /** The first comma, space, line end or (if asked) equals sign that is not escaped. */
+  /** The first control character, or comma, space or (if asked) equals sign that is not escaped. */
   static int nameEnd(byte[] text, int position, boolean atEquals) {
     for (; ; position++) {
       int character = text[position];
-      if (character == '\\' && isEscapedInName(text[position + 1])) {
+      if (character == '\\' && isDelimiter(text[position + 1], atEquals)) {
         position++;
-      } else if (character == ','
-          || character == ' '
-          || isLineEnd(character)
-          || (atEquals && character == '=')) {
+      } else if (isDelimiter(character, atEquals) || isControl(character)) {
         return position;
       }
     }
   }
 
-  /** Removes the escapes of a name or tag value, and returns the end of the copy. */
-  static int unescapeName(byte[] text, int from, int to, byte[] out, int at) {
+  /**
+   * Removes the escapes of a name or tag value, and returns the end of the copy. Only a delimiter
+   * can be escaped, so two backslashes stay two.
+   */
+  static int unescapeName(byte[] text, int from, int to, boolean atEquals, byte[] out, int at) {
     while (from < to) {
-      if (text[from] == '\\' && from + 1 < to && isEscapedInName(text[from + 1])) {
+      if (text[from] == '\\' && from + 1 < to && isDelimiter(text[from + 1], atEquals)) {
         from++;
       }
       out[at++] = text[from++];
@@ -62,20 +86,31 @@ final class LineText {
       if (text[position] == '"') {
         return endsValue(text[position + 1]) ? position : -1;
       }
-      if (isStringEscape(text, position)) {
+      if (stringEscape(text, position) != 0) {
         position++;
       }
     }
     return -1;
   }
 
-  static boolean isStringEscape(byte[] text, int position) {
-    return text[position] == '\\' && (text[position + 1] == '"' || text[position + 1] == '\\');
+  /** What the two bytes at a position of a string stand for, or 0 if they are no escape. */
+  static byte stringEscape(byte[] text, int position) {
+    if (text[position] != '\\') {
+      return 0;
+    }
+    return switch (text[position + 1]) {
+      case '"' -> '"';
+      case '\\' -> '\\';
+      case 'n' -> '\n';
+      case 'r' -> '\r';
+      case 't' -> '\t';
+      default -> 0;
+    };
   }
 
   /** The end of a bad line. Whole strings are stepped over, so their text never becomes a line. */
   static int skipBadLine(byte[] text, int position, int end) {
-    for (; !isLineEnd(text[position]); position++) {
+    for (; text[position] != '\n'; position++) {
       if (text[position] == '=' && text[position + 1] == '"') {
         position = Math.max(position, closingQuote(text, position + 2, end));
       }
@@ -83,7 +118,7 @@ final class LineText {
     return position;
   }
 
-  private static boolean isEscapedInName(int character) {
-    return character == ',' || character == ' ' || character == '=' || character == '\\';
+  private static boolean isDelimiter(int character, boolean atEquals) {
+    return character == ',' || character == ' ' || (atEquals && character == '=');
   }
 }

@@ -14,7 +14,6 @@ final class Output {
   static final String TOO_MANY_LABELS = "there are over " + Limits.LABELS + " labels";
   static final String NAME_TOO_LONG = "a name is over " + Limits.NAME_BYTES + " bytes";
   static final String NOT_UTF8 = "text is not valid UTF-8";
-  static final String OTHER_DATABASE = "the label db contradicts the request's db or bucket";
   static final String TIME_OUT_OF_RANGE =
       "the timestamp is outside the years 1678 to 2262; check the precision";
 
@@ -24,12 +23,14 @@ final class Output {
 
   private static final int CAUSES_KEPT = 100;
 
+  private final Partitioner partitioner;
   private final RoutedRows.Builder rows;
   private final Runnable onLarge;
   private final List<String> causes = new ArrayList<>();
   private int rejected;
 
   Output(Partitioner partitioner, Runnable onLarge) {
+    this.partitioner = partitioner;
     this.onLarge = onLarge;
     rows = new RoutedRows.Builder(partitioner);
   }
@@ -64,7 +65,8 @@ final class Output {
   }
 
   Parsed build() {
-    return new Parsed(rows.build(), rejected, List.copyOf(causes));
+    RoutedRows built = rows.build();
+    return new Parsed(built, rejected, List.copyOf(causes), Unpartitioned.among(built, partitioner));
   }
 
   void reset() {

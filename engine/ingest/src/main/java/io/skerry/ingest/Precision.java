@@ -9,7 +9,13 @@ public enum Precision {
   MILLISECONDS(1_000_000),
   SECONDS(1_000_000_000),
   MINUTES(60_000_000_000L),
-  HOURS(3_600_000_000_000L);
+  HOURS(3_600_000_000_000L),
+
+  /** InfluxDB 3's default: each timestamp's unit is told by its size. */
+  AUTO(0);
+
+  /** In seconds this is the year 2128. A larger number is taken to be in a finer unit. */
+  private static final long AUTO_BOUND = 5_000_000_000L;
 
   private final long nanos;
 
@@ -17,21 +23,32 @@ public enum Precision {
     this.nanos = nanos;
   }
 
-  /** By the names of InfluxDB 1 and 2. The empty name is the default. */
+  /** By the names of InfluxDB 1, 2 and 3. The empty name is the default. */
   public static Optional<Precision> named(String name) {
     return Optional.ofNullable(
         switch (name) {
-          case "", "n", "ns" -> NANOSECONDS;
-          case "u", "us", "µ", "µs" -> MICROSECONDS;
-          case "ms" -> MILLISECONDS;
-          case "s" -> SECONDS;
+          case "", "n", "ns", "nanosecond" -> NANOSECONDS;
+          case "u", "us", "µ", "µs", "microsecond" -> MICROSECONDS;
+          case "ms", "millisecond" -> MILLISECONDS;
+          case "s", "second" -> SECONDS;
           case "m" -> MINUTES;
           case "h" -> HOURS;
+          case "auto" -> AUTO;
           default -> null;
         });
   }
 
+  /** The unit's length, or 0 for {@link #AUTO}. */
   long nanos() {
     return nanos;
+  }
+
+  /** The length of the unit that {@link #AUTO} takes a timestamp of this size to be in. */
+  static long guessNanos(long size) {
+    long unit = SECONDS.nanos;
+    for (; unit > 1 && size >= AUTO_BOUND; size /= 1000) {
+      unit /= 1000;
+    }
+    return unit;
   }
 }

@@ -9,7 +9,8 @@ import java.util.Arrays;
 
 /**
  * Prometheus remote write 1.0 and 2.0. Fields may come in any order, so a series is walked once for
- * its labels and again from its first sample. Exemplars and metadata are skipped.
+ * its labels and again from its first sample. Metadata is skipped. So are exemplars in 1.0, whose
+ * specification has none; 2.0 forbids a success for a request whose exemplars were not stored.
  */
 final class RemoteWriteParser {
   private static final int SERIES_1 = 1 << 3 | SIZED;
@@ -21,6 +22,7 @@ final class RemoteWriteParser {
   private static final int SAMPLE = 2 << 3 | SIZED;
   private static final int HISTOGRAM_1 = 4 << 3 | SIZED;
   private static final int HISTOGRAM_2 = 3 << 3 | SIZED;
+  private static final int EXEMPLAR_2 = 4 << 3 | SIZED;
 
   private static final int LABEL_NAME = 1 << 3 | SIZED;
   private static final int LABEL_VALUE = 2 << 3 | SIZED;
@@ -97,7 +99,7 @@ final class RemoteWriteParser {
     series.beginSeries();
     pendingName = NONE;
     int firstSample = end;
-    boolean histograms = false;
+    String unstored = null;
     if (!version2) {
       readPlainLabels(end);
     }
@@ -114,7 +116,11 @@ final class RemoteWriteParser {
         readReference();
       } else {
         firstSample = tag == SAMPLE ? Math.min(firstSample, field) : firstSample;
-        histograms |= tag == (version2 ? HISTOGRAM_2 : HISTOGRAM_1);
+        if (tag == (version2 ? HISTOGRAM_2 : HISTOGRAM_1)) {
+          unstored = "native histograms are not stored";
+        } else if (tag == EXEMPLAR_2 && version2 && unstored == null) {
+          unstored = "exemplars are not stored, though its samples are; turn off send_exemplars";
+        }
         in.skip(tag, end);
       }
     }
@@ -124,8 +130,8 @@ final class RemoteWriteParser {
     if (series.endLabels()) {
       in.position = firstSample;
       readSamples(end);
-      if (histograms) {
-        series.reject("native histograms are not stored");
+      if (unstored != null) {
+        series.reject(unstored);
       }
     }
   }

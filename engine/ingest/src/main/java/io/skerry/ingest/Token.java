@@ -40,6 +40,9 @@ final class Token {
   /** With the schema: which values a later one of the same name replaces, if any. */
   boolean @Nullable [] replaced;
 
+  /** With the schema: its names that another measurement and field also spell, if any. */
+  @Nullable List<Spellings.Ambiguous> ambiguous;
+
   Token(@Nullable Token parent, byte[] text, long hash, String name) {
     this.parent = parent;
     this.text = text;

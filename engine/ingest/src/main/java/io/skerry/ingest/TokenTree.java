@@ -20,12 +20,16 @@ final class TokenTree {
   /** Where a row's path starts. Tokens of earlier rows must not be used after this call. */
   Token root() {
     if (bytes > MAX_BYTES) {
-      root = newRoot();
-      Arrays.fill(slots, null);
-      count = 0;
-      bytes = 0;
+      clear();
     }
     return root;
+  }
+
+  void clear() {
+    root = newRoot();
+    Arrays.fill(slots, null);
+    count = 0;
+    bytes = 0;
   }
 
   @Nullable Token find(Token parent, byte[] array, int from, int to) {

@@ -6,7 +6,7 @@ import io.skerry.rows.Partitioner;
 /**
  * Parses write requests for one thread, keeping buffers and name caches from one to the next. Bad
  * lines and series are reported in the result; a body that yields nothing throws {@link
- * BodyException}. In both calls an empty database name means that there is none.
+ * BodyException}.
  */
 public final class WriteParser {
   /** A body or its rows past this size make a request large. */
@@ -36,23 +36,25 @@ public final class WriteParser {
 
   /** Parses InfluxDB line protocol. A line with no timestamp gets {@code nowNanos}. */
   public Parsed lineProtocol(
-      Slice body, boolean gzip, Precision precision, String database, long nowNanos) {
-    output.reset();
-    if (gzip) {
-      input.gunzip(body);
-    } else {
-      input.copy(body);
-    }
-    input.seal(database);
-    lines.parse(precision, nowNanos);
+      Slice body, boolean gzip, Precision precision, RequestLabels labels, long nowNanos) {
+    // Parsing unescapes in place, so a second pass needs a fresh copy.
+    do {
+      output.reset();
+      if (gzip) {
+        input.gunzip(body);
+      } else {
+        input.copy(body);
+      }
+      input.seal(labels);
+    } while (!lines.parse(precision, nowNanos));
     return output.build();
   }
 
   /** Parses a snappy-compressed Prometheus remote write request. */
-  public Parsed remoteWrite(Slice body, boolean version2, String database) {
+  public Parsed remoteWrite(Slice body, boolean version2, RequestLabels labels) {
     output.reset();
     input.unsnappy(body);
-    input.seal(database);
+    input.seal(labels);
     remoteWrite.parse(version2);
     return output.build();
   }

@@ -1,5 +1,7 @@
 package io.skerry.ingest;
 
+import io.skerry.rows.Partitioner;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -73,9 +75,9 @@ class LineProtocolTest {
       strings = {
         "m,k=é f=1 5\nm,k=b f=2 6\n",
         "m,k=é f=1 5\r\nm,k=b f=2 6\r\n",
-        "m,k=é f=1 5\rm,k=b f=2 6",
+        "m,k=é f=1 5\n\t\n\t# comment\r\nm,k=b f=2 6\r",
         "\uFEFFm,k=é f=1 5\n\uFEFFm,k=b f=2 6",
-        "# comment\n\n  m,k=é   f=1  5 \t\n \n\tm,k=b f=2 6\n#",
+        "# comment\n\n  m,k=é   f=1  5 \t\n \n m,k=b f=2 6\n#",
         "m,k=é f=9,f=1.000 5\nm,k=b f=2e0 6"
       })
   void spellingsOfOneBodyAgree(String body) {
@@ -131,15 +133,89 @@ class LineProtocolTest {
   }
 
   @Test
-  void theDatabaseBecomesALabel() {
-    byte[] body = "m,z=1 f=1\nm,db=grid f=2 7\nm,db=other f=3".getBytes(UTF_8);
-    Parsed parsed = parser.lineProtocol(Slice.of(body), false, Precision.SECONDS, "grid", NOW);
+  void theRequestsLabelsJoinEachLineAndDisplaceItsOwn() {
+    String body = "m,z=1 f=1\nm,db=grid f=2\nm,db=billing f=3\nm,db=b,exported_db=x,rp=raw f=4";
+    RequestLabels labels = RequestLabels.of(Map.of("db", "grid", "rp", "raw"));
+    Parsed parsed = parse(body, Precision.SECONDS, labels);
+    assertThat(parsed.causes()).isEmpty();
     assertThat(Point.all(parsed))
+        .extracting(Point::labels)
         .containsExactly(
-            new Point("m_f", Map.of("db", "grid", "z", "1"), NOW, 1.0),
-            new Point("m_f", Map.of("db", "grid"), 7_000_000_000L, 2.0));
-    assertThat(parsed.causes()).singleElement().asString().contains("line 3", "contradicts");
+            Map.of("db", "grid", "rp", "raw", "z", "1"),
+            Map.of("db", "grid", "rp", "raw"),
+            Map.of("db", "grid", "rp", "raw", "exported_db", "billing"),
+            Map.of("db", "grid", "rp", "raw", "exported_db", "x", "exported_exported_db", "b"));
     assertThat(points("m,z=1 f=1").getFirst().labels()).containsOnlyKeys("z");
+  }
+
+  @Test
+  void aBackslashEscapesOnlyDelimitersInNames() {
+    assertThat(points("m\\=\\ n,path=\\\\nas\\share,k=a\\\\ b\\= f=\"\\n\\r\\t\\\\n\\x\" 1"))
+        .containsExactly(
+            new Point("m\\= n_f", Map.of("path", "\\\\nas\\share", "k", "a\\ b="), 1, "\n\r\t\\n\\x"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "m,k=a\rb f=1 5",
+        "m f=1 5\rm f=2 6",
+        "m f=1\rm f=2",
+        "# note\rm f=1 5",
+        "\rm f=1 5",
+        "\tm f=1 5",
+        "m\1n f=1 5",
+        "m,k=a\177b f=1 5",
+        "m,k\1=a f=1 5",
+        "m f\1=1 5"
+      })
+  void aControlCharacterCostsItsLineAndMakesNoFalseSeries(String line) {
+    Parsed parsed = parse("good f=1 1\r\n" + line + "\r\ngood f=2 2");
+    assertThat(parsed.causes()).singleElement().asString().matches("line 2: .*(carriage return|tab|control character).*");
+    assertThat(Point.all(parsed)).extracting(Point::metric).containsExactly("good_f", "good_f");
+  }
+
+  @Test
+  void twoSpellingsOfOnePointCostTheLaterLine() {
+    String body =
+        """
+        grid_power,k=a\\ b max=10 1
+        grid,k=a\\ b power_max=99,other=1 1
+        grid,k=a\\ b power_max=20 2
+        grid,k=c power_max=30 1
+        grid_power,k=a\\ b max=11 1
+        """;
+    // The first request finds the two spellings midway; the second knows them from the start.
+    for (int request = 0; request < 2; request++) {
+      Parsed parsed = parse(body);
+      assertThat(parsed.causes()).singleElement().asString().contains("line 2", "'grid power_max'", "'grid_power max'");
+      assertThat(Point.all(parsed)).extracting(Point::value).containsExactly(10.0, 20.0, 30.0, 11.0);
+    }
+  }
+
+  @Test
+  void twoSpellingsAreFoundAcrossMoreNamesThanTheCachesHold() {
+    String between = IntStream.range(0, 100_000).mapToObj("m f%d=1 1\n"::formatted).collect(Collectors.joining());
+    for (int request = 0; request < 2; request++) {
+      assertThat(parse("a_b c=1 1\n" + between + "a b_c=2 1").causes()).singleElement().asString().contains("line 100002");
+    }
+  }
+
+  @Test
+  void autoPrecisionGoesByEachTimestampsSize() {
+    String body = "m f=1 1800000000\nm f=1 1800000000000\nm f=1 1800000000000000\nm f=1 1800000000000000000";
+    assertThat(Point.all(parse(body, Precision.AUTO, RequestLabels.NONE))).hasSize(4).allMatch(point -> point.nanos() == 1_800_000_000_000_000_000L);
+  }
+
+  @Test
+  void rowsWithNoPartitionLabelAreCounted() {
+    Slice body = Slice.of("m,site=a f=1\nm,Site=a f=1\nm f=1\nm,zone=z f=1".getBytes(UTF_8));
+    for (int regions : List.of(1, 100)) {
+      WriteParser bySite = new WriteParser(new Partitioner(regions, List.of("site", "zone")));
+      assertThat(bySite.lineProtocol(body, false, Precision.SECONDS, RequestLabels.NONE, NOW).unpartitioned())
+          .isEqualTo(new Unpartitioned(2, Set.of("Site")));
+    }
+    assertThat(parse("m f=1").unpartitioned().rows()).isZero();
   }
 
   @Test
@@ -221,6 +297,10 @@ class LineProtocolTest {
   }
 
   private Parsed parse(byte[] body, boolean gzip) {
-    return parser.lineProtocol(Slice.of(body), gzip, Precision.NANOSECONDS, "", NOW);
+    return parser.lineProtocol(Slice.of(body), gzip, Precision.NANOSECONDS, RequestLabels.NONE, NOW);
+  }
+
+  private Parsed parse(String body, Precision precision, RequestLabels labels) {
+    return parser.lineProtocol(Slice.of(body.getBytes(UTF_8)), false, precision, labels, NOW);
   }
 }

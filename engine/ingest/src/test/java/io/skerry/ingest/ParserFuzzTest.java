@@ -1,5 +1,6 @@
 package io.skerry.ingest;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,12 +19,14 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class ParserFuzzTest {
   private static final String DURATION = "2m";
+  private static final RequestLabels GRID = RequestLabels.of(Map.of("db", "grid", "k", "v"));
   private static final WriteParser USED = new WriteParser(Point.PARTITIONER);
 
   static Stream<byte[]> lines() {
     return Stream.of(
             "m,k=v,a=b f=1.25,i=-3i,u=7u,b=true,s=\"a\\\"\nb\" 1800000000000000000\r\n",
-            "# note\nm\\ x,k\\==é\\, f=1e-3,f=.5\nm,db=grid g=F -5\n")
+            "# note\nm\\ x,k\\==é\\, f=1e-3,f=.5\nm,db=grid g=F -5\n",
+ "a_b c=1 1\na b_c=2 1\nm,db=other,k=\\\\ x\ry f=1")
         .map(text -> text.getBytes(UTF_8));
   }
 
@@ -43,9 +46,9 @@ class ParserFuzzTest {
   @FuzzTest(maxDuration = DURATION)
   void lineProtocol(byte[] body) {
     if (body != null) {
-      String database = body.length % 2 == 0 ? "" : "grid";
+      RequestLabels labels = body.length % 2 == 0 ? RequestLabels.NONE : GRID;
       check(
-          parser -> parser.lineProtocol(Slice.of(body), false, Precision.NANOSECONDS, database, 1));
+          parser -> parser.lineProtocol(Slice.of(body), false, Precision.NANOSECONDS, labels, 1));
     }
   }
 
@@ -54,8 +57,8 @@ class ParserFuzzTest {
   void remoteWrite(byte[] message) {
     if (message != null) {
       Slice body = RemoteWrites.snappy(message);
-      check(parser -> parser.remoteWrite(body, false, "grid"));
-      check(parser -> parser.remoteWrite(body, true, ""));
+      check(parser -> parser.remoteWrite(body, false, GRID));
+      check(parser -> parser.remoteWrite(body, true, RequestLabels.NONE));
     }
   }
 
@@ -63,8 +66,8 @@ class ParserFuzzTest {
   @FuzzTest(maxDuration = DURATION)
   void compressed(byte[] body) {
     if (body != null) {
-      check(parser -> parser.remoteWrite(Slice.of(body), false, ""));
-      check(parser -> parser.lineProtocol(Slice.of(body), true, Precision.SECONDS, "", 1));
+      check(parser -> parser.remoteWrite(Slice.of(body), false, RequestLabels.NONE));
+      check(parser -> parser.lineProtocol(Slice.of(body), true, Precision.SECONDS, RequestLabels.NONE, 1));
     }
   }
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Lines of ever-changing shapes through one parser, so that its caches hit, miss and refill. */
 class RandomLinesTest {
   private static final List<String> PIECES =
-      List.of("a", "b", "ab", "voltage_", "0123456789abcdef", " ", ",", "=", "\\", "\"", "é", "😀");
+      List.of("a", "b", "ab", "voltage_", "0123456789abcdef", " ", ",", "=", "\\n", "\\\\a", "\"", "é", "😀");
 
   private final SplittableRandom random = new SplittableRandom(7);
 
@@ -30,7 +30,7 @@ class RandomLinesTest {
         appendLine(body, expected, request % 2 == 0 ? 3 : PIECES.size());
       }
       Slice bytes = Slice.of(body.toString().getBytes(UTF_8));
-      Parsed parsed = parser.lineProtocol(bytes, false, Precision.NANOSECONDS, "", 0);
+      Parsed parsed = parser.lineProtocol(bytes, false, Precision.NANOSECONDS, RequestLabels.NONE, 0);
       assertThat(parsed.causes()).isEmpty();
       assertThat(Point.all(parsed)).isEqualTo(expected);
     }
@@ -50,7 +50,7 @@ class RandomLinesTest {
       fields.add(escape(name) + "=" + value(name, values));
     }
     long nanos = anyLong();
-    body.append(escape(measurement));
+    body.append(measurement.replaceAll("[, ]", "\\\\$0"));
     tags.forEach((name, value) -> body.append("," + escape(name) + "=" + escape(value)));
     body.append(" " + fields + " " + nanos + "\n");
     values.forEach(
@@ -93,6 +93,6 @@ class RandomLinesTest {
   }
 
   private static String escape(String name) {
-    return name.replaceAll("[\\\\, =]", "\\\\$0");
+    return name.replaceAll("[, =]", "\\\\$0");
   }
 }

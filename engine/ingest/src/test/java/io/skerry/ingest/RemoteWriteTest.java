@@ -67,7 +67,7 @@ class RemoteWriteTest {
             Series.of(1, 1, "k", "v"),
             Series.of(1, 1, NAME, "twice", "k", "v", "k", "w"),
             Series.of(1, 1, NAME, "nameless", "", "v"),
-            Series.of(1, 1, NAME, "elsewhere", "db", "other"),
+            Series.of(1, 1, NAME, "torn", "db", "other", "db", "grid"),
             Series.of(1, Long.MAX_VALUE / 1000, NAME, "late"),
             Series.of(1, 1, NAME, "huge", "k", "v".repeat(20_000)),
             new Series(List.of(NAME, "native"), List.of(), true),
@@ -75,6 +75,30 @@ class RemoteWriteTest {
     assertThat(Point.all(parsed)).extracting(Point::metric).containsExactly("good");
     assertThat(parsed.rejected()).isEqualTo(7);
     assertThat(parsed.causes().getLast()).contains("series 7 native", "histograms");
+  }
+
+  @Test
+  void aSeriesKeepsItsOwnDatabaseUnderAnotherName() {
+    Parsed parsed =
+        parse(
+            "grid",
+            Series.of(1, 1, NAME, "m", "db", "billing"),
+            Series.of(1, 1, NAME, "m", "db", "billing", "exported_db", "x"),
+            Series.of(1, 1, NAME, "m", "db", "grid", "id", "7"));
+    assertThat(parsed.causes()).isEmpty();
+    assertThat(Point.all(parsed))
+        .extracting(Point::labels)
+        .containsExactly(
+            Map.of("db", "grid", "exported_db", "billing"),
+            Map.of("db", "grid", "exported_db", "x", "exported_exported_db", "billing"),
+            Map.of("db", "grid", "id", "7"));
+  }
+
+  @Test
+  void onlyVersion2ReportsExemplarsAsNotStored() {
+    Parsed parsed = parse("", new Series(List.of(NAME, "m"), List.of(new Sample(1, 1)), false, true));
+    assertThat(Point.all(parsed)).hasSize(1);
+    assertThat(parsed.causes()).hasSize(version2 ? 1 : 0).allMatch(why -> why.contains("exemplars"));
   }
 
   @Test
@@ -87,11 +111,11 @@ class RemoteWriteTest {
       cuts.add(whole.slice(0, length));
     }
     for (Slice cut : cuts) {
-      assertThatThrownBy(() -> parser.remoteWrite(cut, version2, ""))
+      assertThatThrownBy(() -> parser.remoteWrite(cut, version2, RequestLabels.NONE))
           .isInstanceOf(BodyException.class);
-      assertThat(Point.all(parser.remoteWrite(whole, version2, ""))).hasSize(1);
+      assertThat(Point.all(parser.remoteWrite(whole, version2, RequestLabels.NONE))).hasSize(1);
     }
-    assertThatThrownBy(() -> parser.remoteWrite(whole, !version2, ""))
+    assertThatThrownBy(() -> parser.remoteWrite(whole, !version2, RequestLabels.NONE))
         .hasMessageContaining("Content-Type");
   }
 
@@ -105,6 +129,6 @@ class RemoteWriteTest {
 
   private Parsed parse(String database, Series... series) {
     Slice body = RemoteWrites.snappy(RemoteWrites.encode(version2, List.of(series)));
-    return parser.remoteWrite(body, version2, database);
+    return parser.remoteWrite(body, version2, RequestLabels.of(database.isEmpty() ? Map.of() : Map.of("db", database)));
   }
 }

@@ -14,7 +14,11 @@ final class RemoteWrites {
   record Sample(double value, long millis) {}
 
   /** Labels alternate name and value. */
-  record Series(List<String> labels, List<Sample> samples, boolean histogram) {
+  record Series(List<String> labels, List<Sample> samples, boolean histogram, boolean exemplar) {
+    Series(List<String> labels, List<Sample> samples, boolean histogram) {
+ this(labels, samples, histogram, false);
+}
+
     static Series of(double value, long millis, String... labels) {
       return new Series(List.of(labels), List.of(new Sample(value, millis)), false);
     }
@@ -58,7 +62,9 @@ final class RemoteWrites {
           for (Sample sample : series.samples()) {
             out.writeByteArray(2, sample(sample));
           }
+          if (series.exemplar()) {
           out.writeByteArray(version2 ? 4 : 3, message(exemplar -> exemplar.writeDouble(2, 1)));
+}
           if (series.histogram()) {
             out.writeByteArray(version2 ? 3 : 4, message(histogram -> histogram.writeUInt64(1, 3)));
           }

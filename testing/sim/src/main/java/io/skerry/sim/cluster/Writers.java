@@ -1,5 +1,6 @@
 package io.skerry.sim.cluster;
 
+import io.skerry.ingest.RequestLabels;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.gateway.WriteResult;
@@ -53,7 +54,7 @@ final class Writers {
             Slice.of(lines.toString().getBytes(StandardCharsets.UTF_8)),
             false,
             Precision.NANOSECONDS,
-            "",
+ RequestLabels.NONE,
             0);
     Invariant.check(parsed.rejected() == 0, "the lines are well formed");
     Consumer<WriteResult> onResult =

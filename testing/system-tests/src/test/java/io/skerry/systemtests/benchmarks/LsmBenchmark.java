@@ -1,5 +1,6 @@
 package io.skerry.systemtests.benchmarks;
 
+import io.skerry.ingest.RequestLabels;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.bench.grid.Grid;
@@ -164,8 +165,8 @@ public final class LsmBenchmark implements Callable<Integer> {
       Slice body = new Slice(encoded.array(), 0, encoded.length());
       RoutedRows rows =
           remoteWrite
-              ? parser.remoteWrite(body, false, "").rows()
-              : parser.lineProtocol(body, false, Precision.named("ns").orElseThrow(), "", 0).rows();
+              ? parser.remoteWrite(body, false, RequestLabels.NONE).rows()
+              : parser.lineProtocol(body, false, Precision.NANOSECONDS, RequestLabels.NONE, 0).rows();
       written += rows.points();
       split(rows);
       long start = cpuNanos();

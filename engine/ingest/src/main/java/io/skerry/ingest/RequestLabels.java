@@ -1,0 +1,56 @@
+package io.skerry.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.rows.Keys;
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The labels that a request's parameters give to every series in it. A series' own label of the
+ * same name and another value is kept as {@code exported_NAME}, as in a Prometheus scrape, so that
+ * series which differ in it stay apart.
+ *
+ * @param byName in the order of a key
+ */
+public record RequestLabels(SortedMap<String, String> byName) {
+  public static final RequestLabels NONE = of(Map.of());
+
+  /** Throws {@link BodyException} if a label cannot be stored. */
+  public static RequestLabels of(Map<String, String> labels) {
+    if (labels.size() > Limits.REQUEST_LABELS) {
+      throw BodyException.undecodable(
+          "the parameters give over " + Limits.REQUEST_LABELS + " labels");
+    }
+    SortedMap<String, String> sorted = new TreeMap<>(Keys.NAME_ORDER);
+    labels.forEach(
+        (name, value) -> {
+          check(name, value);
+          sorted.put(name, value);
+        });
+    return new RequestLabels(Collections.unmodifiableSortedMap(sorted));
+  }
+
+  /** The name under which a series keeps its own label: the first that is free. */
+  static String exportedName(String name, Predicate<String> taken) {
+    do {
+      name = "exported_" + name;
+    } while (taken.test(name));
+    return name;
+  }
+
+  private static void check(String name, String value) {
+    if (name.isEmpty() || name.contains("=") || name.equals("__name__")) {
+      throw BodyException.undecodable("a parameter cannot give a label the name '" + name + "'");
+    } else if (value.isEmpty()) {
+      throw BodyException.undecodable("a parameter gives the label " + name + " no value");
+    } else if (Math.max(name.getBytes(UTF_8).length, value.getBytes(UTF_8).length)
+        > Limits.NAME_BYTES) {
+      throw BodyException.undecodable(
+          "a parameter gives a label a name or value of over " + Limits.NAME_BYTES + " bytes");
+    }
+  }
+}
