@@ -42,13 +42,13 @@ public final class SecurityOptions {
   public ClusterSecret secret() throws IOException {
     return secretFile == null
         ? ClusterSecret.NONE
-        : ClusterSecret.parse(secretFile.toString(), Files.readString(secretFile));
+        : ClusterSecret.parse(secretFile.toString(), TextFile.read(secretFile));
   }
 
   public Tokens tokens() throws IOException {
     return tokensFile == null
         ? Tokens.NONE
-        : Tokens.parse(tokensFile.toString(), Files.readString(tokensFile));
+        : Tokens.parse(tokensFile.toString(), TextFile.read(tokensFile));
   }
 
   /** The TLS material, or null if TLS is off. */

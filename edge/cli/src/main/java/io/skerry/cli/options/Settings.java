@@ -1,5 +1,6 @@
 package io.skerry.cli.options;
 
+import java.util.function.Predicate;
 import io.skerry.runtime.StartupException;
 import java.io.IOException;
 import java.io.StringReader;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 
 /** Values for options that no flag gives: from the environment, or else from a file. */
-public record Settings(Map<String, String> environment, Properties file)
+public record Settings(Map<String, String> environment, Map<String, String> file)
     implements CommandLine.IDefaultValueProvider {
   private static final String CONFIG = "--config";
 
@@ -43,17 +44,11 @@ public record Settings(Map<String, String> environment, Properties file)
         name = arguments.get(index).substring(CONFIG.length() + 1);
       }
     }
-    Properties file = new Properties();
-    if (name != null) {
-      file.load(new StringReader(Files.readString(Path.of(name)).replace("\uFEFF", "")));
-    }
-    for (String key : file.stringPropertyNames()) {
-      if (root.getSubcommands().values().stream()
-          .noneMatch(command -> command.getCommandSpec().optionsMap().containsKey("--" + key))) {
-        throw new StartupException(name + ": no command has the option '" + key + "'");
-      }
-    }
-    return new Settings(environment, file);
+    Predicate<String> isOption =
+        key ->
+            root.getSubcommands().values().stream()
+                .anyMatch(command -> command.getCommandSpec().optionsMap().containsKey("--" + key));
+    return new Settings(environment, name == null ? Map.of() : ConfigFile.read(Path.of(name), isOption));
   }
 
   /** The flags that would give another process the values that these groups of options hold. */
@@ -78,7 +73,7 @@ public record Settings(Map<String, String> environment, Properties file)
       return null;
     }
     String name = option.longestName();
-    String value = environment.getOrDefault(variable(name), file.getProperty(name.substring(2)));
+    String value = environment.getOrDefault(variable(name), file.get(name.substring(2)));
     return value == null ? null : value.strip();
   }
 

@@ -42,6 +42,33 @@ class SettingsTest {
   }
 
   @Test
+  void commentsAndQuotesAreNotPartOfAValue() throws Exception {
+    Path config =
+        Files.writeString(
+            directory.resolve("conf"),
+            """
+            a = site  # a comment
+            ; another
+            b="x # y"\t; why
+            c: C:\\new\\table
+            d  /data/#1
+            e = # nothing
+            """);
+    assertThat(ConfigFile.read(config, _ -> true))
+        .isEqualTo(Map.of("a", "site", "b", "x # y", "c", "C:\\new\\table", "d", "/data/#1", "e", ""));
+    assertThatThrownBy(() -> resolve("\ncache = \"1MiB", Map.of(), "")).hasMessageContaining("conf, line 2");
+  }
+
+  @Test
+  void aFileThatIsNotUtf8IsNamed() throws Exception {
+    for (String charset : List.of("ISO-8859-1", "UTF-16", "UTF-16LE")) {
+      String text = charset.endsWith("LE") ? "cache = 1MiB" : "# Sør\ncache = 1MiB";
+      Path file = Files.write(directory.resolve(charset), text.getBytes(charset));
+      assertThatThrownBy(() -> TextFile.read(file)).hasMessageContaining(file + " is not UTF-8");
+    }
+  }
+
+  @Test
   void aMistypedKeyIsNamed() {
     assertThatThrownBy(() -> resolve("write-bufer = 1MiB", Map.of(), ""))
         .hasMessageContaining("'write-bufer'");

@@ -25,7 +25,7 @@ public final class ClusterSecret {
 
   /** Takes the text without the white space around it. {@code source} names it in errors. */
   public static ClusterSecret parse(String source, String text) {
-    String secret = text.replace("\uFEFF", "").strip();
+    String secret = text.strip();
     if (secret.length() < MIN_LENGTH) {
       throw new StartupException(source + " must hold at least " + MIN_LENGTH + " characters");
     }

@@ -42,15 +42,15 @@ public final class Tokens {
    */
   public static Tokens parse(String source, String text) {
     List<Grant> grants = new ArrayList<>();
-    List<String> lines = text.replace("\uFEFF", "").lines().map(String::strip).toList();
+    List<String> lines = text.lines().map(line -> line.replaceFirst("(^|\\h)#.*", "").replaceAll("\\h+", " ").strip()).toList();
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index);
-      if (line.isEmpty() || line.startsWith("#")) {
+      if (line.isEmpty()) {
         continue;
       }
-      String[] words = line.split("\\s+", -1);
+      String[] words = line.split(" ", -1);
       if (words.length != 2
-          || !words[0].matches("write|read|admin")
+          || !words[0].matches("(?i)write|read|admin")
           || words[1].length() < MIN_LENGTH) {
         throw new StartupException(
             "%s, line %d: expected write, read or admin, then a token of at least %d characters"
