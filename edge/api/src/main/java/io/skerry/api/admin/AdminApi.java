@@ -23,7 +23,6 @@ import tools.jackson.databind.json.JsonMapper;
 public final class AdminApi {
   private final NodeContext context;
   private final GatewayLink link;
-  private final Partitioner partitioner;
 
   /** Built on first use, since that takes longer than the rest of a gateway's start. */
   private static final class Json {
@@ -36,7 +35,6 @@ public final class AdminApi {
   public AdminApi(NodeContext context, GatewayLink link) {
     this.context = context;
     this.link = link;
-    partitioner = new Partitioner(context.cluster());
   }
 
   public List<Route> routes() {
@@ -45,7 +43,6 @@ public final class AdminApi {
         listing("/admin/nodes", new AdminRequest.ListNodes()),
         listing("/admin/topics", new AdminRequest.ListTopics()),
         listing("/admin/moves", new AdminRequest.ListMoves()),
-        Route.get("/admin/locate", Access.ADMIN, this::locate),
         action("/admin/regions/{id}/move", AdminApi::move),
         action("/admin/nodes/{id}/drain", http -> new AdminRequest.Drain(http.pathVariable("id"))),
         action(
@@ -70,26 +67,6 @@ public final class AdminApi {
       return new AdminRequest.Move(Integer.parseInt(region), to);
     } catch (NumberFormatException _) {
       throw new HttpException(404, "there is no region " + region + "; a region's id is a number");
-    }
-  }
-
-  private void locate(HttpExchange exchange) {
-    String series = required(exchange, "series", "a series, such as m_f{k=\"v\"}");
-    Map<String, String> labels = new HashMap<>();
-    try {
-      for (var matcher : Parser.parseSelector(series)) {
-        if (matcher.type() != io.skerry.series.Matcher.Type.EQUAL) {
-          throw new HttpException(400, "series must give each label with =, unlike " + matcher);
-        } else if (!matcher.onMetricName()) {
-          String earlier = labels.put(matcher.name(), matcher.value());
-          if (earlier != null && !earlier.equals(matcher.value())) {
-            throw new HttpException(400, "series gives the label " + matcher.name() + " twice");
-          }
-        }
-      }
-      respond(exchange, Map.of("region", partitioner.regionOf(labels)));
-    } catch (QueryException | IllegalArgumentException e) {
-      throw new HttpException(400, "series is not valid: " + e.getMessage());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.skerry.api.read;
 
+import java.util.Optional;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.promql.model.Grid;
 import io.skerry.query.protocol.ReadTask;
@@ -17,19 +18,24 @@ final class ExportEndpoint {
   /** Far past the last storable second, so a larger bound must be in ms, µs or ns. */
   private static final BigDecimal SECONDS_MAX = BigDecimal.valueOf(100_000_000_000L);
 
+  /** The last day of the year 9999, which people give for "no end", in seconds. */
+  private static final long LAST_DAY_SECONDS = 253_402_214_400L;
+
+  private static final long DAY_SECONDS = 86_400;
+
   private ExportEndpoint() {}
 
   static void serve(Request request, JsonResponse out) throws IOException {
     Parameters parameters = request.parameters();
     boolean nanos = parameters.choice("precision", "ms", "ns").equals("ns");
-    long start = parameters.seconds("start").map(ExportEndpoint::toNanos).orElse(Long.MIN_VALUE);
-    long end = parameters.seconds("end").map(ExportEndpoint::toNanos).orElse(Long.MAX_VALUE);
+    parameters.choice("format", "json");
+    parameters.refuseUnless("limit", "0");
+    parameters.refuseUnless("max_rows_per_line", "0");
+    long start = bound(parameters, "start").orElse(Long.MIN_VALUE);
+    long end = bound(parameters, "end").orElse(Long.MAX_VALUE);
     // The bounds include every point whose timestamp is shown as equal to one of them.
     long last = nanos ? end : Math.max(end, Grid.lastNano(Grid.toMillis(end)));
-    List<ReadTask.Filter> filters = parameters.filters(start, last, Selection.Need.ALL_POINTS);
-    if (filters.isEmpty()) {
-      throw Parameters.missing("match[]");
-    }
+    List<ReadTask.Filter> filters = parameters.filters(start, last, Selection.Need.ALL_POINTS, false);
     var reader = new SeriesStreamReader(new ExportLines(out, nanos));
     request.stream(
         new ReadTask.StreamPoints(filters),
@@ -42,11 +48,22 @@ final class ExportEndpoint {
         });
   }
 
-  private static long toNanos(BigDecimal time) {
-    BigDecimal seconds = time;
-    for (int unit = 0; unit < 3 && seconds.abs().compareTo(SECONDS_MAX) >= 0; unit++) {
-      seconds = seconds.movePointLeft(3);
+  /** A bound in nanoseconds. Only a number can be in another unit than seconds. */
+  private static Optional<Long> bound(Parameters parameters, String name) {
+    return parameters.seconds(name).map(time -> toNanos(parameters.isNumber(name) ? scaleToSeconds(time) : time));
+  }
+
+  private static BigDecimal scaleToSeconds(BigDecimal time) {
+    for (int unit = 0; unit < 3 && time.abs().compareTo(SECONDS_MAX) >= 0; unit++) {
+      if (Math.abs(time.doubleValue() - LAST_DAY_SECONDS) <= DAY_SECONDS) {
+        break;
+      }
+      time = time.movePointLeft(3);
     }
+    return time;
+  }
+
+  private static long toNanos(BigDecimal seconds) {
     return seconds.movePointRight(9).min(LONG_MAX).max(LONG_MIN).longValue();
   }
 }

@@ -65,13 +65,7 @@ final class LabelEndpoints {
   private static List<ReadTask.Filter> filters(Parameters parameters, boolean optional) {
     long start = parameters.millis("start").map(Grid::firstNano).orElse(Long.MIN_VALUE);
     long end = parameters.millis("end").map(Grid::lastNano).orElse(Long.MAX_VALUE);
-    List<ReadTask.Filter> filters = parameters.filters(start, end, Selection.Need.LABELS);
-    if (filters.isEmpty() && !optional) {
-      throw Parameters.missing("match[]");
-    }
-    return filters.isEmpty()
-        ? List.of(new ReadTask.Filter(List.of(), start, end, Selection.Need.LABELS))
-        : filters;
+    return parameters.filters(start, end, Selection.Need.LABELS, optional);
   }
 
   /** Undoes Prometheus' escaping of names in paths: {@code U__a_2e_b} is {@code a.b}. */

@@ -1,5 +1,9 @@
 package io.skerry.api.read;
 
+import io.skerry.ingest.Limits;
+import io.skerry.series.Matcher;
+import io.skerry.api.params.ExtraLabel;
+import java.util.Map;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.syntax.Durations;
 import io.skerry.promql.syntax.Parser;
@@ -28,6 +32,10 @@ final class Parameters {
   /** How Prometheus' client library writes "the end of time", which RFC 3339 cannot. */
   private static final String END_OF_TIME = "292277025-08-18T07:12:54.999999999Z";
 
+  /** VictoriaMetrics' parameters that would change an answer, each with its harmless values. */
+  private static final Map<String, String> UNSUPPORTED =
+      Map.of("round_digits", "[1-9]\\d{2,}", "latency_offset", "0+[a-z]*", "trace", "0|false");
+
   private final HttpExchange exchange;
 
   Parameters(HttpExchange exchange) {
@@ -37,6 +45,17 @@ final class Parameters {
   /** An empty parameter counts as missing. */
   Optional<String> text(String name) {
     return Optional.ofNullable(exchange.parameter(name)).filter(value -> !value.isEmpty());
+  }
+
+  void refuseUnsupported() {
+    UNSUPPORTED.forEach(this::refuseUnless);
+  }
+
+  /** Refuses a parameter that Skerry lacks, unless its value asks for nothing. */
+  void refuseUnless(String name, String harmlessValues) {
+    if (text(name).filter(value -> !value.matches(harmlessValues)).isPresent()) {
+      throw invalid(name, "it is not supported here");
+    }
   }
 
   String pathVariable(String name) {
@@ -73,6 +92,11 @@ final class Parameters {
             value -> Objects.requireNonNullElseGet(decimal(value), () -> dateSeconds(name, value)));
   }
 
+  /** Whether a time is given as a number rather than a date. */
+  boolean isNumber(String name) {
+    return text(name).map(Parameters::decimal).isPresent();
+  }
+
   Optional<Long> millis(String name) {
     return seconds(name).map(Parameters::toMillis);
   }
@@ -91,30 +115,57 @@ final class Parameters {
             });
   }
 
-  /** A filter for each {@code match[]} selector. */
-  List<ReadTask.Filter> filters(long minNanos, long maxNanos, Selection.Need need) {
-    List<String> selectors =
-        Stream.concat(
-                exchange.parameters("match[]").stream(), exchange.parameters("match").stream())
-            .toList();
-    if (selectors.size() > SELECTORS_MAX
-        || selectors.stream().mapToInt(String::length).sum() > Parser.LENGTH_MAX) {
-      throw invalid(
-          "match[]",
-          "the limits are "
-              + SELECTORS_MAX
-              + " selectors and "
-              + Parser.LENGTH_MAX
-              + " characters");
-    }
+  /**
+   * Filters for the {@code match[]} selectors, within the {@link #scope}.
+   *
+   * @param optional whether no selector means every series
+   */
+  List<ReadTask.Filter> filters(long minNanos, long maxNanos, Selection.Need need, boolean optional) {
     if (maxNanos < minNanos) {
       throw invalid("end", "end timestamp must not be before start time");
     }
-    return selectors.stream()
-        .map(
-            text ->
-                ReadTask.Filter.of(
-                    new Selection(Parser.parseSelector(text), minNanos, maxNanos, need)))
+    List<List<ReadTask.Condition>> selectors = selectors("match");
+    if (selectors.isEmpty() && !optional) {
+      throw missing("match[]");
+    }
+    Scope scope = scope();
+    if (selectors.size() * scope.alternatives().size() > SELECTORS_MAX) {
+      throw invalid(Scope.PARAMETER, "with match[] they make over " + SELECTORS_MAX + " selectors");
+    }
+    return scope.narrow(
+        orEverything(selectors).stream()
+            .map(conditions -> new ReadTask.Filter(conditions, minNanos, maxNanos, need))
+            .toList());
+  }
+
+  Scope scope() {
+    List<ReadTask.Condition> labels =
+        ExtraLabel.of(exchange).stream()
+            .map(label -> new ReadTask.Condition(Matcher.Type.EQUAL, label.name(), label.value()))
+            .toList();
+    if (labels.size() > Limits.REQUEST_LABELS) {
+      throw invalid("extra_label", "the limit is " + Limits.REQUEST_LABELS + " labels");
+    }
+    return new Scope(
+        orEverything(selectors("extra_filters")).stream().map(filter -> Scope.both(labels, filter)).toList());
+  }
+
+  private static List<List<ReadTask.Condition>> orEverything(List<List<ReadTask.Condition>> selectors) {
+    return selectors.isEmpty() ? List.of(List.of()) : selectors;
+  }
+
+  /** The selectors in a parameter, which may be named with or without brackets. */
+  private List<List<ReadTask.Condition>> selectors(String name) {
+    List<String> texts =
+        Stream.concat(exchange.parameters(name + "[]").stream(), exchange.parameters(name).stream()).toList();
+    if (texts.size() > SELECTORS_MAX || texts.stream().mapToInt(String::length).sum() > Parser.LENGTH_MAX) {
+      throw invalid(
+          name + "[]",
+          "the limits are %d selectors and %d characters".formatted(SELECTORS_MAX, Parser.LENGTH_MAX));
+    }
+    return texts.stream()
+        .map(text -> name.equals("match") ? Parser.parseSelector(text) : Parser.parseFilter(text))
+        .map(matchers -> ReadTask.Filter.of(Selection.of(matchers.toArray(Matcher[]::new))).conditions())
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package io.skerry.api.read;
 
+import java.util.ArrayList;
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.Query;
 import io.skerry.promql.plan.Planner;
@@ -32,12 +33,18 @@ final class QueryEndpoints {
     Parameters parameters = request.parameters();
     String text = parameters.text("query").orElseThrow(() -> Parameters.missing("query"));
     long lookback =
-        parameters.durationMillis("lookback_delta").orElse(Planner.LOOKBACK_DEFAULT_MILLIS);
+        parameters.durationMillis("lookback_delta").or(() -> parameters.durationMillis("max_lookback")).orElse(Planner.LOOKBACK_DEFAULT_MILLIS);
     int limit = parameters.limit();
+    long startNanos = request.nowNanos();
     Query query = Query.plan(text, times, lookback, request.budget());
-    List<Slice> chunks = request.fetch(ReadTask.Evaluate.of(query.fragments()));
+    List<Slice> chunks = new ArrayList<>();
+    for (ReadTask task : parameters.scope().narrow(ReadTask.Evaluate.of(query.fragments()))) {
+      request.stream(task, chunks::add);
+    }
     Result result =
         query.finish(Chunks.readPartials(chunks, query.fragments().size(), request.budget()));
+
+    long elapsedNanos = request.nowNanos() - startNanos;
 
     out.beginData().raw("{\"resultType\":");
     boolean truncated = false;
@@ -50,6 +57,10 @@ final class QueryEndpoints {
           truncated = writeSeries(series, false, limit, out);
       case Result.Matrix(List<Result.Series> series) ->
           truncated = writeSeries(series, true, limit, out);
+    }
+    if (parameters.text("stats").isPresent()) {
+      out.raw(",\"stats\":{\"timings\":{\"evalTotalTime\":").number(elapsedNanos / 1e9);
+      out.raw(",\"execTotalTime\":").number(elapsedNanos / 1e9).raw("}}");
     }
     out.raw('}');
     out.endData(query.notes(), truncated);

@@ -1,5 +1,7 @@
 package io.skerry.api.read;
 
+import io.skerry.runtime.http.HttpHandler;
+import io.skerry.runtime.http.HttpException;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.RouteTable;
@@ -62,6 +64,7 @@ public final class ReadApi {
         route("series", LabelEndpoints::series),
         route("labels", LabelEndpoints::names),
         route("label/{name}/values", LabelEndpoints::values),
+        Route.get("/admin/locate", Access.ADMIN, handler("locate", new LocateEndpoint(context.cluster())::serve)),
         // Grafana reads the version to learn which parameters it may use.
         fixed("status/buildinfo", "{\"application\":\"Skerry\",\"version\":\"3.0.0\"}"),
         // Skerry keeps none of these, so the true answers are empty.
@@ -78,16 +81,17 @@ public final class ReadApi {
   }
 
   private Route route(String path, Endpoint endpoint) {
+    return Route.getOrForm("/api/v1/" + path, Access.READ, handler(path, endpoint));
+  }
+
+  private HttpHandler handler(String path, Endpoint endpoint) {
     boolean export = path.equals("export");
     Semaphore permits = export ? exports : queries;
     Metrics.Durations durations =
         context
             .metrics()
             .durations("skerry_gateway_read_seconds", "Time to answer a read", "endpoint", path);
-    return Route.getOrForm(
-        "/api/v1/" + path,
-        Access.READ,
-        exchange -> {
+    return exchange -> {
           if (!permits.tryAcquire()) {
             String running = export ? EXPORTS_MAX + " exports" : QUERIES_MAX + " queries";
             fail(
@@ -106,7 +110,7 @@ public final class ReadApi {
                   durations.recordNanos(context.loop().nowNanos() - startNanos);
                 }
               });
-        });
+        };
   }
 
   private void serve(HttpExchange exchange, Endpoint endpoint, boolean export) {
@@ -117,13 +121,14 @@ public final class ReadApi {
                 exchange,
                 export ? "application/stream+json" : HttpExchange.JSON,
                 request.budget())) {
-      if (!export) {
-        request.startDeadline(deadlines);
-      }
+      request.parameters().refuseUnsupported();
+      request.startDeadline(deadlines, export);
       endpoint.serve(request, response);
       response.finish();
     } catch (QueryException e) {
       fail(exchange, request.explain(e));
+    } catch (HttpException e) {
+      fail(exchange, QueryException.badRequest(String.valueOf(e.getMessage())));
     } catch (IOException e) {
       LOG.debug("A client left before its answer was complete", e);
     } catch (RuntimeException e) {

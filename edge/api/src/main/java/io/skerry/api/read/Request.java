@@ -1,5 +1,6 @@
 package io.skerry.api.read;
 
+import java.util.Optional;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.promql.model.QueryBudget;
@@ -72,15 +73,21 @@ final class Request implements AutoCloseable {
     return budget;
   }
 
+  long nowNanos() {
+    return context.loop().nowNanos();
+  }
+
   long nowMillis() {
     return context.loop().wallMillis();
   }
 
-  void startDeadline(ScheduledExecutorService timers) {
-    long millis =
-        Math.min(
-            TIMEOUT_MAX_MILLIS,
-            parameters.durationMillis("timeout").orElse(TIMEOUT_DEFAULT_MILLIS));
+  /** An unbounded read has a deadline only if it asks for one. */
+  void startDeadline(ScheduledExecutorService timers, boolean unbounded) {
+    Optional<Long> asked = parameters.durationMillis("timeout");
+    if (unbounded && asked.isEmpty()) {
+      return;
+    }
+    long millis = Math.min(unbounded ? Long.MAX_VALUE : TIMEOUT_MAX_MILLIS, asked.orElse(TIMEOUT_DEFAULT_MILLIS));
     deadline =
         timers.schedule(
             () -> stop(QueryException.Kind.TIMEOUT, "the query took more than " + millis + " ms"),
@@ -100,7 +107,7 @@ final class Request implements AutoCloseable {
     return chunks;
   }
 
-  /** Runs a task on the storage nodes. It returns only if every region was read. Call it once. */
+  /** Runs a task on the storage nodes. It returns only if every region was read. Once a handler has stopped one task, no other may follow. */
   void stream(ReadTask task, ChunkHandler handler) throws IOException {
     ReadRequest request = ReadRequest.of(task, context.cluster(), parameters.fromFollowers());
     reading = true;

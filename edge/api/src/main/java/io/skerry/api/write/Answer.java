@@ -10,22 +10,28 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Turns a write's result into its status. A refusal or doubt outranks bad lines, since the sender
  * must try the good ones again.
- *
- * @param countsSamples whether the sender reads remote write's {@code -Written} headers
  */
 record Answer(
-    HttpExchange exchange, int points, int rejected, List<String> causes, boolean countsSamples)
+    HttpExchange exchange, int points, int rejected, List<String> causes, Style style)
     implements WriteListener {
+
+  /** What a protocol wants in an answer besides the status. */
+  enum Style {
+    PLAIN,
+    /** Headers count what was written, in every answer whose outcome is known. */
+    REMOTE_WRITE_2
+  }
 
   /** InfluxDB's clients read {@code error} (version 1), or {@code code} and {@code message}. */
   private record Problem(String error, int stored, String code, String message) {}
 
-  Answer(HttpExchange exchange, Parsed parsed, boolean countsSamples) {
-    this(exchange, parsed.rows().points(), parsed.rejected(), parsed.causes(), countsSamples);
+  Answer(HttpExchange exchange, Parsed parsed, Style style) {
+    this(exchange, parsed.rows().points(), parsed.rejected(), parsed.causes(), style);
   }
 
   /** Answers for a request of which nothing was stored. */
-  static void fail(HttpExchange exchange, int status, String cause) {
+  static void fail(HttpExchange exchange, Style style, int status, String cause) {
+    countWritten(exchange, style, 0);
     fail(exchange, status, cause, 0);
   }
 
@@ -34,7 +40,7 @@ record Answer(
     switch (result) {
       case WriteResult.Stored _ -> stored();
       case WriteResult.Refused refused ->
-          fail(exchange, 503, "nothing was stored, try again: " + refused.cause());
+          fail(exchange, style, 503, "nothing was stored, try again: " + refused.cause());
       case WriteResult.InDoubt doubt ->
           exchange.fail(504, "the outcome is unknown, and it is safe to resend: " + doubt.cause());
     }
@@ -46,19 +52,27 @@ record Answer(
   }
 
   private void stored() {
-    if (countsSamples) {
-      exchange
-          .setHeader("X-Prometheus-Remote-Write-Samples-Written", Integer.toString(points))
-          .setHeader("X-Prometheus-Remote-Write-Histograms-Written", "0")
-          .setHeader("X-Prometheus-Remote-Write-Exemplars-Written", "0");
-    }
+    countWritten(exchange, style, points);
     if (rejected == 0) {
       exchange.respond(204);
       return;
     }
     // These opening words tell Telegraf that sending the batch again is pointless.
+    fail(exchange, 400, "partial write: " + listCauses(), points);
+  }
+
+  String listCauses() {
     String more = rejected > causes.size() ? "; and " + (rejected - causes.size()) + " more" : "";
-    fail(exchange, 400, "partial write: " + String.join("; ", causes) + more, points);
+    return String.join("; ", causes) + more;
+  }
+
+  private static void countWritten(HttpExchange exchange, Style style, int samples) {
+    if (style == Style.REMOTE_WRITE_2) {
+      exchange
+          .setHeader("X-Prometheus-Remote-Write-Samples-Written", Integer.toString(samples))
+          .setHeader("X-Prometheus-Remote-Write-Histograms-Written", "0")
+          .setHeader("X-Prometheus-Remote-Write-Exemplars-Written", "0");
+    }
   }
 
   private static void fail(HttpExchange exchange, int status, String cause, int stored) {

@@ -1,5 +1,8 @@
 package io.skerry.api.write;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.Objects;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
@@ -10,9 +13,6 @@ import java.util.regex.Pattern;
 final class InfluxHandshake {
   /** The InfluxDB release whose write API this matches. Some clients parse it. */
   private static final String VERSION = "1.8.10";
-
-  private static final Pattern CREATE_DATABASE =
-      Pattern.compile("\\s*create\\s+database\\s", Pattern.CASE_INSENSITIVE);
 
   private InfluxHandshake() {}
 
@@ -36,15 +36,17 @@ final class InfluxHandshake {
 
   /** A database is only a label, so there is nothing to create. */
   private static void query(HttpExchange exchange) {
-    String query = exchange.parameter("q");
-    if (query != null && CREATE_DATABASE.matcher(query).lookingAt()) {
-      announce(exchange).respond(200, HttpExchange.JSON, "{\"results\":[{\"statement_id\":0}]}");
-    } else {
-      exchange.fail(400, "InfluxQL is not supported; send PromQL to /api/v1/query");
-    }
+    announce(exchange);
+    int statements = InfluxStatements.parse(Objects.requireNonNullElse(exchange.parameter("q"), "")).size();
+    exchange.respond(
+        200,
+        HttpExchange.JSON,
+        IntStream.range(0, statements)
+            .mapToObj("{\"statement_id\":%d}"::formatted)
+            .collect(Collectors.joining(",", "{\"results\":[", "]}")));
   }
 
-  private static HttpExchange announce(HttpExchange exchange) {
+  static HttpExchange announce(HttpExchange exchange) {
     return exchange
         .setHeader("X-Influxdb-Build", "Skerry")
         .setHeader("X-Influxdb-Version", VERSION);

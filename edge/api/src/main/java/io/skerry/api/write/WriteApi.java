@@ -25,16 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses writes on the HTTP threads, each with a parser of its own, and posts them to the loop. */
 public final class WriteApi {
-  private static final String PROTO_1 = "prometheus.writerequest";
-  private static final String PROTO_2 = "io.prometheus.write.v2.request";
-
   /** Reads a request's parameters and body. */
   private interface Decoder {
-    Parsed decode(WriteParser parser, HttpExchange exchange);
+    Parsed decode(WriteParser parser, WriteParameters parameters, Slice body);
   }
 
   private final Loop loop;
   private final Mailbox mailbox;
+  private final PartitionWatch partitionWatch;
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
 
@@ -50,6 +48,7 @@ public final class WriteApi {
     loop = context.loop();
     mailbox = new Mailbox(loop, gateway);
     parsers = ThreadLocal.withInitial(() -> new WriteParser(gateway.partitioner(), this::takeTurn));
+    partitionWatch = new PartitionWatch(context);
     Metrics metrics = context.metrics();
     rejectedLines =
         metrics.counter("skerry_gateway_bad_lines_total", "Lines and series left out as bad data");
@@ -58,12 +57,12 @@ public final class WriteApi {
   }
 
   public List<Route> routes() {
-    HttpHandler lines = exchange -> write(exchange, this::decodeLines, false);
-    HttpHandler samples = exchange -> write(exchange, WriteApi::decodeRemoteWrite, true);
+    HttpHandler lines = lines(Precision.NANOSECONDS);
     List<Route> routes = new ArrayList<>(InfluxHandshake.routes());
     routes.add(route("/write", lines));
     routes.add(route("/api/v2/write", lines));
-    routes.add(route("/api/v1/write", samples));
+    routes.add(route("/api/v3/write_lp", lines(Precision.AUTO)));
+    routes.add(route("/api/v1/write", this::remoteWrite));
     return routes;
   }
 
@@ -71,16 +70,43 @@ public final class WriteApi {
     return Route.post(path, Access.WRITE, handler).withMaxBodyBytes(Limits.BODY_BYTES);
   }
 
-  private void write(HttpExchange exchange, Decoder decoder, boolean countsSamples) {
+  private HttpHandler lines(Precision byDefault) {
+    Decoder decoder =
+        (parser, parameters, body) ->
+            parser.lineProtocol(
+                body,
+                parameters.isGzip(),
+                parameters.precision(byDefault),
+                parameters.labels(),
+                TimeUnit.MILLISECONDS.toNanos(loop.wallMillis()));
+    return exchange -> write(InfluxHandshake.announce(exchange), decoder, Answer.Style.PLAIN);
+  }
+
+  private void remoteWrite(HttpExchange exchange) {
+    Decoder decoder =
+        (parser, parameters, body) ->
+            parser.remoteWrite(body, parameters.isRemoteWrite2(), parameters.labels());
+    boolean version2 = new WriteParameters(exchange).namesRemoteWrite2();
+    write(exchange, decoder, version2 ? Answer.Style.REMOTE_WRITE_2 : Answer.Style.PLAIN);
+  }
+
+  private void write(HttpExchange exchange, Decoder decoder, Answer.Style style) {
     WriteParser parser = parsers.get();
     try {
-      Parsed parsed = decoder.decode(parser, exchange);
+      WriteParameters parameters = new WriteParameters(exchange);
+      boolean acceptsPartial = parameters.acceptsPartial();
+      Parsed parsed = decoder.decode(parser, parameters, body(exchange));
       rejectedLines.add(parsed.rejected());
-      mailbox.post(parsed.rows(), new Answer(exchange, parsed, countsSamples));
+      Answer answer = new Answer(exchange, parsed, style);
+      if (parsed.rejected() > 0 && !acceptsPartial) {
+        throw new HttpException(400, "nothing was stored, as accept_partial is false: " + answer.listCauses());
+      }
+      partitionWatch.note(parsed.unpartitioned());
+      mailbox.post(parsed.rows(), answer);
     } catch (BodyException bad) {
-      reject(exchange, bad.tooLarge() ? 413 : 400, bad);
+      reject(exchange, style, bad.tooLarge() ? 413 : 400, bad);
     } catch (HttpException bad) {
-      reject(exchange, bad.status(), bad);
+      reject(exchange, style, bad.status(), bad);
     } finally {
       if (largeRequest.isHeldByCurrentThread()) {
         parsers.remove();
@@ -95,71 +121,13 @@ public final class WriteApi {
     }
   }
 
-  private void reject(HttpExchange exchange, int status, Exception cause) {
+  private void reject(HttpExchange exchange, Answer.Style style, int status, Exception cause) {
     rejectedBodies.increment();
-    Answer.fail(exchange, status, "unable to parse the request: " + cause.getMessage());
-  }
-
-  private Parsed decodeLines(WriteParser parser, HttpExchange exchange) {
-    String encoding = lowerCase(exchange.header("content-encoding"));
-    boolean gzip =
-        switch (encoding) {
-          case "gzip", "x-gzip" -> true;
-          case "", "identity" -> false;
-          default -> throw unsupported("Content-Encoding " + encoding, "gzip or none");
-        };
-    String unit = Objects.requireNonNullElse(exchange.parameter("precision"), "");
-    Precision precision =
-        Precision.named(unit)
-            .orElseThrow(
-                () ->
-                    new HttpException(
-                        400, "precision " + unit + " is not one of ns, us, ms, s, m and h"));
-    long nowNanos = TimeUnit.MILLISECONDS.toNanos(loop.wallMillis());
-    return parser.lineProtocol(body(exchange), gzip, precision, database(exchange), nowNanos);
-  }
-
-  private static Parsed decodeRemoteWrite(WriteParser parser, HttpExchange exchange) {
-    String encoding = lowerCase(exchange.header("content-encoding"));
-    if (!encoding.isEmpty() && !encoding.equals("snappy")) {
-      throw unsupported("Content-Encoding " + encoding, "snappy");
-    }
-    String proto = protoOf(lowerCase(exchange.header("content-type")));
-    if (!proto.equals(PROTO_1) && !proto.equals(PROTO_2)) {
-      throw unsupported("the message " + proto, "remote write 1.0 or 2.0");
-    }
-    return parser.remoteWrite(body(exchange), proto.equals(PROTO_2), database(exchange));
-  }
-
-  private static String protoOf(String contentType) {
-    for (String parameter : contentType.split(";", -1)) {
-      String[] pair = parameter.split("=", 2);
-      if (pair.length == 2 && pair[0].strip().equals("proto")) {
-        return pair[1].replace("\"", "").strip();
-      }
-    }
-    return PROTO_1;
-  }
-
-  private static String database(HttpExchange exchange) {
-    String db = Objects.requireNonNullElse(exchange.parameter("db"), "");
-    String bucket = Objects.requireNonNullElse(exchange.parameter("bucket"), "");
-    if (!db.isEmpty() && !bucket.isEmpty() && !db.equals(bucket)) {
-      throw new HttpException(400, "the parameters db and bucket differ");
-    }
-    return db.isEmpty() ? bucket : db;
+    Answer.fail(exchange, style, status, "unable to parse the request: " + cause.getMessage());
   }
 
   private static Slice body(HttpExchange exchange) {
     HttpExchange.Body body = exchange.body();
     return new Slice(body.array(), body.offset(), body.length());
-  }
-
-  private static String lowerCase(@Nullable String header) {
-    return header == null ? "" : header.strip().toLowerCase(Locale.ROOT);
-  }
-
-  private static HttpException unsupported(String what, String wanted) {
-    return new HttpException(415, what + " is not supported; send " + wanted);
   }
 }

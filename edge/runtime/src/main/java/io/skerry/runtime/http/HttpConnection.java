@@ -201,7 +201,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void dispatch(Call current, Route route, HttpExchange.Body body) {
     HttpExchange exchange = current.exchange;
     allow(NO_DEADLINE);
-    if (route.form() && isForm(exchange.header("content-type"))) {
+    if (route.form() && body.length() > 0) {
+      if (!isForm(exchange)) {
+        throw new HttpException(
+            400, "parameters in a body must be application/x-www-form-urlencoded, uncompressed");
+      }
       exchange.addParameters(new String(body.array(), body.offset(), body.length(), UTF_8));
     }
     exchange.setBody(body);
@@ -336,9 +340,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     var _ = channel.close();
   }
 
-  private static boolean isForm(@Nullable String contentType) {
-    return contentType != null
-        && contentType.toLowerCase(Locale.ROOT).startsWith("application/x-www-form-urlencoded");
+  private static boolean isForm(HttpExchange exchange) {
+    String type = exchange.header("content-type");
+    String encoding = exchange.header("content-encoding");
+    return type != null
+        && type.toLowerCase(Locale.ROOT).startsWith("application/x-www-form-urlencoded")
+        && (encoding == null || encoding.equalsIgnoreCase("identity"));
   }
 
   private static HttpException malformed(Throwable cause) {

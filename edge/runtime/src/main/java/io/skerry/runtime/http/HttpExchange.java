@@ -1,5 +1,6 @@
 package io.skerry.runtime.http;
 
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -71,9 +72,12 @@ public final class HttpExchange {
     return value;
   }
 
-  /** The first value of a parameter. */
+  /** The value of a parameter that may have only one, so that no other is silently ignored. */
   public @Nullable String parameter(String name) {
     List<String> values = parameters.get(name);
+    if (values != null && Collections.frequency(values, values.getFirst()) < values.size()) {
+      throw new HttpException(400, "the parameter " + name + " is given with different values");
+    }
     return values == null ? null : values.getFirst();
   }
 

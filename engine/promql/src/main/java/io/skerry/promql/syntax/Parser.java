@@ -67,12 +67,21 @@ public final class Parser {
    * @throws QueryException if the text is anything else
    */
   public static List<Matcher> parseSelector(String text) {
+    return parseBare(text, false);
+  }
+
+  /** Parses a selector that narrows others, so it may match everything, as {@code {a!="b"}} does. */
+  public static List<Matcher> parseFilter(String text) {
+    return parseBare(text, true);
+  }
+
+  private static List<Matcher> parseBare(String text, boolean mayMatchAll) {
     var parser = new Parser(text, QueryTimes.instant(0));
     if (parser.lexer.peek().kind() != Kind.WORD && !parser.lexer.at("{")) {
       throw parser.lexer.unexpected("a series selector");
     }
     String metric = parser.lexer.at("{") ? "" : parser.lexer.next().text();
-    List<Matcher> matchers = parser.selector(metric).matchers();
+    List<Matcher> matchers = mayMatchAll ? parser.matchers(metric) : parser.selector(metric).matchers();
     parser.expectEnd("the end of the series selector");
     return matchers;
   }
@@ -263,6 +272,14 @@ public final class Parser {
   }
 
   private Expr.Selector selector(String metric) {
+    List<Matcher> matchers = matchers(metric);
+    if (matchers.stream().allMatch(Matcher::matchesEmpty)) {
+      throw lexer.error("vector selector must contain at least one non-empty matcher");
+    }
+    return new Expr.Selector(matchers, Expr.Shift.NONE);
+  }
+
+  private List<Matcher> matchers(String metric) {
     List<Matcher> matchers = new ArrayList<>();
     if (lexer.at("{")) {
       matchers.addAll(list("{", "}", this::matcher));
@@ -273,10 +290,7 @@ public final class Parser {
       }
       matchers.addFirst(Matcher.metric(metric));
     }
-    if (matchers.stream().allMatch(Matcher::matchesEmpty)) {
-      throw lexer.error("vector selector must contain at least one non-empty matcher");
-    }
-    return new Expr.Selector(matchers, Expr.Shift.NONE);
+    return matchers;
   }
 
   private Matcher matcher() {

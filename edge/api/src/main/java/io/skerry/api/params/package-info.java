@@ -1,0 +1,5 @@
+/** Parameters that reads and writes share. */
+@NullMarked
+package io.skerry.api.params;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,106 @@
+package io.skerry.api.read;
+
+import io.skerry.series.Labels;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.ReadTask.Condition;
+import io.skerry.series.Matcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The series that a read may see, by {@code extra_label} and {@code extra_filters[]}.
+ *
+ * @param alternatives a series must meet every condition of at least one
+ */
+record Scope(List<List<Condition>> alternatives) {
+  static final String PARAMETER = "extra_filters[]";
+
+  /** A query runs once for each disjoint part. */
+  private static final int PARTS_MAX = 32;
+
+  /** Filters that a series passes one of exactly if it is in scope and passes one of these. */
+  List<ReadTask.Filter> narrow(List<ReadTask.Filter> filters) {
+    return alternatives.stream().flatMap(conditions -> with(filters, conditions).stream()).toList();
+  }
+
+  /** Tasks that between them see each series in scope once, so their outputs can be united. */
+  List<ReadTask.Evaluate> narrow(ReadTask.Evaluate task) {
+    return disjointParts().stream()
+        .map(part -> new ReadTask.Evaluate(with(task.filters(), part), task.pipelines()))
+        .toList();
+  }
+
+  private List<List<Condition>> disjointParts() {
+    // Nodes pair the series that differ only in their metric name, so parts must not divide them.
+    if (alternatives.stream().map(Scope::onMetricName).distinct().count() > 1) {
+      throw Parameters.invalid(PARAMETER, "in a query they cannot differ in the metric name");
+    }
+    List<List<Condition>> parts = new ArrayList<>();
+    for (int index = 0; index < alternatives.size(); index++) {
+      List<List<Condition>> remaining = List.of(alternatives.get(index));
+      for (List<Condition> earlier : alternatives.subList(0, index)) {
+        remaining = remaining.stream().flatMap(part -> subtract(part, earlier).stream()).toList();
+        if (parts.size() + remaining.size() > PARTS_MAX) {
+          throw Parameters.invalid(
+              PARAMETER, "they are too many for a query; join them with =~ into fewer");
+        }
+      }
+      parts.addAll(remaining);
+    }
+    return parts;
+  }
+
+  /** A part's series that fail another's conditions, divided by the first one that they fail. */
+  private static List<List<Condition>> subtract(List<Condition> part, List<Condition> other) {
+    if (part.stream().anyMatch(own -> other.stream().anyMatch(that -> excludes(own, that)))) {
+      return List.of(part);
+    }
+    List<List<Condition>> pieces = new ArrayList<>();
+    List<Condition> passed = part;
+    for (Condition condition : other) {
+      if (!part.contains(condition)) {
+        pieces.add(both(passed, List.of(negate(condition))));
+        passed = both(passed, List.of(condition));
+      }
+    }
+    return pieces;
+  }
+
+  private static boolean excludes(Condition own, Condition that) {
+    return own.label().equals(that.label())
+        && own.type() == Matcher.Type.EQUAL
+        && !that.compile().matches(own.value());
+  }
+
+  private static Condition negate(Condition condition) {
+    Matcher.Type opposite =
+        switch (condition.type()) {
+          case EQUAL -> Matcher.Type.NOT_EQUAL;
+          case NOT_EQUAL -> Matcher.Type.EQUAL;
+          case REGEX -> Matcher.Type.NOT_REGEX;
+          case NOT_REGEX -> Matcher.Type.REGEX;
+        };
+    return new Condition(opposite, condition.label(), condition.value());
+  }
+
+  private static List<Condition> onMetricName(List<Condition> conditions) {
+    return conditions.stream().filter(each -> each.label().equals(Labels.METRIC_NAME)).toList();
+  }
+
+  private static List<ReadTask.Filter> with(List<ReadTask.Filter> filters, List<Condition> more) {
+    return filters.stream()
+        .map(
+            filter ->
+                new ReadTask.Filter(
+                    both(filter.conditions(), more),
+                    filter.minNanos(),
+                    filter.maxNanos(),
+                    filter.need()))
+        .toList();
+  }
+
+  static List<Condition> both(List<Condition> first, List<Condition> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,117 @@
+package io.skerry.api.write;
+
+import io.skerry.api.params.ExtraLabel;
+import io.skerry.ingest.Precision;
+import io.skerry.ingest.RequestLabels;
+import io.skerry.runtime.http.HttpException;
+import io.skerry.runtime.http.HttpExchange;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+
+/** Reads the parameters and headers that decide what a write stores. */
+record WriteParameters(HttpExchange exchange) {
+  private static final String PROTO_1 = "prometheus.writerequest";
+  private static final String PROTO_2 = "io.prometheus.write.v2.request";
+
+  /** What a parameter's bytes turn into where they are not UTF-8. */
+  private static final char REPLACEMENT = '\uFFFD';
+
+  /** From {@code db}, {@code bucket}, {@code rp} and {@code extra_label}. */
+  RequestLabels labels() {
+    Map<String, String> labels = new HashMap<>();
+    for (String database : new String[] {text("db"), text("bucket")}) {
+      if (!database.isEmpty()) {
+        add(labels, "db", database);
+      }
+    }
+    String policy = text("rp");
+    if (!policy.isEmpty() && !policy.equals("autogen")) {
+      add(labels, "rp", policy);
+    }
+    ExtraLabel.of(exchange).forEach(label -> add(labels, label.name(), label.value()));
+    return RequestLabels.of(labels);
+  }
+
+  Precision precision(Precision byDefault) {
+    String unit = text("precision");
+    if (unit.isEmpty()) {
+      return byDefault;
+    }
+    return Precision.named(unit)
+        .orElseThrow(
+            () ->
+                new HttpException(
+                    400, "precision " + unit + " is not one of ns, us, ms, s, m, h and auto"));
+  }
+
+  /** InfluxDB 3's switch: whether good lines are stored although others are bad. */
+  boolean acceptsPartial() {
+    return switch (text("accept_partial").toLowerCase(Locale.ROOT)) {
+      case "", "true" -> true;
+      case "false" -> false;
+      default -> throw new HttpException(400, "accept_partial must be true or false");
+    };
+  }
+
+  boolean isGzip() {
+    String encoding = header("content-encoding");
+    return switch (encoding) {
+      case "gzip", "x-gzip" -> true;
+      case "", "identity" -> false;
+      default -> throw unsupported("Content-Encoding " + encoding, "gzip or none");
+    };
+  }
+
+  /** Whether a remote write is of version 2.0 rather than 1.0. */
+  boolean isRemoteWrite2() {
+    String encoding = header("content-encoding");
+    if (!encoding.isEmpty() && !encoding.equals("snappy")) {
+      throw unsupported("Content-Encoding " + encoding, "snappy");
+    }
+    String proto = proto();
+    if (!proto.equals(PROTO_1) && !proto.equals(PROTO_2)) {
+      throw unsupported("the message " + proto, "remote write 1.0 or 2.0");
+    }
+    return proto.equals(PROTO_2);
+  }
+
+  /** Whether the sender expects remote write 2.0's answer, however the request ends. */
+  boolean namesRemoteWrite2() {
+    return proto().equals(PROTO_2);
+  }
+
+  private String proto() {
+    for (String parameter : header("content-type").split(";", -1)) {
+      String[] pair = parameter.split("=", 2);
+      if (pair.length == 2 && pair[0].strip().equals("proto")) {
+        return pair[1].replace("\"", "").strip();
+      }
+    }
+    return PROTO_1;
+  }
+
+  private static void add(Map<String, String> labels, String name, String value) {
+    if (name.indexOf(REPLACEMENT) >= 0 || value.indexOf(REPLACEMENT) >= 0) {
+      throw new HttpException(400, "the parameter for the label " + name + " is not valid UTF-8");
+    }
+    String earlier = labels.put(name, value);
+    if (earlier != null && !earlier.equals(value)) {
+      throw new HttpException(
+          400, "the parameters give the label %s as both %s and %s".formatted(name, earlier, value));
+    }
+  }
+
+  private String text(String name) {
+    return Objects.requireNonNullElse(exchange.parameter(name), "");
+  }
+
+  private String header(String name) {
+    return Objects.requireNonNullElse(exchange.header(name), "").strip().toLowerCase(Locale.ROOT);
+  }
+
+  private static HttpException unsupported(String what, String wanted) {
+    return new HttpException(415, what + " is not supported; send " + wanted);
+  }
+}
