@@ -1,7 +1,5 @@
 package io.skerry.ingest;
 
-import java.util.function.Predicate;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.airlift.compress.v3.MalformedInputException;
@@ -11,11 +9,13 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * A private, decompressed copy of a body. Line feeds follow it, so a scan needs no check for the
- * end and may read whole words. After those come the {@link RequestLabels}, so that parsers can treat
- * them like labels of the body.
+ * end and may read whole words. After those come the {@link RequestLabels}, so that parsers can
+ * treat them like labels of the body.
  */
 final class Input {
   /** Where one of the request's labels is: its name ends where its value starts. */
@@ -106,7 +106,8 @@ final class Input {
 
   /** The name for a series' own label that one of the request's has displaced. */
   String exportedName(Label label, Predicate<String> seriesHas) {
-    return RequestLabels.exportedName(label.name(), seriesHas.or(requestLabels.byName()::containsKey));
+    return RequestLabels.exportedName(
+        label.name(), seriesHas.or(requestLabels.byName()::containsKey));
   }
 
   boolean isSameText(int offset, int length, int otherOffset, int otherLength) {

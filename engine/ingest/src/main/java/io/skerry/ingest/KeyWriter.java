@@ -1,6 +1,7 @@
 package io.skerry.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.skerry.base.bytes.Bytes;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Rows;

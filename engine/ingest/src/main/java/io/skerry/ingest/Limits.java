@@ -8,7 +8,9 @@ public final class Limits {
   /** A request's rows, with labels and names spelled out in each. */
   public static final int ROWS_BYTES = 48 << 20;
 
-  /** A measurement, field, label or metric name, and the value of a label that a parameter gives. */
+  /**
+   * A measurement, field, label or metric name, and the value of a label that a parameter gives.
+   */
   public static final int NAME_BYTES = 1024;
 
   public static final int LABELS = 256;

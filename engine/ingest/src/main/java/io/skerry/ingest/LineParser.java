@@ -51,7 +51,9 @@ final class LineParser {
     this.output = output;
   }
 
-  /** Returns false if the body must be parsed once more, because of what {@link Spellings} found. */
+  /**
+   * Returns false if the body must be parsed once more, because of what {@link Spellings} found.
+   */
   boolean parse(Precision precision, long nowNanos) {
     text = input.array();
     unitNanos = precision.nanos();
@@ -197,7 +199,8 @@ final class LineParser {
   }
 
   /** Returns why the row was not added, or null. */
-  private @Nullable String addRow(Token measurement, Token last, int count, byte[] out, int from, int to) {
+  private @Nullable String addRow(
+      Token measurement, Token last, int count, byte[] out, int from, int to) {
     Schema schema = last.schema == null ? makeSchema(measurement, last, count) : last.schema;
     if (last.replaced != null) {
       to = dropReplaced(last.replaced, out, from);
@@ -287,7 +290,8 @@ final class LineParser {
     for (int index = 0; index < pairs.length; index += 2) {
       int own = pairs[index];
       int given = pairs[index + 1];
-      if (input.isSameText(tagOffsets[own], tagLengths[own], tagOffsets[given], tagLengths[given])) {
+      if (input.isSameText(
+          tagOffsets[own], tagLengths[own], tagOffsets[given], tagLengths[given])) {
         tagLengths[own] = 0;
       }
     }

@@ -66,7 +66,8 @@ final class Output {
 
   Parsed build() {
     RoutedRows built = rows.build();
-    return new Parsed(built, rejected, List.copyOf(causes), Unpartitioned.among(built, partitioner));
+    return new Parsed(
+        built, rejected, List.copyOf(causes), Unpartitioned.among(built, partitioner));
   }
 
   void reset() {

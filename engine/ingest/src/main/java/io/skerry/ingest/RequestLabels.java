@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.skerry.rows.Keys;
 import java.util.Collections;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  *
  * @param byName in the order of a key
  */
-public record RequestLabels(SortedMap<String, String> byName) {
+public record RequestLabels(NavigableMap<String, String> byName) {
   public static final RequestLabels NONE = of(Map.of());
 
   /** Throws {@link BodyException} if a label cannot be stored. */
@@ -25,13 +25,13 @@ public record RequestLabels(SortedMap<String, String> byName) {
       throw BodyException.undecodable(
           "the parameters give over " + Limits.REQUEST_LABELS + " labels");
     }
-    SortedMap<String, String> sorted = new TreeMap<>(Keys.NAME_ORDER);
+    NavigableMap<String, String> sorted = new TreeMap<>(Keys.NAME_ORDER);
     labels.forEach(
         (name, value) -> {
           check(name, value);
           sorted.put(name, value);
         });
-    return new RequestLabels(Collections.unmodifiableSortedMap(sorted));
+    return new RequestLabels(Collections.unmodifiableNavigableMap(sorted));
   }
 
   /** The name under which a series keeps its own label: the first that is free. */

@@ -1,7 +1,5 @@
 package io.skerry.ingest;
 
-import java.util.Arrays;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Bytes;
@@ -9,6 +7,8 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +98,8 @@ final class SeriesWriter {
     for (int index = 0; index < given.length; index++) {
       Input.Label label = given[index];
       if ((repeated >>> index & 1) == 0) {
-        key.add(text, label.nameOffset(), label.nameLength(), label.valueOffset(), label.valueLength());
+        key.add(
+            text, label.nameOffset(), label.nameLength(), label.valueOffset(), label.valueLength());
       }
     }
     for (int index = 0; index < displaced.size(); index++) {
@@ -164,7 +165,8 @@ final class SeriesWriter {
       if (!input.isSameText(name, nameLength, label.nameOffset(), label.nameLength())) {
         continue;
       }
-      if ((repeated >>> index & 1) != 0 || displaced.stream().anyMatch(own -> own.by.equals(label))) {
+      if ((repeated >>> index & 1) != 0
+          || displaced.stream().anyMatch(own -> own.by.equals(label))) {
         flaw = KeyWriter.GIVEN_TWICE;
       }
       if (input.isSameText(value, valueLength, label.valueOffset(), label.valueLength())) {

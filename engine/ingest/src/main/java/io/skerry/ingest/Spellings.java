@@ -28,7 +28,9 @@ final class Spellings {
   private Table points = new Table();
   private boolean newlyAmbiguous;
 
-  /** Returns true if what was said of earlier schemas is out of date, so they must be made again. */
+  /**
+   * Returns true if what was said of earlier schemas is out of date, so they must be made again.
+   */
   boolean beginRequest() {
     if (points.size > 0) {
       points = new Table();

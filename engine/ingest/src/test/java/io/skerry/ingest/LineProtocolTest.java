@@ -1,7 +1,5 @@
 package io.skerry.ingest;
 
-import io.skerry.rows.Partitioner;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Partitioner;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -152,7 +152,8 @@ class LineProtocolTest {
   void aBackslashEscapesOnlyDelimitersInNames() {
     assertThat(points("m\\=\\ n,path=\\\\nas\\share,k=a\\\\ b\\= f=\"\\n\\r\\t\\\\n\\x\" 1"))
         .containsExactly(
-            new Point("m\\= n_f", Map.of("path", "\\\\nas\\share", "k", "a\\ b="), 1, "\n\r\t\\n\\x"));
+            new Point(
+                "m\\= n_f", Map.of("path", "\\\\nas\\share", "k", "a\\ b="), 1, "\n\r\t\\n\\x"));
   }
 
   @ParameterizedTest
@@ -171,7 +172,10 @@ class LineProtocolTest {
       })
   void aControlCharacterCostsItsLineAndMakesNoFalseSeries(String line) {
     Parsed parsed = parse("good f=1 1\r\n" + line + "\r\ngood f=2 2");
-    assertThat(parsed.causes()).singleElement().asString().matches("line 2: .*(carriage return|tab|control character).*");
+    assertThat(parsed.causes())
+        .singleElement()
+        .asString()
+        .matches("line 2: .*(carriage return|tab|control character).*");
     assertThat(Point.all(parsed)).extracting(Point::metric).containsExactly("good_f", "good_f");
   }
 
@@ -188,23 +192,37 @@ class LineProtocolTest {
     // The first request finds the two spellings midway; the second knows them from the start.
     for (int request = 0; request < 2; request++) {
       Parsed parsed = parse(body);
-      assertThat(parsed.causes()).singleElement().asString().contains("line 2", "'grid power_max'", "'grid_power max'");
-      assertThat(Point.all(parsed)).extracting(Point::value).containsExactly(10.0, 20.0, 30.0, 11.0);
+      assertThat(parsed.causes())
+          .singleElement()
+          .asString()
+          .contains("line 2", "'grid power_max'", "'grid_power max'");
+      assertThat(Point.all(parsed))
+          .extracting(Point::value)
+          .containsExactly(10.0, 20.0, 30.0, 11.0);
     }
   }
 
   @Test
   void twoSpellingsAreFoundAcrossMoreNamesThanTheCachesHold() {
-    String between = IntStream.range(0, 100_000).mapToObj("m f%d=1 1\n"::formatted).collect(Collectors.joining());
+    String between =
+        IntStream.range(0, 100_000)
+            .mapToObj("m f%d=1 1\n"::formatted)
+            .collect(Collectors.joining());
     for (int request = 0; request < 2; request++) {
-      assertThat(parse("a_b c=1 1\n" + between + "a b_c=2 1").causes()).singleElement().asString().contains("line 100002");
+      assertThat(parse("a_b c=1 1\n" + between + "a b_c=2 1").causes())
+          .singleElement()
+          .asString()
+          .contains("line 100002");
     }
   }
 
   @Test
   void autoPrecisionGoesByEachTimestampsSize() {
-    String body = "m f=1 1800000000\nm f=1 1800000000000\nm f=1 1800000000000000\nm f=1 1800000000000000000";
-    assertThat(Point.all(parse(body, Precision.AUTO, RequestLabels.NONE))).hasSize(4).allMatch(point -> point.nanos() == 1_800_000_000_000_000_000L);
+    String body =
+        "m f=1 1800000000\nm f=1 1800000000000\nm f=1 1800000000000000\nm f=1 1800000000000000000";
+    assertThat(Point.all(parse(body, Precision.AUTO, RequestLabels.NONE)))
+        .hasSize(4)
+        .allMatch(point -> point.nanos() == 1_800_000_000_000_000_000L);
   }
 
   @Test
@@ -212,7 +230,10 @@ class LineProtocolTest {
     Slice body = Slice.of("m,site=a f=1\nm,Site=a f=1\nm f=1\nm,zone=z f=1".getBytes(UTF_8));
     for (int regions : List.of(1, 100)) {
       WriteParser bySite = new WriteParser(new Partitioner(regions, List.of("site", "zone")));
-      assertThat(bySite.lineProtocol(body, false, Precision.SECONDS, RequestLabels.NONE, NOW).unpartitioned())
+      assertThat(
+              bySite
+                  .lineProtocol(body, false, Precision.SECONDS, RequestLabels.NONE, NOW)
+                  .unpartitioned())
           .isEqualTo(new Unpartitioned(2, Set.of("Site")));
     }
     assertThat(parse("m f=1").unpartitioned().rows()).isZero();
@@ -297,7 +318,8 @@ class LineProtocolTest {
   }
 
   private Parsed parse(byte[] body, boolean gzip) {
-    return parser.lineProtocol(Slice.of(body), gzip, Precision.NANOSECONDS, RequestLabels.NONE, NOW);
+    return parser.lineProtocol(
+        Slice.of(body), gzip, Precision.NANOSECONDS, RequestLabels.NONE, NOW);
   }
 
   private Parsed parse(String body, Precision precision, RequestLabels labels) {

@@ -1,6 +1,5 @@
 package io.skerry.ingest;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.RemoteWrites.Series;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -26,7 +26,7 @@ class ParserFuzzTest {
     return Stream.of(
             "m,k=v,a=b f=1.25,i=-3i,u=7u,b=true,s=\"a\\\"\nb\" 1800000000000000000\r\n",
             "# note\nm\\ x,k\\==é\\, f=1e-3,f=.5\nm,db=grid g=F -5\n",
- "a_b c=1 1\na b_c=2 1\nm,db=other,k=\\\\ x\ry f=1")
+            "a_b c=1 1\na b_c=2 1\nm,db=other,k=\\\\ x\ry f=1")
         .map(text -> text.getBytes(UTF_8));
   }
 
@@ -47,8 +47,7 @@ class ParserFuzzTest {
   void lineProtocol(byte[] body) {
     if (body != null) {
       RequestLabels labels = body.length % 2 == 0 ? RequestLabels.NONE : GRID;
-      check(
-          parser -> parser.lineProtocol(Slice.of(body), false, Precision.NANOSECONDS, labels, 1));
+      check(parser -> parser.lineProtocol(Slice.of(body), false, Precision.NANOSECONDS, labels, 1));
     }
   }
 
@@ -67,7 +66,9 @@ class ParserFuzzTest {
   void compressed(byte[] body) {
     if (body != null) {
       check(parser -> parser.remoteWrite(Slice.of(body), false, RequestLabels.NONE));
-      check(parser -> parser.lineProtocol(Slice.of(body), true, Precision.SECONDS, RequestLabels.NONE, 1));
+      check(
+          parser ->
+              parser.lineProtocol(Slice.of(body), true, Precision.SECONDS, RequestLabels.NONE, 1));
     }
   }
 

@@ -16,7 +16,20 @@ import org.junit.jupiter.api.Test;
 /** Lines of ever-changing shapes through one parser, so that its caches hit, miss and refill. */
 class RandomLinesTest {
   private static final List<String> PIECES =
-      List.of("a", "b", "ab", "voltage_", "0123456789abcdef", " ", ",", "=", "\\n", "\\\\a", "\"", "é", "😀");
+      List.of(
+          "a",
+          "b",
+          "ab",
+          "voltage_",
+          "0123456789abcdef",
+          " ",
+          ",",
+          "=",
+          "\\n",
+          "\\\\a",
+          "\"",
+          "é",
+          "😀");
 
   private final SplittableRandom random = new SplittableRandom(7);
 
@@ -30,7 +43,8 @@ class RandomLinesTest {
         appendLine(body, expected, request % 2 == 0 ? 3 : PIECES.size());
       }
       Slice bytes = Slice.of(body.toString().getBytes(UTF_8));
-      Parsed parsed = parser.lineProtocol(bytes, false, Precision.NANOSECONDS, RequestLabels.NONE, 0);
+      Parsed parsed =
+          parser.lineProtocol(bytes, false, Precision.NANOSECONDS, RequestLabels.NONE, 0);
       assertThat(parsed.causes()).isEmpty();
       assertThat(Point.all(parsed)).isEqualTo(expected);
     }

@@ -96,9 +96,12 @@ class RemoteWriteTest {
 
   @Test
   void onlyVersion2ReportsExemplarsAsNotStored() {
-    Parsed parsed = parse("", new Series(List.of(NAME, "m"), List.of(new Sample(1, 1)), false, true));
+    Parsed parsed =
+        parse("", new Series(List.of(NAME, "m"), List.of(new Sample(1, 1)), false, true));
     assertThat(Point.all(parsed)).hasSize(1);
-    assertThat(parsed.causes()).hasSize(version2 ? 1 : 0).allMatch(why -> why.contains("exemplars"));
+    assertThat(parsed.causes())
+        .hasSize(version2 ? 1 : 0)
+        .allMatch(why -> why.contains("exemplars"));
   }
 
   @Test
@@ -129,6 +132,7 @@ class RemoteWriteTest {
 
   private Parsed parse(String database, Series... series) {
     Slice body = RemoteWrites.snappy(RemoteWrites.encode(version2, List.of(series)));
-    return parser.remoteWrite(body, version2, RequestLabels.of(database.isEmpty() ? Map.of() : Map.of("db", database)));
+    return parser.remoteWrite(
+        body, version2, RequestLabels.of(database.isEmpty() ? Map.of() : Map.of("db", database)));
   }
 }

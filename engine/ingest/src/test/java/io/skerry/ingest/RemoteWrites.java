@@ -16,8 +16,8 @@ final class RemoteWrites {
   /** Labels alternate name and value. */
   record Series(List<String> labels, List<Sample> samples, boolean histogram, boolean exemplar) {
     Series(List<String> labels, List<Sample> samples, boolean histogram) {
- this(labels, samples, histogram, false);
-}
+      this(labels, samples, histogram, false);
+    }
 
     static Series of(double value, long millis, String... labels) {
       return new Series(List.of(labels), List.of(new Sample(value, millis)), false);
@@ -63,8 +63,8 @@ final class RemoteWrites {
             out.writeByteArray(2, sample(sample));
           }
           if (series.exemplar()) {
-          out.writeByteArray(version2 ? 4 : 3, message(exemplar -> exemplar.writeDouble(2, 1)));
-}
+            out.writeByteArray(version2 ? 4 : 3, message(exemplar -> exemplar.writeDouble(2, 1)));
+          }
           if (series.histogram()) {
             out.writeByteArray(version2 ? 3 : 4, message(histogram -> histogram.writeUInt64(1, 3)));
           }

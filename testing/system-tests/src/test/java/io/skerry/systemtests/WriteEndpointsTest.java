@@ -177,43 +177,74 @@ class WriteEndpointsTest {
 
   @Test
   void parametersKeepSeriesApart() throws Exception {
-    for (String query : List.of("rp=raw", "rp=hourly", "rp=autogen", "extra_label=t=a", "extra_label=t=b&bucket=grid")) {
-      assertThat(post("/write?" + query, "apart,db=billing f=1 1".getBytes(UTF_8)).statusCode()).isEqualTo(204);
+    for (String query :
+        List.of(
+            "rp=raw",
+            "rp=hourly",
+            "rp=autogen",
+            "extra_label=t=a",
+            "extra_label=t=b&bucket=grid")) {
+      assertThat(post("/write?" + query, "apart,db=billing f=1 1".getBytes(UTF_8)).statusCode())
+          .isEqualTo(204);
     }
     assertThat(export("apart_f"))
-        .extracting(series -> series.get("metric").toString().replace("\"", "").replace("__name__:apart_f,", ""))
+        .extracting(
+            series ->
+                series.get("metric").toString().replace("\"", "").replace("__name__:apart_f,", ""))
         .containsExactlyInAnyOrder(
-            "{db:billing,rp:raw}", "{db:billing,rp:hourly}", "{db:billing}", "{db:billing,t:a}", "{db:grid,exported_db:billing,t:b}");
+            "{db:billing,rp:raw}",
+            "{db:billing,rp:hourly}",
+            "{db:billing}",
+            "{db:billing,t:a}",
+            "{db:grid,exported_db:billing,t:b}");
   }
 
   @Test
   void aWriteParameterIsHonouredOrRefused() throws Exception {
     byte[] line = "refused f=1 1\n".getBytes(UTF_8);
     for (String query :
-        List.of("extra_label=t", "extra_label=t=", "extra_label=t=a&extra_label=t=b", "extra_label=__name__=x", "db=a&bucket=b", "db=a&db=b", "db=caf%E9", "precision=s&precision=ms", "accept_partial=perhaps")) {
+        List.of(
+            "extra_label=t",
+            "extra_label=t=",
+            "extra_label=t=a&extra_label=t=b",
+            "extra_label=__name__=x",
+            "db=a&bucket=b",
+            "db=a&db=b",
+            "db=caf%E9",
+            "precision=s&precision=ms",
+            "accept_partial=perhaps")) {
       assertProblem(post("/write?" + query, line), 400, 0, "unable to parse");
     }
     byte[] mixed = "refused f=1 1\nbad".getBytes(UTF_8);
     assertProblem(post("/api/v3/write_lp?accept_partial=false", mixed), 400, 0, "line 2");
     assertThat(export("refused_f")).isEmpty();
 
-    HttpResponse<String> stored = post("/api/v3/write_lp?db=v3", "three f=1 1700000000".getBytes(UTF_8));
+    HttpResponse<String> stored =
+        post("/api/v3/write_lp?db=v3", "three f=1 1700000000".getBytes(UTF_8));
     assertThat(stored.headers().firstValue("X-Influxdb-Version")).isPresent();
-    assertThat(export("three_f{db='v3'}").getFirst().get("timestamps").toString()).isEqualTo("[1700000000000000000]");
+    assertThat(export("three_f{db='v3'}").getFirst().get("timestamps").toString())
+        .isEqualTo("[1700000000000000000]");
   }
 
   @Test
   void aStatementIsHonouredOrRefused() throws Exception {
     assertThat(get("/query", "q", "create database \"a;b\"; CREATE DATABASE c;").body())
         .isEqualTo("{\"results\":[{\"statement_id\":0},{\"statement_id\":1}]}");
-    for (String query : List.of("CREATE DATABASE x WITH DURATION 7d", "CREATE DATABASE x;DROP MEASUREMENT m", "")) {
+    for (String query :
+        List.of("CREATE DATABASE x WITH DURATION 7d", "CREATE DATABASE x;DROP MEASUREMENT m", "")) {
       assertThat(get("/query", "q", query).statusCode()).as(query).isEqualTo(400);
     }
   }
 
   @Test
   void readsSeeOnlyWhatTheirFiltersAllow() throws Exception {
-    cluster.write("scoped,t=a,site=1 f=1 1\nscoped,t=b,site=1 f=10 1\nscoped,t=b,site=2 f=100 1\nscoped,t=c f=1000 1");
+    cluster.write(
+        """
+        scoped,t=a,site=1 f=1 1
+        scoped,t=b,site=1 f=10 1
+        scoped,t=b,site=2 f=100 1
+        scoped,t=c f=1000 1
+        """);
     String[] sum = {"query", "sum(scoped_f * scoped_f / scoped_f)", "time", "1"};
     assertThat(get("/api/v1/query?extra_label=t=a", sum).body()).contains("[1,\"1\"]");
     String notB = "?extra_filters=" + StoreClient.escape("{t!='b'}");
@@ -221,8 +252,10 @@ class WriteEndpointsTest {
     String either = notB + "&extra_filters%5B%5D=" + StoreClient.escape("{site='1'}");
     assertThat(get("/api/v1/query" + either, sum).body()).contains("[1,\"1011\"]");
     assertThat(get("/api/v1/export" + either, "match[]", "scoped_f").body()).hasLineCount(3);
-    assertThat(get("/api/v1/series?extra_label=t=a", "match[]", "scoped_f").body()).containsOnlyOnce("scoped_f");
-    assertThat(get("/api/v1/label/site/values", "extra_label", "t=b").body()).contains("[\"1\",\"2\"]");
+    assertThat(get("/api/v1/series?extra_label=t=a", "match[]", "scoped_f").body())
+        .containsOnlyOnce("scoped_f");
+    assertThat(get("/api/v1/label/site/values", "extra_label", "t=b").body())
+        .contains("[\"1\",\"2\"]");
     assertThat(get("/api/v1/labels", "extra_label", "t=c").body()).contains("[\"__name__\",\"t\"]");
   }
 
@@ -230,14 +263,31 @@ class WriteEndpointsTest {
   void aReadParameterIsHonouredOrRefused() throws Exception {
     cluster.write("bounded f=1 1700000000000000000");
     for (String end : List.of("9999-12-31T23:59:59Z", "253402300799", "253402300799999")) {
-      assertThat(get("/api/v1/export", "match[]", "bounded_f", "start", "0001-01-01T00:00:00Z", "end", end).body()).as(end).hasLineCount(1);
+      assertThat(
+              get(
+                      "/api/v1/export",
+                      "match[]",
+                      "bounded_f",
+                      "start",
+                      "0001-01-01T00:00:00Z",
+                      "end",
+                      end)
+                  .body())
+          .as(end)
+          .hasLineCount(1);
     }
-    for (String query : List.of("format=promapi", "limit=1", "round_digits=2", "extra_label=t", "end=1&end=2")) {
-      assertThat(get("/api/v1/export?" + query, "match[]", "bounded_f").statusCode()).as(query).isEqualTo(400);
+    for (String query :
+        List.of("format=promapi", "limit=1", "round_digits=2", "extra_label=t", "end=1&end=2")) {
+      assertThat(get("/api/v1/export?" + query, "match[]", "bounded_f").statusCode())
+          .as(query)
+          .isEqualTo(400);
     }
     byte[] json = "{\"match[]\":\"bounded_f\"}".getBytes(UTF_8);
-    assertThat(post("/api/v1/labels", json, "Content-Type", "application/json").statusCode()).isEqualTo(400);
-    assertThat(get("/api/v1/query?time=1700001000&max_lookback=1h&stats=all", "query", "bounded_f").body())
+    assertThat(post("/api/v1/labels", json, "Content-Type", "application/json").statusCode())
+        .isEqualTo(400);
+    assertThat(
+            get("/api/v1/query?time=1700001000&max_lookback=1h&stats=all", "query", "bounded_f")
+                .body())
         .contains("bounded_f", "execTotalTime");
   }
 
@@ -251,10 +301,12 @@ class WriteEndpointsTest {
     for (int site = 0; site < 20; site++) {
       assertThat(get("/admin/locate", "series", "located_f{id='%d'}".formatted(site)).body())
           .startsWith("{\"region\":")
-          .isEqualTo(get("/admin/locate", "series", "located_f{site='s%d'}".formatted(site)).body());
+          .isEqualTo(
+              get("/admin/locate", "series", "located_f{site='s%d'}".formatted(site)).body());
     }
     assertThat(get("/admin/locate", "series", "located_f").body()).contains("several regions");
-    assertThat(get("/admin/locate", "series", "located_f{id='new'}").body()).contains("give each of [site]");
+    assertThat(get("/admin/locate", "series", "located_f{id='new'}").body())
+        .contains("give each of [site]");
   }
 
   @Test
@@ -262,7 +314,8 @@ class WriteEndpointsTest {
     NodeProcess gateway = cluster.nodes("gateway").getFirst();
     String counter = "skerry_gateway_unpartitioned_rows_total";
     double before = gateway.metric(counter);
-    assertThat(cluster.write("misspelt,Site=a f=1\nmisspelt,site=a f=1").statusCode()).isEqualTo(204);
+    assertThat(cluster.write("misspelt,Site=a f=1\nmisspelt,site=a f=1").statusCode())
+        .isEqualTo(204);
     assertThat(gateway.metric(counter)).isEqualTo(before + 1);
   }
 
@@ -270,7 +323,11 @@ class WriteEndpointsTest {
   private static HttpResponse<String> get(String path, String... parameters) throws Exception {
     StringBuilder target = new StringBuilder(path).append(path.contains("?") ? "" : "?");
     for (int index = 0; index < parameters.length; index += 2) {
-      target.append('&').append(StoreClient.escape(parameters[index])).append('=').append(StoreClient.escape(parameters[index + 1]));
+      target
+          .append('&')
+          .append(StoreClient.escape(parameters[index]))
+          .append('=')
+          .append(StoreClient.escape(parameters[index + 1]));
     }
     return send(request(target.toString()).build());
   }

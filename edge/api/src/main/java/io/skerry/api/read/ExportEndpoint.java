@@ -1,6 +1,5 @@
 package io.skerry.api.read;
 
-import java.util.Optional;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.promql.model.Grid;
 import io.skerry.query.protocol.ReadTask;
@@ -9,6 +8,7 @@ import io.skerry.series.Selection;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
 
 /** Streams raw points as JSON lines, one line a series, in VictoriaMetrics' format. */
 final class ExportEndpoint {
@@ -35,7 +35,8 @@ final class ExportEndpoint {
     long end = bound(parameters, "end").orElse(Long.MAX_VALUE);
     // The bounds include every point whose timestamp is shown as equal to one of them.
     long last = nanos ? end : Math.max(end, Grid.lastNano(Grid.toMillis(end)));
-    List<ReadTask.Filter> filters = parameters.filters(start, last, Selection.Need.ALL_POINTS, false);
+    List<ReadTask.Filter> filters =
+        parameters.filters(start, last, Selection.Need.ALL_POINTS, false);
     var reader = new SeriesStreamReader(new ExportLines(out, nanos));
     request.stream(
         new ReadTask.StreamPoints(filters),
@@ -50,7 +51,9 @@ final class ExportEndpoint {
 
   /** A bound in nanoseconds. Only a number can be in another unit than seconds. */
   private static Optional<Long> bound(Parameters parameters, String name) {
-    return parameters.seconds(name).map(time -> toNanos(parameters.isNumber(name) ? scaleToSeconds(time) : time));
+    return parameters
+        .seconds(name)
+        .map(time -> toNanos(parameters.isNumber(name) ? scaleToSeconds(time) : time));
   }
 
   private static BigDecimal scaleToSeconds(BigDecimal time) {

@@ -1,21 +1,21 @@
 package io.skerry.api.read;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.rows.Keys;
 import io.skerry.base.cluster.ClusterSpec;
-import io.skerry.series.Labels;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.syntax.Parser;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
+import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -44,7 +44,7 @@ final class LocateEndpoint {
     int region = partitioner.regionOf(labels);
     String doubt = null;
     if (partitioner.regionMatching(labels).isEmpty()) {
-      SortedMap<Integer, Labels> found = new TreeMap<>();
+      NavigableMap<Integer, Labels> found = new TreeMap<>();
       try {
         findStored(request, matchers, region, found);
         doubt = found.isEmpty() ? "no such series is stored" : null;
@@ -76,7 +76,10 @@ final class LocateEndpoint {
       Request request, List<Matcher> matchers, int exactRegion, Map<Integer, Labels> found)
       throws IOException {
     long given =
-        matchers.stream().filter(each -> !each.onMetricName() && !each.matchesEmpty()).distinct().count();
+        matchers.stream()
+            .filter(each -> !each.onMetricName() && !each.matchesEmpty())
+            .distinct()
+            .count();
     var all = new Selection(matchers, Long.MIN_VALUE, Long.MAX_VALUE, Selection.Need.LABELS);
     int[] seen = {0};
     request.stream(

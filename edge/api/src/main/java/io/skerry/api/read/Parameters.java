@@ -1,9 +1,7 @@
 package io.skerry.api.read;
 
-import io.skerry.ingest.Limits;
-import io.skerry.series.Matcher;
 import io.skerry.api.params.ExtraLabel;
-import java.util.Map;
+import io.skerry.ingest.Limits;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.syntax.Durations;
 import io.skerry.promql.syntax.Parser;
@@ -11,6 +9,7 @@ import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -18,6 +17,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -120,7 +120,8 @@ final class Parameters {
    *
    * @param optional whether no selector means every series
    */
-  List<ReadTask.Filter> filters(long minNanos, long maxNanos, Selection.Need need, boolean optional) {
+  List<ReadTask.Filter> filters(
+      long minNanos, long maxNanos, Selection.Need need, boolean optional) {
     if (maxNanos < minNanos) {
       throw invalid("end", "end timestamp must not be before start time");
     }
@@ -147,25 +148,33 @@ final class Parameters {
       throw invalid("extra_label", "the limit is " + Limits.REQUEST_LABELS + " labels");
     }
     return new Scope(
-        orEverything(selectors("extra_filters")).stream().map(filter -> Scope.both(labels, filter)).toList());
+        orEverything(selectors("extra_filters")).stream()
+            .map(filter -> Scope.both(labels, filter))
+            .toList());
   }
 
-  private static List<List<ReadTask.Condition>> orEverything(List<List<ReadTask.Condition>> selectors) {
+  private static List<List<ReadTask.Condition>> orEverything(
+      List<List<ReadTask.Condition>> selectors) {
     return selectors.isEmpty() ? List.of(List.of()) : selectors;
   }
 
   /** The selectors in a parameter, which may be named with or without brackets. */
   private List<List<ReadTask.Condition>> selectors(String name) {
     List<String> texts =
-        Stream.concat(exchange.parameters(name + "[]").stream(), exchange.parameters(name).stream()).toList();
-    if (texts.size() > SELECTORS_MAX || texts.stream().mapToInt(String::length).sum() > Parser.LENGTH_MAX) {
+        Stream.concat(exchange.parameters(name + "[]").stream(), exchange.parameters(name).stream())
+            .toList();
+    if (texts.size() > SELECTORS_MAX
+        || texts.stream().mapToInt(String::length).sum() > Parser.LENGTH_MAX) {
       throw invalid(
           name + "[]",
-          "the limits are %d selectors and %d characters".formatted(SELECTORS_MAX, Parser.LENGTH_MAX));
+          "the limits are %d selectors and %d characters"
+              .formatted(SELECTORS_MAX, Parser.LENGTH_MAX));
     }
     return texts.stream()
         .map(text -> name.equals("match") ? Parser.parseSelector(text) : Parser.parseFilter(text))
-        .map(matchers -> ReadTask.Filter.of(Selection.of(matchers.toArray(Matcher[]::new))).conditions())
+        .map(
+            matchers ->
+                ReadTask.Filter.of(Selection.of(matchers.toArray(Matcher[]::new))).conditions())
         .toList();
   }
 

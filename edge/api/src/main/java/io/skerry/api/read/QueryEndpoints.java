@@ -1,6 +1,5 @@
 package io.skerry.api.read;
 
-import java.util.ArrayList;
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.Query;
 import io.skerry.promql.plan.Planner;
@@ -9,6 +8,7 @@ import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** {@code query} and {@code query_range}. */
@@ -33,7 +33,10 @@ final class QueryEndpoints {
     Parameters parameters = request.parameters();
     String text = parameters.text("query").orElseThrow(() -> Parameters.missing("query"));
     long lookback =
-        parameters.durationMillis("lookback_delta").or(() -> parameters.durationMillis("max_lookback")).orElse(Planner.LOOKBACK_DEFAULT_MILLIS);
+        parameters
+            .durationMillis("lookback_delta")
+            .or(() -> parameters.durationMillis("max_lookback"))
+            .orElse(Planner.LOOKBACK_DEFAULT_MILLIS);
     int limit = parameters.limit();
     long startNanos = request.nowNanos();
     Query query = Query.plan(text, times, lookback, request.budget());

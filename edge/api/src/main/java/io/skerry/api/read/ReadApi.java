@@ -1,7 +1,5 @@
 package io.skerry.api.read;
 
-import io.skerry.runtime.http.HttpHandler;
-import io.skerry.runtime.http.HttpException;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.RouteTable;
@@ -9,7 +7,9 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.fanout.ClusterReader;
+import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
+import io.skerry.runtime.http.HttpHandler;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
 import java.io.IOException;
@@ -64,7 +64,10 @@ public final class ReadApi {
         route("series", LabelEndpoints::series),
         route("labels", LabelEndpoints::names),
         route("label/{name}/values", LabelEndpoints::values),
-        Route.get("/admin/locate", Access.ADMIN, handler("locate", new LocateEndpoint(context.cluster())::serve)),
+        Route.get(
+            "/admin/locate",
+            Access.ADMIN,
+            handler("locate", new LocateEndpoint(context.cluster())::serve)),
         // Grafana reads the version to learn which parameters it may use.
         fixed("status/buildinfo", "{\"application\":\"Skerry\",\"version\":\"3.0.0\"}"),
         // Skerry keeps none of these, so the true answers are empty.
@@ -92,25 +95,25 @@ public final class ReadApi {
             .metrics()
             .durations("skerry_gateway_read_seconds", "Time to answer a read", "endpoint", path);
     return exchange -> {
-          if (!permits.tryAcquire()) {
-            String running = export ? EXPORTS_MAX + " exports" : QUERIES_MAX + " queries";
-            fail(
-                exchange,
-                new QueryException(
-                    QueryException.Kind.UNAVAILABLE, "the gateway is already running " + running));
-            return;
-          }
-          long startNanos = context.loop().nowNanos();
-          threads.execute(
-              () -> {
-                try {
-                  serve(exchange, endpoint, export);
-                } finally {
-                  permits.release();
-                  durations.recordNanos(context.loop().nowNanos() - startNanos);
-                }
-              });
-        };
+      if (!permits.tryAcquire()) {
+        String running = export ? EXPORTS_MAX + " exports" : QUERIES_MAX + " queries";
+        fail(
+            exchange,
+            new QueryException(
+                QueryException.Kind.UNAVAILABLE, "the gateway is already running " + running));
+        return;
+      }
+      long startNanos = context.loop().nowNanos();
+      threads.execute(
+          () -> {
+            try {
+              serve(exchange, endpoint, export);
+            } finally {
+              permits.release();
+              durations.recordNanos(context.loop().nowNanos() - startNanos);
+            }
+          });
+    };
   }
 
   private void serve(HttpExchange exchange, Endpoint endpoint, boolean export) {

@@ -1,6 +1,5 @@
 package io.skerry.api.read;
 
-import java.util.Optional;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.promql.model.QueryBudget;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -87,7 +87,9 @@ final class Request implements AutoCloseable {
     if (unbounded && asked.isEmpty()) {
       return;
     }
-    long millis = Math.min(unbounded ? Long.MAX_VALUE : TIMEOUT_MAX_MILLIS, asked.orElse(TIMEOUT_DEFAULT_MILLIS));
+    long millis =
+        Math.min(
+            unbounded ? Long.MAX_VALUE : TIMEOUT_MAX_MILLIS, asked.orElse(TIMEOUT_DEFAULT_MILLIS));
     deadline =
         timers.schedule(
             () -> stop(QueryException.Kind.TIMEOUT, "the query took more than " + millis + " ms"),
@@ -107,7 +109,10 @@ final class Request implements AutoCloseable {
     return chunks;
   }
 
-  /** Runs a task on the storage nodes. It returns only if every region was read. Once a handler has stopped one task, no other may follow. */
+  /**
+   * Runs a task on the storage nodes. It returns only if every region was read. Once a handler has
+   * stopped one task, no other may follow.
+   */
   void stream(ReadTask task, ChunkHandler handler) throws IOException {
     ReadRequest request = ReadRequest.of(task, context.cluster(), parameters.fromFollowers());
     reading = true;

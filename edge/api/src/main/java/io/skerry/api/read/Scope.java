@@ -1,8 +1,8 @@
 package io.skerry.api.read;
 
-import io.skerry.series.Labels;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.ReadTask.Condition;
+import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import java.util.ArrayList;
 import java.util.List;

@@ -11,8 +11,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Turns a write's result into its status. A refusal or doubt outranks bad lines, since the sender
  * must try the good ones again.
  */
-record Answer(
-    HttpExchange exchange, int points, int rejected, List<String> causes, Style style)
+record Answer(HttpExchange exchange, int points, int rejected, List<String> causes, Style style)
     implements WriteListener {
 
   /** What a protocol wants in an answer besides the status. */

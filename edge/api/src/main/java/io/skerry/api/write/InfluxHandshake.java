@@ -1,13 +1,12 @@
 package io.skerry.api.write;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.Objects;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** What InfluxDB's agents ask before they write. */
 final class InfluxHandshake {
@@ -37,7 +36,8 @@ final class InfluxHandshake {
   /** A database is only a label, so there is nothing to create. */
   private static void query(HttpExchange exchange) {
     announce(exchange);
-    int statements = InfluxStatements.parse(Objects.requireNonNullElse(exchange.parameter("q"), "")).size();
+    int statements =
+        InfluxStatements.parse(Objects.requireNonNullElse(exchange.parameter("q"), "")).size();
     exchange.respond(
         200,
         HttpExchange.JSON,

@@ -30,7 +30,9 @@ final class InfluxStatements {
         throw new HttpException(
             400,
             "of InfluxQL only CREATE DATABASE without WITH is supported, unlike '%s'."
-                    .formatted(query.substring(position, Math.min(query.length(), position + EXCERPT_LENGTH)))
+                    .formatted(
+                        query.substring(
+                            position, Math.min(query.length(), position + EXCERPT_LENGTH)))
                 + " Nothing was run. Queries go to /api/v1/query, in PromQL");
       }
       statements.add(Statement.CREATE_DATABASE);

@@ -17,11 +17,8 @@ import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
 
 /** Parses writes on the HTTP threads, each with a parser of its own, and posts them to the loop. */
 public final class WriteApi {
@@ -99,7 +96,8 @@ public final class WriteApi {
       rejectedLines.add(parsed.rejected());
       Answer answer = new Answer(exchange, parsed, style);
       if (parsed.rejected() > 0 && !acceptsPartial) {
-        throw new HttpException(400, "nothing was stored, as accept_partial is false: " + answer.listCauses());
+        throw new HttpException(
+            400, "nothing was stored, as accept_partial is false: " + answer.listCauses());
       }
       partitionWatch.note(parsed.unpartitioned());
       mailbox.post(parsed.rows(), answer);

@@ -99,7 +99,8 @@ record WriteParameters(HttpExchange exchange) {
     String earlier = labels.put(name, value);
     if (earlier != null && !earlier.equals(value)) {
       throw new HttpException(
-          400, "the parameters give the label %s as both %s and %s".formatted(name, earlier, value));
+          400,
+          "the parameters give the label %s as both %s and %s".formatted(name, earlier, value));
     }
   }
 

@@ -5,7 +5,6 @@ import io.skerry.runtime.security.ClusterSecret;
 import io.skerry.runtime.security.Tls;
 import io.skerry.runtime.security.Tokens;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -1,16 +1,12 @@
 package io.skerry.cli.options;
 
-import java.util.function.Predicate;
-import io.skerry.runtime.StartupException;
 import java.io.IOException;
-import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Properties;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.ArgSpec;
@@ -48,7 +44,8 @@ public record Settings(Map<String, String> environment, Map<String, String> file
         key ->
             root.getSubcommands().values().stream()
                 .anyMatch(command -> command.getCommandSpec().optionsMap().containsKey("--" + key));
-    return new Settings(environment, name == null ? Map.of() : ConfigFile.read(Path.of(name), isOption));
+    return new Settings(
+        environment, name == null ? Map.of() : ConfigFile.read(Path.of(name), isOption));
   }
 
   /** The flags that would give another process the values that these groups of options hold. */

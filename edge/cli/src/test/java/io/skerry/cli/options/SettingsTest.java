@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.cli.node.StorageOptions;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,15 +56,17 @@ class SettingsTest {
             e = # nothing
             """);
     assertThat(ConfigFile.read(config, _ -> true))
-        .isEqualTo(Map.of("a", "site", "b", "x # y", "c", "C:\\new\\table", "d", "/data/#1", "e", ""));
-    assertThatThrownBy(() -> resolve("\ncache = \"1MiB", Map.of(), "")).hasMessageContaining("conf, line 2");
+        .isEqualTo(
+            Map.of("a", "site", "b", "x # y", "c", "C:\\new\\table", "d", "/data/#1", "e", ""));
+    assertThatThrownBy(() -> resolve("\ncache = \"1MiB", Map.of(), ""))
+        .hasMessageContaining("conf, line 2");
   }
 
   @Test
   void aFileThatIsNotUtf8IsNamed() throws Exception {
     for (String charset : List.of("ISO-8859-1", "UTF-16", "UTF-16LE")) {
       String text = charset.endsWith("LE") ? "cache = 1MiB" : "# Sør\ncache = 1MiB";
-      Path file = Files.write(directory.resolve(charset), text.getBytes(charset));
+      Path file = Files.write(directory.resolve(charset), text.getBytes(Charset.forName(charset)));
       assertThatThrownBy(() -> TextFile.read(file)).hasMessageContaining(file + " is not UTF-8");
     }
   }

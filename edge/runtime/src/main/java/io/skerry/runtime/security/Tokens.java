@@ -42,7 +42,10 @@ public final class Tokens {
    */
   public static Tokens parse(String source, String text) {
     List<Grant> grants = new ArrayList<>();
-    List<String> lines = text.lines().map(line -> line.replaceFirst("(^|\\h)#.*", "").replaceAll("\\h+", " ").strip()).toList();
+    List<String> lines =
+        text.lines()
+            .map(line -> line.replaceFirst("(^|\\h)#.*", "").replaceAll("\\h+", " ").strip())
+            .toList();
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index);
       if (line.isEmpty()) {

@@ -70,7 +70,9 @@ public final class Parser {
     return parseBare(text, false);
   }
 
-  /** Parses a selector that narrows others, so it may match everything, as {@code {a!="b"}} does. */
+  /**
+   * Parses a selector that narrows others, so it may match everything, as {@code {a!="b"}} does.
+   */
   public static List<Matcher> parseFilter(String text) {
     return parseBare(text, true);
   }
@@ -81,7 +83,8 @@ public final class Parser {
       throw parser.lexer.unexpected("a series selector");
     }
     String metric = parser.lexer.at("{") ? "" : parser.lexer.next().text();
-    List<Matcher> matchers = mayMatchAll ? parser.matchers(metric) : parser.selector(metric).matchers();
+    List<Matcher> matchers =
+        mayMatchAll ? parser.matchers(metric) : parser.selector(metric).matchers();
     parser.expectEnd("the end of the series selector");
     return matchers;
   }

@@ -1,11 +1,11 @@
 package io.skerry.sim.cluster;
 
-import io.skerry.ingest.RequestLabels;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.gateway.WriteResult;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
+import io.skerry.ingest.RequestLabels;
 import io.skerry.ingest.WriteParser;
 import io.skerry.sim.history.Batch;
 import io.skerry.sim.history.Cell;
@@ -54,7 +54,7 @@ final class Writers {
             Slice.of(lines.toString().getBytes(StandardCharsets.UTF_8)),
             false,
             Precision.NANOSECONDS,
- RequestLabels.NONE,
+            RequestLabels.NONE,
             0);
     Invariant.check(parsed.rejected() == 0, "the lines are well formed");
     Consumer<WriteResult> onResult =

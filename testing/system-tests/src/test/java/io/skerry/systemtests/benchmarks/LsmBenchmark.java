@@ -1,6 +1,5 @@
 package io.skerry.systemtests.benchmarks;
 
-import io.skerry.ingest.RequestLabels;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.bench.grid.Grid;
@@ -10,6 +9,7 @@ import io.skerry.bench.wire.Encoder;
 import io.skerry.bench.wire.LineProtocolEncoder;
 import io.skerry.bench.wire.RemoteWriteEncoder;
 import io.skerry.ingest.Precision;
+import io.skerry.ingest.RequestLabels;
 import io.skerry.ingest.WriteParser;
 import io.skerry.lsm.BufferSnapshot;
 import io.skerry.lsm.Compaction;
@@ -166,7 +166,9 @@ public final class LsmBenchmark implements Callable<Integer> {
       RoutedRows rows =
           remoteWrite
               ? parser.remoteWrite(body, false, RequestLabels.NONE).rows()
-              : parser.lineProtocol(body, false, Precision.NANOSECONDS, RequestLabels.NONE, 0).rows();
+              : parser
+                  .lineProtocol(body, false, Precision.NANOSECONDS, RequestLabels.NONE, 0)
+                  .rows();
       written += rows.points();
       split(rows);
       long start = cpuNanos();
