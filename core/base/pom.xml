@@ -12,4 +12,11 @@
 
   <artifactId>skerry-base</artifactId>
   <description>Bytes, the record codec and the environment that deciding code runs in</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
+  </dependencies>
 </project>

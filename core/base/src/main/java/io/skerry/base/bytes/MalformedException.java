@@ -1,7 +1,7 @@
 package io.skerry.base.bytes;
 
 /** Bytes that are not what their format says: cut short, damaged or of an unknown version. */
-public final class MalformedException extends RuntimeException {
+public class MalformedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public MalformedException(String message) {

@@ -5,12 +5,15 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.codec.positional.PositionalCodec;
 import java.util.Arrays;
 
 /** A value at rest: the format's name, its version, the value, and a CRC32C of all three. */
 public record StoredFormat<T>(String name, int version, Codec<T> codec) {
   public static <T> StoredFormat<T> of(String name, int version, Class<T> type) {
-    return new StoredFormat<>(name, version, Codec.of(type));
+    Codec<T> codec =
+        PositionalCodec.codes(name, version) ? new PositionalCodec<>(type) : Codec.of(type);
+    return new StoredFormat<>(name, version, codec);
   }
 
   /** Whether the bytes start with this name and version, for readers of more than one. */

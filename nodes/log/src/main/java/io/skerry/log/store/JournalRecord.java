@@ -2,11 +2,12 @@ package io.skerry.log.store;
 
 import io.skerry.base.codec.Codec;
 import io.skerry.base.codec.Tag;
+import io.skerry.base.codec.positional.PositionalCodec;
 import io.skerry.log.state.Entry;
 
 /** What the journal holds. Replaying these over an {@link Image} gives back each topic's log. */
 sealed interface JournalRecord {
-  Codec<JournalRecord> CODEC = Codec.of(JournalRecord.class);
+  Codec<JournalRecord> CODEC = new PositionalCodec<>(JournalRecord.class);
 
   int topic();
 

@@ -1,9 +1,11 @@
-package io.skerry.base.codec;
+package io.skerry.base.codec.positional;
 
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.codec.RecordShape;
+import io.skerry.base.codec.UnknownKindException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
@@ -12,13 +14,27 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
-/** Finds the codec of a Java type, for {@link Codec#of}. */
-final class DerivedCodecs {
-  private static final Map<Class<?>, Codec<Object>> KNOWN = new HashMap<>();
+/** Finds the coding of a Java type, for {@link PositionalCodec}. */
+final class Parts {
+  /** How values of one type are written and read. */
+  record Part(BiConsumer<Object, ByteWriter> writer, Function<ByteReader, Object> reader) {
+    void write(Object value, ByteWriter out) {
+      writer.accept(value, out);
+    }
+
+    Object read(ByteReader in) {
+      return reader.apply(in);
+    }
+  }
+
+  private record Kind(int tag, Part part) {}
+
+  private static final Map<Class<?>, Part> KNOWN = new HashMap<>();
 
   static {
     define(Boolean.class, (value, out) -> out.writeByte(value ? 1 : 0), in -> in.readByte() != 0);
@@ -38,31 +54,73 @@ final class DerivedCodecs {
         byte[].class,
         (value, out) -> out.writeSized(Slice.of(value)),
         in -> in.readSized().toArray());
-    define(int[].class, DerivedCodecs::writeInts, DerivedCodecs::readInts);
-    define(long[].class, DerivedCodecs::writeLongs, DerivedCodecs::readLongs);
-    define(double[].class, DerivedCodecs::writeDoubles, DerivedCodecs::readDoubles);
+    define(int[].class, Parts::writeInts, Parts::readInts);
+    define(long[].class, Parts::writeLongs, Parts::readLongs);
+    define(double[].class, Parts::writeDoubles, Parts::readDoubles);
   }
 
-  private DerivedCodecs() {}
+  private Parts() {}
 
-  static synchronized Codec<Object> forClass(Class<?> type) {
-    Codec<Object> known = KNOWN.get(type);
+  static synchronized Part forClass(Class<?> type) {
+    Part known = KNOWN.get(type);
     if (known != null) {
       return known;
     }
     if (type.isSealed() && type.isInterface()) {
-      // Known before its cases are, since a case may hold the interface again.
-      SealedCodec sealed = new SealedCodec(type);
-      KNOWN.put(type, sealed);
-      sealed.addCasesOf(type);
-      return sealed;
+      return forSealed(type);
     }
-    Codec<Object> codec = type.isEnum() ? forEnum(type) : new RecordCodec(type);
+    Part codec = type.isEnum() ? forEnum(type) : forRecord(new RecordShape(type));
     KNOWN.put(type, codec);
     return codec;
   }
 
-  static Codec<Object> forType(Type type) {
+  private static Part forSealed(Class<?> type) {
+    Map<Class<?>, Kind> byClass = new HashMap<>();
+    Map<Integer, Part> byTag = new HashMap<>();
+    Part sealed =
+        new Part(
+            (value, out) -> {
+              Kind kind = Objects.requireNonNull(byClass.get(value.getClass()));
+              out.writeVarInt(kind.tag);
+              kind.part.write(value, out);
+            },
+            in -> {
+              int tag = in.readVarInt();
+              Part part = byTag.get(tag);
+              if (part == null) {
+                throw new UnknownKindException(type, tag);
+              }
+              return part.read(in);
+            });
+    // Known before its kinds are, since a kind may hold the interface again.
+    KNOWN.put(type, sealed);
+    RecordShape.kindsOf(type)
+        .forEach(
+            (tag, kind) -> {
+              byClass.put(kind, new Kind(tag, forClass(kind)));
+              byTag.put(tag, forClass(kind));
+            });
+    return sealed;
+  }
+
+  private static Part forRecord(RecordShape shape) {
+    Part[] parts = shape.componentTypes().stream().map(Parts::forType).toArray(Part[]::new);
+    return new Part(
+        (value, out) -> {
+          for (int i = 0; i < parts.length; i++) {
+            parts[i].write(shape.component(value, i), out);
+          }
+        },
+        in -> {
+          Object[] components = new Object[parts.length];
+          for (int i = 0; i < parts.length; i++) {
+            components[i] = parts[i].read(in);
+          }
+          return shape.construct(components);
+        });
+  }
+
+  private static Part forType(Type type) {
     if (!(type instanceof ParameterizedType generic)) {
       return forClass((Class<?>) type);
     }
@@ -77,12 +135,12 @@ final class DerivedCodecs {
     throw new IllegalArgumentException("no codec for " + type);
   }
 
-  private static Codec<Object> forEnum(Class<?> type) {
+  private static Part forEnum(Class<?> type) {
     Map<String, Object> byName = new HashMap<>();
     for (Object constant : type.getEnumConstants()) {
       byName.put(((Enum<?>) constant).name(), constant);
     }
-    return codec(
+    return new Part(
         (value, out) -> out.writeString(((Enum<?>) value).name()),
         in -> {
           Object constant = byName.get(in.readString());
@@ -93,8 +151,8 @@ final class DerivedCodecs {
         });
   }
 
-  private static Codec<Object> forList(Codec<Object> element) {
-    return codec(
+  private static Part forList(Part element) {
+    return new Part(
         (value, out) -> {
           List<?> list = (List<?>) value;
           out.writeVarInt(list.size());
@@ -112,8 +170,8 @@ final class DerivedCodecs {
         });
   }
 
-  private static Codec<Object> forOptional(Codec<Object> element) {
-    return codec(
+  private static Part forOptional(Part element) {
+    return new Part(
         (value, out) -> {
           Optional<?> optional = (Optional<?>) value;
           out.writeByte(optional.isPresent() ? 1 : 0);
@@ -122,8 +180,8 @@ final class DerivedCodecs {
         in -> in.readByte() == 0 ? Optional.empty() : Optional.of(element.read(in)));
   }
 
-  private static Codec<Object> forMap(Codec<Object> keys, Codec<Object> values) {
-    return codec(
+  private static Part forMap(Part keys, Part values) {
+    return new Part(
         (value, out) -> {
           Map<?, ?> map = (Map<?, ?>) value;
           out.writeVarInt(map.size());
@@ -188,21 +246,6 @@ final class DerivedCodecs {
 
   private static <T> void define(
       Class<T> type, BiConsumer<T, ByteWriter> writer, Function<ByteReader, T> reader) {
-    KNOWN.put(type, codec((value, out) -> writer.accept(type.cast(value), out), reader::apply));
-  }
-
-  private static Codec<Object> codec(
-      BiConsumer<Object, ByteWriter> writer, Function<ByteReader, Object> reader) {
-    return new Codec<>() {
-      @Override
-      public void write(Object value, ByteWriter out) {
-        writer.accept(value, out);
-      }
-
-      @Override
-      public Object read(ByteReader in) {
-        return reader.apply(in);
-      }
-    };
+    KNOWN.put(type, new Part((value, out) -> writer.accept(type.cast(value), out), reader::apply));
   }
 }
