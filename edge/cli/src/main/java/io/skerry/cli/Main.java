@@ -6,6 +6,7 @@ import io.skerry.cli.admin.DrainCommand;
 import io.skerry.cli.admin.ForceRecoveryCommand;
 import io.skerry.cli.admin.MoveCommand;
 import io.skerry.cli.admin.StatusCommand;
+import io.skerry.cli.admin.UpgradeCommand;
 import io.skerry.cli.local.DemoCommand;
 import io.skerry.cli.local.InitCommand;
 import io.skerry.cli.local.UpCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       MoveCommand.class,
       DrainCommand.class,
+      UpgradeCommand.class,
       ForceRecoveryCommand.class,
       BenchCommand.class
     })

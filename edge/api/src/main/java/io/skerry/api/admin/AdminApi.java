@@ -2,6 +2,7 @@ package io.skerry.api.admin;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
+import io.skerry.base.format.LevelStore;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -75,21 +76,31 @@ public final class AdminApi {
   }
 
   private void call(AdminRequest request, HttpExchange exchange) {
-    context.loop().post(() -> link.call(request, reply -> answerOffLoop(exchange, reply)));
+    context.loop().post(() -> link.call(request, reply -> answerOffLoop(request, exchange, reply)));
   }
 
   /** A listing can be megabytes of JSON, and writes must not wait for it. */
-  private void answerOffLoop(HttpExchange exchange, AdminReply reply) {
+  private void answerOffLoop(AdminRequest request, HttpExchange exchange, AdminReply reply) {
     context
         .loop()
         .offload(
             Loop.Pool.IO,
             () -> {
+              if (request instanceof AdminRequest.Forget(String node) && isGone(reply)) {
+                new LevelStore(context.store()).forget(node);
+              }
               answer(exchange, reply);
               return reply;
             },
             _ -> {},
             failure -> exchange.fail(500, failure.toString()));
+  }
+
+  /** Unknown counts too: a node may have recorded its format levels and died before it joined. */
+  private static boolean isGone(AdminReply reply) {
+    return reply instanceof AdminReply.Done
+        || (reply instanceof AdminReply.Failed failed
+            && failed.kind() == AdminReply.Failed.Kind.UNKNOWN);
   }
 
   private static void answer(HttpExchange exchange, AdminReply reply) {
@@ -114,7 +125,7 @@ public final class AdminApi {
     };
   }
 
-  private static void respond(HttpExchange exchange, Object body) {
+  static void respond(HttpExchange exchange, Object body) {
     exchange.respond(200, HttpExchange.JSON, Json.MAPPER.writeValueAsString(body) + "\n");
   }
 }

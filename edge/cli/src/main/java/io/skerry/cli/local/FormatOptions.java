@@ -2,6 +2,8 @@ package io.skerry.cli.local;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.LevelStore;
+import io.skerry.base.format.Levels;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.ConditionalPutCheck;
 import java.io.IOException;
@@ -41,7 +43,9 @@ final class FormatOptions {
     if (stored.isEmpty()) {
       ClusterSpec planned = plan(logZones);
       ConditionalPutCheck.run(store);
-      planned.format(store);
+      if (planned.format(store)) {
+        new LevelStore(store).format(Levels.OF_THIS_RELEASE);
+      }
       stored = ClusterSpec.load(store);
     }
     ClusterSpec cluster = stored.orElseThrow(() -> new IOException("the store lost a write"));

@@ -1,6 +1,7 @@
 package io.skerry.cli.node;
 
 import io.skerry.api.admin.AdminApi;
+import io.skerry.api.admin.UpgradeApi;
 import io.skerry.api.console.ConsoleApi;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.write.WriteApi;
@@ -85,6 +86,7 @@ public final class GatewayOptions implements RoleOptions {
             .withMemoryBytes(
                 queryMemory != null ? queryMemory.bytes() : Runtime.getRuntime().maxMemory() / 4);
     routes.addAll(new ReadApi(context, gateway.routes(), reads).routes());
+    routes.addAll(new UpgradeApi(context).routes());
     routes.addAll(ConsoleApi.routes());
     return new Built(gateway, routes);
   }

@@ -1,0 +1,53 @@
+package io.skerry.base.format;
+
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.ObjectStore;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cluster's format level as one process knows it. It may lag, which is safe: the level never
+ * falls, and every node reads the formats below it. Any thread may ask.
+ */
+public final class FormatLevel {
+  private static final Logger LOG = LoggerFactory.getLogger(FormatLevel.class);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+
+  private volatile int level;
+
+  public FormatLevel(int level) {
+    this.level = level;
+  }
+
+  public int level() {
+    return level;
+  }
+
+  /** Whether every node can read a stored record of this class. */
+  public boolean allows(Class<?> record) {
+    Since since = record.getAnnotation(Since.class);
+    return since == null || since.value() <= level;
+  }
+
+  /** Watches the store while the level could still rise, which is only during an upgrade. */
+  public void follow(Loop loop, ObjectStore store, Levels own) {
+    if (level >= own.newest()) {
+      return;
+    }
+    loop.after(
+        POLL_INTERVAL,
+        () ->
+            loop.offload(
+                Loop.Pool.IO,
+                () -> new LevelStore(store).level(),
+                stored -> {
+                  if (stored > level) {
+                    LOG.info("the cluster's format level is now {}", stored);
+                    level = stored;
+                  }
+                  follow(loop, store, own);
+                },
+                _ -> follow(loop, store, own)));
+  }
+}

@@ -1,0 +1,167 @@
+package io.skerry.base.format;
+
+import static java.util.stream.Collectors.joining;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.env.ObjectStore;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The format level in the object store, and the levels that each node can run at. Calls block.
+ *
+ * <p>The level is the last of a chain of steps, each written by put-if-absent. A starting node
+ * writes its levels and then reads the chain; a raise writes a proposal and then reads the nodes.
+ * So when the two race, one sees the other. A node that finds a proposal beyond it withdraws it by
+ * taking the next step itself, which is the step that the raise needs.
+ */
+public final class LevelStore {
+  private static final String STEPS = "formats/levels/";
+
+  /** Empty objects named NODE/START-LEVEL, so that one listing tells of every node. */
+  private static final String NODES = "formats/nodes/";
+
+  private static final int MAX_NAMED_NODES = 10;
+
+  /** Every release must be able to read this, if only to say why it will not start. */
+  private static final StoredFormat<Step> STEP = StoredFormat.of("skerry-level", 1, Step.class);
+
+  /**
+   * One link of the chain.
+   *
+   * @param proposed above the level while a raise is checking the nodes
+   */
+  record Step(long number, int level, int proposed) {
+    Step next(int nextLevel, int nextProposed) {
+      return new Step(number + 1, nextLevel, nextProposed);
+    }
+  }
+
+  private final ObjectStore store;
+
+  public LevelStore(ObjectStore store) {
+    this.store = store;
+  }
+
+  public int level() throws IOException {
+    return last().level;
+  }
+
+  /**
+   * Records what a starting node can run at, and returns the cluster's level.
+   *
+   * @param start a number that rises with each start of the node
+   */
+  public int join(String node, long start, Levels own) throws IOException, LevelException {
+    // A node that cannot run leaves no record, which would stand in the way of the next raise.
+    check(last(), own);
+    String key = numbered(NODES + node + "/", start) + "-" + own.newest();
+    store.put(key, Slice.EMPTY);
+    Step last = last();
+    while (last.proposed > own.newest() && last.level <= own.newest()) {
+      var _ = append(last.next(last.level, last.level));
+      last = last();
+    }
+    check(last, own);
+    for (String other : store.list(NODES + node + "/")) {
+      if (other.compareTo(key) < 0) {
+        store.delete(other);
+      }
+    }
+    return last.level;
+  }
+
+  private static void check(Step step, Levels own) throws LevelException {
+    if (step.level > own.newest()) {
+      throw new LevelException(
+          ("this release is too old for the cluster: it reads format levels up to %d, and an"
+                  + " upgrade to level %d has been finalized. Start the newer release")
+              .formatted(own.newest(), step.level));
+    }
+    if (step.level < own.oldest()) {
+      throw new LevelException(
+          ("this release is too new for the cluster: it needs format level %d, and the cluster is"
+                  + " at %d. Upgrade one release at a time, and finalize each")
+              .formatted(own.oldest(), step.level));
+    }
+  }
+
+  /** The newest level that each node read at its latest start, by id. */
+  public Map<String, Integer> nodes() throws IOException {
+    Map<String, Integer> nodes = new TreeMap<>();
+    for (String key : store.list(NODES)) {
+      nodes.put(
+          key.substring(NODES.length(), key.lastIndexOf('/')),
+          Integer.parseInt(key.substring(key.lastIndexOf('-') + 1)));
+    }
+    return nodes;
+  }
+
+  /** Starts a newly formatted cluster, which has no nodes yet, at this release's newest level. */
+  public void format(Levels own) throws IOException {
+    var _ = append(new Step(1, own.newest(), own.newest()));
+  }
+
+  /** Raises the level, unless a node cannot read it. The level never falls. */
+  public void raise(int target) throws IOException, LevelException {
+    for (Step last = last(); last.level < target; last = last()) {
+      refuseNodesBelow(target);
+      Step proposal = last.next(last.level, target);
+      if (append(proposal)) {
+        refuseNodesBelow(target);
+        var _ = append(proposal.next(target, target));
+      }
+    }
+  }
+
+  private void refuseNodesBelow(int target) throws IOException, LevelException {
+    List<String> behind =
+        nodes().entrySet().stream()
+            .filter(node -> node.getValue() < target)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!behind.isEmpty()) {
+      int unnamed = behind.size() - MAX_NAMED_NODES;
+      throw new LevelException(
+          ("format level %d needs the new release on %s%s. Upgrade each, or forget one that is"
+                  + " gone for good")
+              .formatted(
+                  target,
+                  behind.stream().limit(MAX_NAMED_NODES).collect(joining(", ")),
+                  unnamed > 0 ? " and " + unnamed + " more" : ""));
+    }
+  }
+
+  /** Stops counting a node that is gone. Should it start again, it joins again. */
+  public void forget(String node) throws IOException {
+    // The name comes from a request, so it is only compared, and never made into a key.
+    for (String key : store.list(NODES)) {
+      if (key.startsWith(NODES + node + "/")) {
+        store.delete(key);
+      }
+    }
+  }
+
+  private Step last() throws IOException {
+    List<String> keys = store.list(STEPS);
+    if (keys.isEmpty()) {
+      return new Step(0, 1, 1);
+    }
+    String key = keys.getLast();
+    return STEP.decode(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
+  }
+
+  private boolean append(Step step) throws IOException {
+    return store.putIfAbsent(numbered(STEPS, step.number), STEP.encode(step));
+  }
+
+  /** Keys sort as their numbers do. */
+  private static String numbered(String prefix, long number) {
+    return prefix + String.format(Locale.ROOT, "%012d", number);
+  }
+}

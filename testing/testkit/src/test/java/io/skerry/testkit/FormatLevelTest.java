@@ -1,0 +1,134 @@
+package io.skerry.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.FormatLevel;
+import io.skerry.base.format.LevelException;
+import io.skerry.base.format.LevelStore;
+import io.skerry.base.format.Levels;
+import io.skerry.base.format.Since;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Test;
+
+final class FormatLevelTest {
+  private static final Levels OLD = new Levels(1, 1);
+  private static final Levels NEW = new Levels(1, 2);
+
+  @Since(2)
+  record Later() {}
+
+  private static ObjectStore emptyStore() {
+    return new SimWorld(1, SimWorld.spec(1, 1, 3)).store();
+  }
+
+  @Test
+  void risesOnlyOnceEveryNodeReadsIt() throws Exception {
+    LevelStore levels = new LevelStore(emptyStore());
+    assertThat(levels.join("s-1", 1, NEW)).isEqualTo(1);
+    levels.join("s-2", 9, NEW);
+    levels.join("s-2", 10, OLD);
+    levels.join("gone", 1, OLD);
+    assertThatThrownBy(() -> levels.raise(2)).hasMessageContaining("new release on gone, s-2.");
+
+    levels.join("s-2", 11, NEW);
+    levels.forget("gone");
+    levels.raise(2);
+    levels.raise(1);
+    assertThat(levels.level()).isEqualTo(2);
+    assertThatThrownBy(() -> levels.join("s-2", 12, OLD)).hasMessageContaining("too old");
+    assertThatThrownBy(() -> levels.join("s-2", 13, new Levels(3, 4)))
+        .hasMessageContaining("too new");
+    assertThat(levels.nodes()).isEqualTo(Map.of("s-1", 2, "s-2", 2));
+  }
+
+  @Test
+  void aNewClusterStartsAtTheNewestLevel() throws Exception {
+    LevelStore levels = new LevelStore(emptyStore());
+    levels.format(NEW);
+    assertThat(levels.join("s", 1, NEW)).isEqualTo(2);
+    assertThat(new FormatLevel(2).allows(Later.class)).isTrue();
+    assertThat(new FormatLevel(1).allows(Later.class)).isFalse();
+  }
+
+  /** Runs either one whole between any two store calls of the other. */
+  @Test
+  void aRollbackAndARaiseNeverBothSucceed() throws Exception {
+    Set<Boolean> outcomes = new HashSet<>();
+    for (int call = 0; call < 12; call++) {
+      for (boolean insideRaise : new boolean[] {true, false}) {
+        ObjectStore store = emptyStore();
+        LevelStore direct = new LevelStore(store);
+        direct.join("s", 1, NEW);
+        boolean[] started = {false};
+        if (insideRaise) {
+          raise(interrupted(store, call, () -> started[0] = rollBack(direct)));
+        } else {
+          started[0] = rollBack(interrupted(store, call, () -> raise(direct)));
+        }
+        assertThat(direct.level()).as("at call %d", call).isEqualTo(started[0] ? 1 : 2);
+        outcomes.add(started[0]);
+      }
+    }
+    assertThat(outcomes).hasSize(2);
+  }
+
+  @Test
+  void aRaiseThatDiesHalfWayBlocksNothing() throws Exception {
+    for (int call = 0; call < 6; call++) {
+      ObjectStore store = emptyStore();
+      LevelStore direct = new LevelStore(store);
+      direct.join("s", 1, NEW);
+      LevelStore dying =
+          interrupted(
+              store,
+              call,
+              () -> {
+                throw new IOException("gone");
+              });
+      assertThatThrownBy(() -> dying.raise(2)).isInstanceOf(IOException.class);
+      assertThat(rollBack(direct)).isEqualTo(direct.level() == 1);
+      direct.join("s", 3, NEW);
+      direct.raise(2);
+      assertThat(direct.level()).isEqualTo(2);
+    }
+  }
+
+  private static boolean raise(LevelStore levels) throws IOException {
+    try {
+      levels.raise(2);
+      return true;
+    } catch (LevelException refused) {
+      return false;
+    }
+  }
+
+  private static boolean rollBack(LevelStore levels) throws IOException {
+    try {
+      return levels.join("s", 2, OLD) == 1;
+    } catch (LevelException refused) {
+      return false;
+    }
+  }
+
+  private static LevelStore interrupted(ObjectStore store, int beforeCall, Callable<?> other) {
+    int[] calls = {0};
+    return new LevelStore(
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                ObjectStore.class.getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) -> {
+                  if (calls[0]++ == beforeCall) {
+                    other.call();
+                  }
+                  return method.invoke(store, arguments);
+                }));
+  }
+}
