@@ -1,9 +1,13 @@
 package io.skerry.testkit;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.cluster.IdentityCheck;
+import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -17,22 +21,52 @@ public final class SimHost {
   private static final Logger LOG = LoggerFactory.getLogger(SimHost.class);
 
   private final SimWorld world;
-  private final NodeInfo info;
-  private final SimDisk disk;
+  private final SimStore store;
   private final SimMetrics metrics = new SimMetrics();
+  private NodeInfo info;
+  private SimDisk disk;
   private @Nullable SimProcess process;
   private boolean powered = true;
   private int callsUntilPowerLoss;
 
-  SimHost(SimWorld world, NodeInfo info) {
+  SimHost(SimWorld world, NodeInfo info, SimStore store) {
     this.world = world;
     this.info = info;
     disk = new SimDisk(world.random());
-    try {
-      NodeDirectory.register(world.store(), info);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    this.store = store;
+  }
+
+  /**
+   * Gives the node a new machine with an empty disk and a new address, as an operator does who
+   * takes the old one for dead. Returns the old one, whose process goes on as it was. The world no
+   * longer lists it, and cuts apply to both alike.
+   */
+  public SimHost replaceMachine() {
+    LOG.info("NEW MACHINE for {}", id());
+    SimHost old = new SimHost(world, info, store);
+    SimDisk empty = old.disk;
+    old.disk = disk;
+    old.powered = powered;
+    old.process = process;
+    if (process != null) {
+      process.moveTo(old);
     }
+    info = at(new Address(info.address().host(), info.address().port() + 1));
+    disk = empty;
+    process = null;
+    callsUntilPowerLoss = 0;
+    return old;
+  }
+
+  /** A host with the same id and a copy of the disk, for a copy of the store. It is not listed. */
+  public SimHost copyFor(SimStore copiedStore) {
+    SimHost copy = new SimHost(world, at(new Address("copy-of-" + id(), 1)), copiedStore);
+    copy.disk.restore(disk.image());
+    return copy;
+  }
+
+  private NodeInfo at(Address address) {
+    return new NodeInfo(info.role(), info.id(), address, info.zone());
   }
 
   public NodeInfo info() {
@@ -67,16 +101,30 @@ public final class SimHost {
     powered = true;
     SimProcess started = new SimProcess(world, this);
     process = started;
+    Incarnation incarnation = register();
+    ObjectStore objects = store.openFor(started);
+    IdentityCheck check =
+        new IdentityCheck(incarnation, started, objects, _ -> started.host().kill());
     return main.apply(
         new NodeContext(
             info,
-            world.random().nextLong(1, Long.MAX_VALUE),
+            incarnation.token(),
             world.cluster(),
             started,
-            world.network().attach(started),
+            world.network().attach(started, check),
+            check,
             disk.openFor(started),
-            world.store().openFor(started),
+            objects,
             metrics));
+  }
+
+  private Incarnation register() {
+    try {
+      return NodeDirectory.register(store, info, world.random().nextLong(1, Long.MAX_VALUE))
+          .orElseThrow();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Runs a task on the process's loop, as a client's request would. Lost if there is none. */
@@ -137,6 +185,11 @@ public final class SimHost {
     }
     process = null;
     callsUntilPowerLoss = 0;
+  }
+
+  /** Whether it belongs to a copy of the cluster. */
+  boolean copied() {
+    return !store.equals(world.store());
   }
 
   boolean powered() {

@@ -2,6 +2,9 @@ package io.skerry.testkit;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.IdentityCheck;
+import io.skerry.base.cluster.IdentityCheck.Verdict;
+import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.base.env.Protocol;
@@ -11,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -19,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The network between hosts. Every message is encoded and decoded. Without faults it arrives once,
- * in order, within a millisecond.
+ * in order, within a millisecond. As over TCP, two processes first judge each other's identity.
  */
 public final class SimNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(SimNetwork.class);
@@ -42,7 +46,7 @@ public final class SimNetwork {
   private record Link(String from, String to) {}
 
   private final SimWorld world;
-  private final Map<String, Endpoint> endpoints = new HashMap<>();
+  private final Map<Address, Endpoint> endpoints = new HashMap<>();
   private final Set<Link> cut = new HashSet<>();
   private final List<Filter> filters = new ArrayList<>();
   private Faults faults = Faults.NONE;
@@ -88,18 +92,18 @@ public final class SimNetwork {
     return messages;
   }
 
-  Network attach(SimProcess process) {
-    Endpoint endpoint = new Endpoint(process);
-    endpoints.put(process.host().id(), endpoint);
+  Network attach(SimProcess process, IdentityCheck check) {
+    Endpoint endpoint = new Endpoint(process, check);
+    endpoints.put(endpoint.address, endpoint);
     return endpoint;
   }
 
   void breakConnections(SimProcess process) {
-    Endpoint dying = endpoints.get(process.host().id());
+    Endpoint dying = endpoints.get(process.host().info().address());
     if (dying != null) {
-      for (String peer : dying.lastArrivalNanos.keySet()) {
+      for (Address peer : dying.lastArrivalNanos.keySet()) {
         Endpoint endpoint = endpoints.get(peer);
-        if (endpoint != null && !cut.contains(new Link(dying.id, peer))) {
+        if (endpoint != null && !cut.contains(new Link(dying.id, peer.host()))) {
           endpoint.hintDisconnect(process.host().info().address());
         }
       }
@@ -116,15 +120,26 @@ public final class SimNetwork {
     private record Packet(Address from, int protocol, byte[] content) {}
 
     private final SimProcess process;
+    private final IdentityCheck check;
+    private final Incarnation incarnation;
+    private final Address address;
     private final String id;
+    private final Set<Endpoint> accepted = new HashSet<>();
+
+    /** What has arrived from each peer that this process has not agreed with yet. */
+    private final Map<Endpoint, List<Packet>> held = new HashMap<>();
+
     private final Map<Integer, Listener> listeners = new TreeMap<>();
 
     /** By every peer that this process has a connection with. */
-    private final Map<String, Long> lastArrivalNanos = new LinkedHashMap<>();
+    private final Map<Address, Long> lastArrivalNanos = new LinkedHashMap<>();
 
-    Endpoint(SimProcess process) {
+    Endpoint(SimProcess process, IdentityCheck check) {
       this.process = process;
-      id = process.host().id();
+      this.check = check;
+      incarnation = check.credentials().incarnation();
+      address = incarnation.node().address();
+      id = address.host();
     }
 
     @Override
@@ -139,13 +154,7 @@ public final class SimNetwork {
           listeners.put(protocol.id(), new Listener(receiver, deliver)) == null,
           "a protocol is opened once");
       return (to, message) ->
-          send(
-              to,
-              message,
-              new Packet(
-                  process.host().info().address(),
-                  protocol.id(),
-                  protocol.codec().encode(message)));
+          send(to, message, new Packet(address, protocol.id(), protocol.codec().encode(message)));
     }
 
     private void send(Address to, Object message, Packet packet) {
@@ -153,7 +162,7 @@ public final class SimNetwork {
         return;
       }
       messages++;
-      for (int i = 0; i < filters.size(); i++) {
+      for (int i = 0; i < filters.size() && !process.host().copied(); i++) {
         if (!filters.get(i).allow(id, to.host(), message)) {
           return;
         }
@@ -168,8 +177,8 @@ public final class SimNetwork {
         return;
       }
       long arrival =
-          Math.max(world.nowNanos() + latencyNanos(), lastArrivalNanos.getOrDefault(to.host(), 0L));
-      lastArrivalNanos.put(to.host(), arrival);
+          Math.max(world.nowNanos() + latencyNanos(), lastArrivalNanos.getOrDefault(to, 0L));
+      lastArrivalNanos.put(to, arrival);
       long delay = world.chance(faults.delay) ? longDelayNanos() : arrival - world.nowNanos();
       world.schedule(delay, () -> arrive(to, packet));
       if (world.chance(faults.duplication)) {
@@ -183,17 +192,70 @@ public final class SimNetwork {
     }
 
     private void arrive(Address to, Packet packet) {
-      Endpoint target = endpoints.get(to.host());
+      Endpoint target = endpoints.get(to);
       if (target == null || !target.process.alive()) {
         if (target == null || target.process.host().powered()) {
           hintDisconnect(to);
         }
         return;
       }
-      target.lastArrivalNanos.putIfAbsent(id, 0L);
-      Listener listener = target.listeners.get(packet.protocol);
-      if (listener != null) {
-        target.process.run(() -> listener.deliver.accept(packet));
+      target.lastArrivalNanos.putIfAbsent(address, 0L);
+      target.process.run(() -> target.receive(this, packet));
+    }
+
+    private void receive(Endpoint from, Packet packet) {
+      if (accepted.contains(from)) {
+        deliver(from, packet);
+        return;
+      }
+      List<Packet> waiting = held.computeIfAbsent(from, _ -> new ArrayList<>());
+      waiting.add(packet);
+      if (waiting.size() == 1) {
+        judge(from, () -> from.judgeInTurn(this));
+      }
+    }
+
+    /** The handshake's second half. A process that is dead by now never finishes it. */
+    private void judgeInTurn(Endpoint dialled) {
+      world.schedule(0, () -> process.run(() -> judge(dialled, () -> connect(dialled))));
+    }
+
+    private void judge(Endpoint other, Runnable onAccepted) {
+      check.judge(
+          other.check.credentials(),
+          verdict -> {
+            if (verdict == Verdict.ACCEPTED) {
+              onAccepted.run();
+              return;
+            }
+            LOG.debug("refusing {}: {}", other.address, verdict);
+            held.remove(other);
+            other.held.remove(this);
+            other.process.post(() -> other.check.onRefused(verdict));
+            hintDisconnect(other.address);
+            other.hintDisconnect(address);
+          });
+    }
+
+    private void connect(Endpoint other) {
+      process.post(() -> onConnected(other));
+      other.process.post(() -> other.onConnected(this));
+    }
+
+    private void onConnected(Endpoint other) {
+      check.onConnected(other.incarnation);
+      accepted.add(other);
+      Objects.requireNonNullElse(held.remove(other), List.<Packet>of())
+          .forEach(packet -> deliver(other, packet));
+    }
+
+    private void deliver(Endpoint from, Packet packet) {
+      Listener listener = listeners.get(packet.protocol);
+      if (check.superseded(from.incarnation)) {
+        accepted.remove(from);
+        from.hintDisconnect(address);
+      } else if (listener != null && process.alive()) {
+        listener.deliver.accept(packet);
       }
     }
 

@@ -25,12 +25,12 @@ final class SimProcess implements Loop {
   }
 
   private final SimWorld world;
-  private final SimHost host;
   private final RandomGenerator random;
   private final Queue<Runnable> turnEnd = new ArrayDeque<>();
   private final Set<SimTimer> timers = new LinkedHashSet<>();
   private final List<Runnable> heldEvents = new ArrayList<>();
   private final List<Runnable> heldTimers = new ArrayList<>();
+  private SimHost host;
   private long clockOffsetNanos;
   private long wallOffsetNanos;
   private boolean alive = true;
@@ -47,6 +47,10 @@ final class SimProcess implements Loop {
 
   SimHost host() {
     return host;
+  }
+
+  void moveTo(SimHost other) {
+    host = other;
   }
 
   @Override

@@ -73,6 +73,13 @@ public final class SimStore implements ObjectStore {
     objects.remove(key);
   }
 
+  /** A separate store that starts with the same objects. */
+  public SimStore copy() {
+    SimStore copy = new SimStore(world);
+    copy.objects.putAll(objects);
+    return copy;
+  }
+
   ObjectStore openFor(SimProcess process) {
     return new Client(process);
   }

@@ -76,7 +76,7 @@ public final class SimWorld {
   }
 
   public SimHost addHost(Role role, String id, String zone) {
-    SimHost host = new SimHost(this, new NodeInfo(role, id, new Address(id, 1), zone));
+    SimHost host = new SimHost(this, new NodeInfo(role, id, new Address(id, 1), zone), store);
     hosts.put(id, host);
     return host;
   }

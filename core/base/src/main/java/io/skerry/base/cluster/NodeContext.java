@@ -9,7 +9,9 @@ import io.skerry.base.env.ObjectStore;
 /**
  * Everything that one process is given.
  *
- * @param incarnation a random positive number drawn at each start; incarnations have no order
+ * @param incarnation the token of this start's {@link Incarnation}: random, positive and in no
+ *     order
+ * @param peers which processes the network takes messages from
  */
 public record NodeContext(
     NodeInfo self,
@@ -17,6 +19,7 @@ public record NodeContext(
     ClusterSpec cluster,
     Loop loop,
     Network network,
+    IdentityCheck peers,
     Disk disk,
     ObjectStore store,
     Metrics metrics) {}

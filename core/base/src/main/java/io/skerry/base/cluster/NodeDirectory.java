@@ -6,42 +6,108 @@ import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Where nodes last said they listen, kept in the object store so that a node needs no list of its
- * peers. An entry is a hint: its node may be long gone. Calls block.
+ * Each node's newest {@link Incarnation}, kept in the object store. It says where the node listens,
+ * so that no node needs a list of its peers, and which process may speak for it. That process may
+ * be long gone. Calls block.
  */
 public final class NodeDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(NodeDirectory.class);
-  private static final StoredFormat<NodeInfo> FORMAT =
-      StoredFormat.of("skerry-node", 1, NodeInfo.class);
+  private static final Pattern KEY = Pattern.compile("incarnations/[a-z]+/[^/]+/[1-9][0-9]{0,17}");
+  private static final StoredFormat<Incarnation> FORMAT =
+      StoredFormat.of("skerry-incarnation", 1, Incarnation.class);
 
   private NodeDirectory() {}
 
-  public static void register(ObjectStore store, NodeInfo node) throws IOException {
-    store.put(prefix(node.role()) + node.id(), FORMAT.encode(node));
+  /** Takes the node's next incarnation, unless another start takes it at the same moment. */
+  public static Optional<Incarnation> register(ObjectStore store, NodeInfo node, long token)
+      throws IOException {
+    String prefix = prefix(node.role(), node.id());
+    List<String> earlier = keysUnder(store, prefix);
+    long number = earlier.stream().mapToLong(NodeDirectory::numberIn).max().orElse(0) + 1;
+    Incarnation taken = new Incarnation(node, number, token);
+    // The reading settles who won: a retried put can meet its own object, and a slow one can fill
+    // a number that a later start has already deleted.
+    boolean _ = store.putIfAbsent(prefix + number, FORMAT.encode(taken));
+    if (!newest(store, node).equals(Optional.of(taken))) {
+      return Optional.empty();
+    }
+    // The last one stays, so that a listing which misses the new one still finds the node.
+    for (String key : earlier) {
+      if (numberIn(key) < number - 1) {
+        store.delete(key);
+      }
+    }
+    return Optional.of(taken);
+  }
+
+  /** The newest incarnation with a node's role and id, if it has ever started. */
+  public static Optional<Incarnation> newest(ObjectStore store, NodeInfo node) throws IOException {
+    return newestUnder(store, prefix(node.role(), node.id())).stream().findFirst();
+  }
+
+  /** The newest incarnation of each node of one role, sorted by id. */
+  public static List<Incarnation> newest(ObjectStore store, Role role) throws IOException {
+    return newestUnder(store, prefix(role));
   }
 
   /** The nodes of one role, sorted by id. */
   public static List<NodeInfo> list(ObjectStore store, Role role) throws IOException {
-    List<NodeInfo> nodes = new ArrayList<>();
-    for (String key : store.list(prefix(role))) {
-      try {
-        store
-            .get(key)
-            .map(FORMAT::decode)
-            .filter(node -> key.equals(prefix(role) + node.id()))
-            .ifPresent(nodes::add);
-      } catch (MalformedException stray) {
-        LOG.warn("ignoring {} in the object store: {}", key, stray.getMessage());
+    return newest(store, role).stream().map(Incarnation::node).toList();
+  }
+
+  private static List<Incarnation> newestUnder(ObjectStore store, String prefix)
+      throws IOException {
+    Map<String, Long> numbers = new TreeMap<>();
+    for (String key : keysUnder(store, prefix)) {
+      numbers.merge(key.substring(0, key.lastIndexOf('/')), numberIn(key), Math::max);
+    }
+    List<Incarnation> found = new ArrayList<>();
+    for (Map.Entry<String, Long> node : numbers.entrySet()) {
+      String key = node.getKey() + "/" + node.getValue();
+      Optional<byte[]> stored = store.get(key);
+      if (stored.isPresent()) {
+        decode(key, stored.get()).ifPresent(found::add);
+      } else {
+        // A later start has deleted it since the listing.
+        found.addAll(newestUnder(store, node.getKey() + "/"));
       }
     }
-    return nodes;
+    return found;
+  }
+
+  /** Leaves out what other programs have put there. */
+  private static List<String> keysUnder(ObjectStore store, String prefix) throws IOException {
+    return store.list(prefix).stream().filter(KEY.asMatchPredicate()).toList();
+  }
+
+  private static Optional<Incarnation> decode(String key, byte[] stored) {
+    try {
+      return Optional.of(FORMAT.decode(stored))
+          .filter(
+              found -> key.equals(prefix(found.node().role(), found.node().id()) + found.number()));
+    } catch (MalformedException stray) {
+      LOG.warn("ignoring {} in the object store: {}", key, stray.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private static long numberIn(String key) {
+    return Long.parseLong(key.substring(key.lastIndexOf('/') + 1));
   }
 
   private static String prefix(Role role) {
-    return "nodes/" + role.label() + "/";
+    return "incarnations/" + role.label() + "/";
+  }
+
+  private static String prefix(Role role, String id) {
+    return prefix(role) + id + "/";
   }
 }

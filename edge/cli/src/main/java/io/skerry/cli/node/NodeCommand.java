@@ -1,8 +1,9 @@
 package io.skerry.cli.node;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.IdentityCheck;
+import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Disk;
@@ -127,23 +128,23 @@ public abstract class NodeCommand implements Callable<Integer> {
                 () -> new StartupException(store.location + " holds no cluster; run skerry init"));
     Disk disk = folder.claim(cluster.id(), self.role(), id);
 
-    SecureRandom entropy = new SecureRandom();
-    long incarnation = entropy.nextLong(1, Long.MAX_VALUE);
-    NettyLoop loop = new NettyLoop(entropy.nextLong(), NodeProcess::crash);
+    NettyLoop loop = new NettyLoop(new SecureRandom().nextLong(), NodeProcess::crash);
     TcpNetwork network =
         new TcpNetwork(
             loop,
             peers.resolve(),
-            new TcpNetwork.Identity(
-                cluster.id(), self.address(), incarnation, common.security.secret(), tls),
+            new TcpNetwork.Identity(cluster.id(), common.security.secret(), tls),
             common.jvm.queueBudgetBytes(),
             metrics);
     // Both ports are taken before the node makes itself known, so a failed start disturbs no one.
     NodeProcess process = new NodeProcess(loop, metrics, serving);
-    NodeDirectory.register(objects, self);
+    Incarnation incarnation = Registration.take(self, objects, loop, tls);
+    IdentityCheck check = new IdentityCheck(incarnation, loop, objects, Registration::yieldTo);
+    network.start(check);
     process.start(
         roleOptions(),
-        new NodeContext(self, incarnation, cluster, loop, network, disk, objects, metrics));
+        new NodeContext(
+            self, incarnation.token(), cluster, loop, network, check, disk, objects, metrics));
     return process;
   }
 

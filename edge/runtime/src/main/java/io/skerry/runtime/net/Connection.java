@@ -7,6 +7,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.IdentityCheck.Verdict;
+import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.codec.Codec;
 import io.skerry.base.env.Network;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Duration HANDSHAKE_TIME = Duration.ofSeconds(10);
-  private static final int MAX_HANDSHAKE_FRAME_BYTES = 1024;
+  static final int MAX_HANDSHAKE_FRAME_BYTES = 4096;
+  private static final Codec<Handshake.Outcome> OUTCOME = Codec.of(Handshake.Outcome.class);
 
   private final TcpNetwork network;
   private final Channel channel;
@@ -29,6 +33,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Peer peer;
 
   private Handshake.@Nullable Hello hello;
+  private boolean proven;
+  private boolean acceptedHere;
+  private boolean acceptedThere;
   private boolean established;
   private int length;
   private int lengthBytesRead;
@@ -39,7 +46,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.network = network;
     this.channel = channel;
     this.peer = dialled;
-    this.handshake = new Handshake(network.identity(), dialled != null);
+    this.handshake =
+        new Handshake(network.identity(), network.check().credentials(), dialled != null);
   }
 
   Channel channel() {
@@ -107,18 +115,57 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void onFrame(byte[] bytes) {
-    if (established && peer != null) {
-      network.deliver(peer.address(), bytes);
-    } else if (hello == null) {
+    Handshake.Hello other = hello;
+    if (other == null) {
       hello = handshake.readHello(bytes);
-      writeHandshake(handshake.proof(hello));
-    } else {
-      handshake.checkProof(hello, bytes);
-      established = true;
-      if (peer == null) {
-        peer = network.peer(hello.address());
+      writeHandshake(handshake.proof());
+    } else if (established && peer != null) {
+      if (network.check().superseded(other.sender())) {
+        close();
+      } else {
+        network.deliver(peer.address(), bytes);
       }
-      peer.onEstablished(this, hello.incarnation());
+    } else if (!proven) {
+      handshake.checkProof(bytes);
+      proven = true;
+      network.check().judge(other.credentials(), verdict -> onOwnVerdict(other.sender(), verdict));
+    } else {
+      onVerdictOf(other.sender(), OUTCOME.decode(Slice.of(bytes)).verdict());
+    }
+  }
+
+  private void onOwnVerdict(Incarnation other, Verdict verdict) {
+    writeHandshake(Slice.of(OUTCOME.encode(new Handshake.Outcome(verdict))));
+    if (verdict == Verdict.ACCEPTED) {
+      acceptedHere = true;
+      establishIfAgreed(other);
+    } else {
+      network.warnOfRefusal(
+          channel,
+          "it is %s at %s, and %s"
+              .formatted(other.node().id(), other.node().address(), verdict.cause()));
+      close();
+    }
+  }
+
+  private void onVerdictOf(Incarnation other, Verdict verdict) {
+    if (verdict == Verdict.ACCEPTED) {
+      acceptedThere = true;
+      establishIfAgreed(other);
+    } else {
+      network.check().onRefused(verdict);
+      close();
+    }
+  }
+
+  private void establishIfAgreed(Incarnation other) {
+    if (acceptedHere && acceptedThere && channel.isOpen()) {
+      established = true;
+      network.check().onConnected(other);
+      if (peer == null) {
+        peer = network.peer(other.node().address());
+      }
+      peer.onEstablished(this, other.token());
     }
   }
 

@@ -3,63 +3,84 @@ package io.skerry.runtime.net;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.IdentityCheck.Credentials;
+import io.skerry.base.cluster.IdentityCheck.Verdict;
+import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.codec.StoredFormat;
-import io.skerry.base.env.Address;
 import io.skerry.runtime.security.ClusterSecret;
 import java.security.MessageDigest;
 
 /**
  * One end's part in opening a connection. Each end sends a hello at once and a proof on seeing the
  * other's hello. A proof covers both hellos and which end made it, so it cannot be replayed,
- * reflected, or carried between two connections that an outsider opened.
+ * reflected, or carried between two connections that an outsider opened. Last, each end sends its
+ * {@link Verdict} on the other's incarnation.
  */
 final class Handshake {
   /** Raise this with any change that a node of the previous release could not read. */
-  private static final int WIRE_VERSION = 3;
+  private static final int WIRE_VERSION = 4;
 
   private static final StoredFormat<Hello> FORMAT =
       StoredFormat.of("skerry-wire", WIRE_VERSION, Hello.class);
 
   /** Who is at one end, and where it listens. */
-  public record Hello(String clusterId, Address address, long incarnation, byte[] challenge) {}
+  public record Hello(String clusterId, Credentials credentials, byte[] challenge) {
+    Incarnation sender() {
+      return credentials.incarnation();
+    }
+  }
+
+  /** What one end has made of the other. */
+  public record Outcome(Verdict verdict) {}
 
   private final ClusterSecret secret;
-  private final Hello own;
+  private final String clusterId;
+  private final Slice own;
   private final boolean dialled;
 
-  Handshake(TcpNetwork.Identity self, boolean dialled) {
+  /** The other end's hello as it was sent, with any fields that a later release adds. */
+  private Slice theirs = Slice.EMPTY;
+
+  Handshake(TcpNetwork.Identity self, Credentials credentials, boolean dialled) {
     this.secret = self.secret();
-    this.own = new Hello(self.clusterId(), self.address(), self.incarnation(), secret.challenge());
+    this.clusterId = self.clusterId();
+    this.own = FORMAT.encode(new Hello(clusterId, credentials, secret.challenge()));
     this.dialled = dialled;
   }
 
+  static Incarnation senderOf(byte[] hello) {
+    return FORMAT.decode(hello).sender();
+  }
+
   Slice hello() {
-    return FORMAT.encode(own);
+    return own;
   }
 
   Hello readHello(byte[] bytes) {
     Hello other = FORMAT.decode(bytes);
-    if (!other.clusterId().equals(own.clusterId())) {
+    if (!other.clusterId().equals(clusterId)) {
       throw new MalformedException("it belongs to another cluster");
     }
+    theirs = Slice.of(bytes);
     return other;
   }
 
-  Slice proof(Hello other) {
-    return Slice.of(prove(dialled, own, other));
+  Slice proof() {
+    return Slice.of(prove(dialled, own, theirs));
   }
 
-  void checkProof(Hello other, byte[] proof) {
-    if (!MessageDigest.isEqual(prove(!dialled, other, own), proof)) {
+  void checkProof(byte[] proof) {
+    if (!MessageDigest.isEqual(prove(!dialled, theirs, own), proof)) {
       throw new MalformedException("its cluster secret differs from this node's");
     }
   }
 
-  private byte[] prove(boolean byDialler, Hello prover, Hello checker) {
+  private byte[] prove(boolean byDialler, Slice prover, Slice checker) {
     ByteWriter transcript = new ByteWriter();
     transcript.writeByte(byDialler ? 1 : 0);
-    FORMAT.codec().write(prover, transcript);
-    FORMAT.codec().write(checker, transcript);
+    transcript.writeInt(prover.length());
+    transcript.write(prover);
+    transcript.write(checker);
     return secret.prove(transcript.toArray());
   }
 }

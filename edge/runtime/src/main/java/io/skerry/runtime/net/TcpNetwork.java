@@ -13,6 +13,8 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.IdentityCheck;
+import io.skerry.base.codec.UnknownKindException;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,17 +49,8 @@ public final class TcpNetwork implements Network {
   /** What a peer may queue even when the budget is spent, so stuck peers cannot mute the rest. */
   private static final int PEER_RESERVE_BYTES = 64 << 10;
 
-  /**
-   * Who this process is to its peers.
-   *
-   * @param address where peers reach it
-   */
-  public record Identity(
-      String clusterId,
-      Address address,
-      long incarnation,
-      ClusterSecret secret,
-      @Nullable Tls tls) {}
+  /** What this process shares with its peers. */
+  public record Identity(String clusterId, ClusterSecret secret, @Nullable Tls tls) {}
 
   private record Endpoint<M>(Protocol<M> protocol, Receiver<M> receiver) {}
 
@@ -70,12 +64,14 @@ public final class TcpNetwork implements Network {
   private final Metrics.Counter receivedBytes;
   private final Metrics.Counter dropped;
   private final Metrics.Counter refused;
+  private final io.netty.channel.Channel listener;
+  private volatile @Nullable IdentityCheck check;
   private ByteWriter scratch = new ByteWriter();
   private long queuedBytes;
   private long nextWarningNanos = System.nanoTime();
 
   /**
-   * Starts to listen. Called off the loop.
+   * Takes the port, but no connection until {@link #start}. Called off the loop.
    *
    * @param queueBudgetBytes unsent bytes past which messages are dropped; a quarter for one peer
    */
@@ -96,9 +92,20 @@ public final class TcpNetwork implements Network {
     refused =
         metrics.counter(
             "skerry_network_refused_connections_total",
-            "Connections closed for a wrong cluster, secret, version or certificate");
-    Sockets.listen(
-        new ServerBootstrap().group(loop.eventLoop()).childHandler(initializer(null)), listen);
+            "Connections closed for a wrong cluster, incarnation, secret, version or certificate");
+    listener =
+        Sockets.listen(
+            new ServerBootstrap()
+                .group(loop.eventLoop())
+                .option(ChannelOption.AUTO_READ, false)
+                .childHandler(initializer(null)),
+            listen);
+  }
+
+  /** Starts to take connections, once the process has its incarnation. Comes before any send. */
+  public void start(IdentityCheck identityCheck) {
+    check = identityCheck;
+    listener.config().setAutoRead(true);
   }
 
   @Override
@@ -144,7 +151,12 @@ public final class TcpNetwork implements Network {
   }
 
   private <M> void deliver(Endpoint<M> endpoint, Address from, Slice bytes) {
-    M message = endpoint.protocol().codec().decode(bytes);
+    M message;
+    try {
+      message = endpoint.protocol().codec().decode(bytes);
+    } catch (UnknownKindException ofALaterRelease) {
+      return;
+    }
     loop.run(() -> endpoint.receiver().onMessage(from, message));
   }
 
@@ -239,6 +251,10 @@ public final class TcpNetwork implements Network {
 
   NettyLoop loop() {
     return loop;
+  }
+
+  IdentityCheck check() {
+    return Objects.requireNonNull(check);
   }
 
   Identity identity() {

@@ -5,17 +5,26 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.IdentityCheck;
+import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
+import io.skerry.base.env.ObjectStore;
 import io.skerry.base.env.Protocol;
 import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.PrometheusMetrics;
 import io.skerry.runtime.security.ClusterSecret;
 import io.skerry.runtime.security.Tls;
+import io.skerry.runtime.store.DirectoryStore;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +33,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,28 +52,45 @@ class TcpNetworkTest {
 
   private final List<End> ends = new ArrayList<>();
   private final List<Throwable> crashes = new CopyOnWriteArrayList<>();
+  private @TempDir Path scratch;
+  private ObjectStore store;
 
   private final class End implements Network.Receiver<Note> {
     final NettyLoop loop = new NettyLoop(1, crashes::add);
     final PrometheusMetrics metrics = new PrometheusMetrics();
     final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    final BlockingQueue<Incarnation> successors = new LinkedBlockingQueue<>();
     final Address address;
     Network.Channel<Note> channel;
 
-    End(Address address, String cluster, ClusterSecret secret, Tls tls) {
+    final Incarnation incarnation;
+
+    End(Address address, String cluster, ClusterSecret secret, Tls tls) throws IOException {
+      this("n" + address.port(), store, address, new TcpNetwork.Identity(cluster, secret, tls));
+    }
+
+    End(String id, ObjectStore objects) throws IOException {
+      this(id, objects, free(), new TcpNetwork.Identity("c", SECRET, null));
+    }
+
+    End(String id, ObjectStore objects, Address address, TcpNetwork.Identity identity)
+        throws IOException {
       this.address = address;
       ends.add(this);
       TcpNetwork network =
           new TcpNetwork(
               loop,
               new InetSocketAddress(address.host(), address.port()),
-              new TcpNetwork.Identity(cluster, address, ends.size(), secret, tls),
+              identity,
               64 << 20,
               metrics);
+      NodeInfo node = new NodeInfo(Role.LOG, id, address, "");
+      incarnation = NodeDirectory.register(objects, node, ends.size()).orElseThrow();
+      network.start(new IdentityCheck(incarnation, loop, objects, successors::add));
       loop.post(() -> channel = network.open(Protocol.of(9, Note.class), this));
     }
 
-    End(Address address) {
+    End(Address address) throws IOException {
       this(address, "c", SECRET, null);
     }
 
@@ -88,6 +115,11 @@ class TcpNetworkTest {
 
   private static Address free() {
     return new Address("localhost", PORTS.take());
+  }
+
+  @BeforeEach
+  void openStore() throws IOException {
+    store = new DirectoryStore(Files.createDirectory(scratch.resolve("store")));
   }
 
   @AfterEach
@@ -146,6 +178,52 @@ class TcpNetworkTest {
       browser.getInputStream().readAllBytes();
     }
     assertThat(member.events).isEmpty();
+  }
+
+  @Test
+  void aNodeOfACopiedStoreIsTurnedAwayWhicheverEndDials() throws Exception {
+    End original = new End("l1", store);
+    ObjectStore copy = new DirectoryStore(Files.createDirectory(scratch.resolve("copy")));
+    for (String key : store.list("incarnations/")) {
+      copy.put(key, Slice.of(store.get(key).orElseThrow()));
+    }
+    End copied = new End("l2", copy);
+    copied.send(original.address, HELLO);
+    assertThat(copied.next()).isEqualTo(new Lost(original.address));
+    original.send(copied.address, HELLO);
+    assertThat(original.next()).isEqualTo(new Lost(copied.address));
+  }
+
+  @Test
+  void anOpenConnectionToATwinEndsOnceItsSuccessorIsMet() throws Exception {
+    End peer = new End("l1", store);
+    End old = new End("l2", store);
+    old.send(peer.address, HELLO);
+    assertThat(peer.next()).isEqualTo(new Heard(old.address, HELLO));
+    assertThat(Greeting.answers(old.incarnation, peer.loop, null)).isTrue();
+
+    End successor = new End("l2", store);
+    successor.send(peer.address, HELLO);
+    assertThat(peer.next()).isEqualTo(new Heard(successor.address, HELLO));
+    old.send(peer.address, HELLO);
+    assertThat(peer.next()).isEqualTo(new Lost(old.address));
+    assertThat(old.successors.poll(20, SECONDS)).isEqualTo(successor.incarnation);
+
+    old.loop.close();
+    assertThat(Greeting.answers(old.incarnation, peer.loop, null)).isFalse();
+  }
+
+  @Test
+  void nodesWithAPeerInCommonConnectWithoutTheStore() throws Exception {
+    End hub = new End("l1", store);
+    List<End> spokes = List.of(new End("l2", store), new End("l3", store));
+    for (End spoke : spokes) {
+      spoke.send(hub.address, HELLO);
+      assertThat(hub.next()).isEqualTo(new Heard(spoke.address, HELLO));
+    }
+    Files.move(scratch.resolve("store"), scratch.resolve("unmounted"));
+    spokes.getFirst().send(spokes.getLast().address, HELLO);
+    assertThat(spokes.getLast().next()).isEqualTo(new Heard(spokes.getFirst().address, HELLO));
   }
 
   @Test

@@ -71,9 +71,11 @@ class DirectoryStoreTest extends ObjectStoreContract {
   void strayFilesAmongTheNodesAddressesAreIgnored() throws IOException {
     ObjectStore store = emptyStore();
     NodeInfo node = new NodeInfo(Role.LOG, "l1", new Address("127.0.0.1", 1), "a");
-    NodeDirectory.register(store, node);
-    store.put("nodes/log/Thumbs.db", ONE);
-    store.put("nodes/log/l1.bak", Slice.of(store.get("nodes/log/l1").orElseThrow()));
+    assertThat(NodeDirectory.register(store, node, 1)).isPresent();
+    store.put("incarnations/log/l1/Thumbs.db", ONE);
+    store.put("incarnations/log/l2/1", ONE);
+    store.put(
+        "incarnations/log/l1.bak/1", Slice.of(store.get("incarnations/log/l1/1").orElseThrow()));
     assertThat(NodeDirectory.list(store, Role.LOG)).containsExactly(node);
   }
 
