@@ -15,7 +15,8 @@ public interface Codec<T> {
   T read(ByteReader in);
 
   /**
-   * The codec of a record, or of a sealed interface whose records carry a {@link Tag}.
+   * The codec of a record, of a sealed interface whose records carry a {@link Tag}, or of a box,
+   * string or enum.
    *
    * <p>Components may be {@code boolean}, {@code int}, {@code long}, {@code double}, their boxes,
    * {@code String}, enums, {@link Slice} (read without a copy), {@code byte[]}, {@code int[]},

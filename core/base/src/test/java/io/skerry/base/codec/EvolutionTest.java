@@ -92,6 +92,14 @@ final class EvolutionTest {
   }
 
   @Test
+  void aScalarMayStandAlone() {
+    Codec<Long> codec = Codec.of(Long.class);
+    assertThat(codec.decode(Slice.of(codec.encode(0L)))).isZero();
+    assertThatThrownBy(() -> Codec.of(String.class).decode(Slice.of(codec.encode(0L))))
+        .hasMessageContaining("not a String");
+  }
+
+  @Test
   void arraysKeepEveryBit() {
     double stale = Double.longBitsToDouble(0x7ff0000000000002L);
     Packed packed =

@@ -1,6 +1,7 @@
 package io.skerry.base.codec.protobuf;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
@@ -10,27 +11,19 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /**
- * Codes a value as a message with one field: its tag for a sealed interface, and 1 for a record.
- * The field's end tag ends the value, so other bytes may follow it.
+ * Codes a value as a message with one field: its tag for a sealed interface, and otherwise 1. A
+ * reader stops at the end of that field, so other bytes may follow it.
  */
 public final class ProtobufCodec<T> implements Codec<T> {
   /** Gathers the small fields. Longer slices pass it by. */
   private static final int BUFFER_BYTES = 128;
 
   private final Class<T> type;
-  private final OneOf root;
+  private final Value root;
 
   public ProtobufCodec(Class<T> type) {
     this.type = type;
-    Value value = Values.of(type);
-    if (value instanceof OneOf kinds) {
-      root = kinds;
-    } else if (value instanceof Message) {
-      root = new OneOf(type);
-      root.add(1, type, value);
-    } else {
-      throw new IllegalArgumentException(type + " is no record or sealed interface");
-    }
+    this.root = Values.of(type);
   }
 
   @Override
@@ -42,7 +35,11 @@ public final class ProtobufCodec<T> implements Codec<T> {
   public void write(T value, ByteWriter out) {
     CodedOutputStream stream = CodedOutputStream.newInstance(new Sink(out), BUFFER_BYTES);
     try {
-      root.writeField(value, stream);
+      if (root instanceof OneOf kinds) {
+        kinds.writeField(value, stream);
+      } else {
+        root.write(1, value, stream);
+      }
       stream.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -53,12 +50,22 @@ public final class ProtobufCodec<T> implements Codec<T> {
   public T read(ByteReader in) {
     Input input = new Input(in.array(), in.position(), in.remaining());
     try {
-      T value = type.cast(root.readField(input));
+      T value =
+          type.cast(root instanceof OneOf kinds ? kinds.readField(input) : readOnlyField(input));
       in.skip(input.stream().getTotalBytesRead());
       return value;
     } catch (IOException e) {
       throw new MalformedException("not a valid " + type.getSimpleName(), e);
     }
+  }
+
+  private Object readOnlyField(Input input) throws IOException {
+    int tag = input.stream().readTag();
+    if (WireFormat.getTagFieldNumber(tag) != 1
+        || WireFormat.getTagWireType(tag) != root.wireType()) {
+      throw new MalformedException("not a " + type.getSimpleName());
+    }
+    return root.read(1, input);
   }
 
   private static final class Sink extends OutputStream {
