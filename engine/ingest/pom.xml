@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>skerry-ingest</artifactId>
-  <description>Line protocol and remote write parsers</description>
+  <description>Parsers of line protocol, remote write, JSON lines and OTLP</description>
 
   <dependencies>
     <dependency>
@@ -27,9 +27,16 @@
       <artifactId>fastdoubleparser</artifactId>
     </dependency>
     <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.opentelemetry.proto</groupId>
+      <artifactId>opentelemetry-proto</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
-      <scope>test</scope>
+      <artifactId>protobuf-java-util</artifactId>
     </dependency>
     <dependency>
       <groupId>com.code-intelligence</groupId>

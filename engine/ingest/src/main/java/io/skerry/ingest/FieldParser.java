@@ -15,6 +15,7 @@ final class FieldParser {
       "the field values are over " + Rows.MAX_VALUES_BYTES + " bytes in all";
 
   static final String NOT_A_VALUE = "the value is not a number, boolean or quoted string";
+  static final String TOO_LARGE = "the number is too large for a 64-bit float";
   private static final int MAX_NUMBER_LENGTH = 1100;
 
   /** Any this many digits are under {@link Values#MANTISSA_LIMIT}. */
@@ -172,7 +173,7 @@ final class FieldParser {
     }
     double value = JavaDoubleParser.parseDouble(text, position, next - position);
     if (Double.isInfinite(value)) {
-      return fail("the number is too large for a 64-bit float");
+      return fail(TOO_LARGE);
     }
     written = Values.putDouble(out, at, value);
     return next;

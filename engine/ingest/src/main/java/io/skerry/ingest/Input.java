@@ -6,6 +6,7 @@ import io.airlift.compress.v3.MalformedInputException;
 import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
@@ -86,6 +87,15 @@ final class Input {
     bytes.reserve(SLACK_BYTES);
   }
 
+  /** Names the two usual ways in which a text body is something else. */
+  void checkIsText() {
+    switch (Bytes.getInt(array(), 0) & 0xFFFF) {
+      case 0x8B1F -> throw BodyException.undecodable("a gzip body needs Content-Encoding: gzip");
+      case 0xFEFF, 0xFFFE -> throw BodyException.undecodable("the body is UTF-16; send UTF-8");
+      default -> {}
+    }
+  }
+
   byte[] array() {
     return bytes.array();
   }
@@ -106,8 +116,7 @@ final class Input {
 
   /** The name for a series' own label that one of the request's has displaced. */
   String exportedName(Label label, Predicate<String> seriesHas) {
-    return RequestLabels.exportedName(
-        label.name(), seriesHas.or(requestLabels.byName()::containsKey));
+    return requestLabels.exportedName(label.name(), seriesHas);
   }
 
   boolean isSameText(int offset, int length, int otherOffset, int otherLength) {

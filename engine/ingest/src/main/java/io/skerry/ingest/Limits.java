@@ -5,6 +5,9 @@ public final class Limits {
   /** A body, both as sent and after decompression. */
   public static final int BODY_BYTES = 32 << 20;
 
+  /** An OTLP body after decompression. The library's objects take many times as much. */
+  public static final int OTLP_BODY_BYTES = 8 << 20;
+
   /** A request's rows, with labels and names spelled out in each. */
   public static final int ROWS_BYTES = 48 << 20;
 

@@ -60,7 +60,7 @@ final class LineParser {
     defaultNanos = nowNanos;
     countedLine = 1;
     countedTo = 0;
-    checkIsText();
+    input.checkIsText();
     if (spellings.beginRequest()) {
       tokens.clear();
     }
@@ -98,14 +98,6 @@ final class LineParser {
       return text[next] == '#' || LineText.isLineEnd(text, next) ? next : position;
     }
     return (Bytes.getInt(text, position) & 0xFFFFFF) == BYTE_ORDER_MARK ? position + 3 : position;
-  }
-
-  private void checkIsText() {
-    switch (Bytes.getInt(text, 0) & 0xFFFF) {
-      case 0x8B1F -> throw BodyException.undecodable("a gzip body needs Content-Encoding: gzip");
-      case 0xFEFF, 0xFFFE -> throw BodyException.undecodable("the body is UTF-16; send UTF-8");
-      default -> {}
-    }
   }
 
   /** Adds a row and returns the offset of the line's end. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.rows.Keys;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -34,11 +35,25 @@ public record RequestLabels(NavigableMap<String, String> byName) {
     return new RequestLabels(Collections.unmodifiableNavigableMap(sorted));
   }
 
+  /** A series' own labels together with these. */
+  Map<String, String> addTo(Map<String, String> own) {
+    Map<String, String> all = new HashMap<>(own);
+    all.values().removeIf(String::isEmpty);
+    byName.forEach(
+        (name, value) -> {
+          String displaced = all.put(name, value);
+          if (displaced != null && !displaced.equals(value)) {
+            all.put(exportedName(name, all::containsKey), displaced);
+          }
+        });
+    return all;
+  }
+
   /** The name under which a series keeps its own label: the first that is free. */
-  static String exportedName(String name, Predicate<String> taken) {
+  String exportedName(String name, Predicate<String> seriesHas) {
     do {
       name = "exported_" + name;
-    } while (taken.test(name));
+    } while (seriesHas.test(name) || byName.containsKey(name));
     return name;
   }
 

@@ -1,0 +1,109 @@
+package io.skerry.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Keys;
+import io.skerry.rows.Rows;
+import io.skerry.rows.Schema;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one request's rows from formats that a library has already decoded into strings. Each point
+ * is a row of its own.
+ */
+final class PointWriter {
+  /**
+   * Why a series or point cannot be stored. It has no stack trace, as a body may cause millions.
+   */
+  static final class Flaw extends Exception {
+    private static final long serialVersionUID = 1;
+
+    Flaw(String cause) {
+      super(cause, null, false, false);
+    }
+  }
+
+  /** Prometheus' marker for a series that has ended. */
+  static final double STALE = Double.longBitsToDouble(0x7FF0000000000002L);
+
+  private static final int SCHEMAS_KEPT = 10_000;
+
+  private final Output output;
+  private final RequestLabels requestLabels;
+  private final Map<String, Schema> schemas = new HashMap<>();
+
+  PointWriter(Output output, RequestLabels requestLabels) {
+    this.output = output;
+    this.requestLabels = requestLabels;
+  }
+
+  Schema schema(String metric) throws Flaw {
+    Schema schema = schemas.get(metric);
+    if (schema == null) {
+      if (metric.isEmpty()) {
+        throw new Flaw("the series has no metric name");
+      }
+      checkName(metric);
+      if (schemas.size() == SCHEMAS_KEPT) {
+        schemas.clear();
+      }
+      schema = Schema.of(metric);
+      schemas.put(metric, schema);
+    }
+    return schema;
+  }
+
+  /** The key of a series' own labels, without its metric name, and the request's. */
+  Slice key(Map<String, String> own) throws Flaw {
+    if (own.size() > Limits.LABELS) {
+      throw new Flaw(Output.TOO_MANY_LABELS);
+    }
+    for (Map.Entry<String, String> label : own.entrySet()) {
+      if (label.getKey().isEmpty() || label.getKey().equals("__name__")) {
+        throw new Flaw("a label cannot have the name '" + label.getKey() + "'");
+      }
+      checkName(label.getKey());
+      utf8(label.getValue());
+    }
+    Slice key = Keys.encode(requestLabels.addTo(own));
+    if (key.length() > Rows.MAX_KEY_BYTES) {
+      throw new Flaw(Output.KEY_TOO_LARGE);
+    }
+    return key;
+  }
+
+  /** Adds a point whose value is in the form of {@link io.skerry.rows.Values}. */
+  void add(Schema schema, Slice key, long nanos, byte[] value, int from, int to) throws Flaw {
+    byte[] out = output.reserveRow();
+    int body = output.end();
+    System.arraycopy(key.array(), key.offset(), out, Rows.keyOffset(body), key.length());
+    System.arraycopy(value, from, out, Rows.keyOffset(body) + key.length(), to - from);
+    Rows.putHeader(out, body, key.length(), to - from, nanos);
+    output.addRow(schema, 1);
+  }
+
+  /** Counts a line or point as left out. */
+  void reject(String where, @Nullable String cause) {
+    if (output.reject()) {
+      output.explain(where + ": " + cause);
+    }
+  }
+
+  /** Refuses half a surrogate pair, which JSON can spell and encoding would turn into a '?'. */
+  static byte[] utf8(String text) throws Flaw {
+    byte[] bytes = text.getBytes(UTF_8);
+    if (!new String(bytes, UTF_8).equals(text)) {
+      throw new Flaw(Output.NOT_UTF8);
+    }
+    return bytes;
+  }
+
+  private static void checkName(String name) throws Flaw {
+    if (utf8(name).length > Limits.NAME_BYTES) {
+      throw new Flaw(Output.NAME_TOO_LONG);
+    }
+  }
+}
