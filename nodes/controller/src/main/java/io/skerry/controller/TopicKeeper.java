@@ -63,7 +63,10 @@ final class TopicKeeper {
         goal = choose(topics, topic, usable);
         if (goal != null) {
           LOG.info(
-              "topic {}: changing replicas from {} to {}", topic, topics.voters(topic), ids(goal));
+              "topic {}: changing replicas from {} to {}",
+              topic,
+              topics.replicas(topic),
+              ids(goal));
           goals.put(topic, goal);
           expect(topics, topic, goal);
         }
@@ -110,10 +113,10 @@ final class TopicKeeper {
 
   /** The voters that the topic should have, or null if it should stay as it is. */
   private @Nullable List<Member> choose(Topics topics, int topic, List<Member> usable) {
-    List<String> voters = topics.voters(topic);
+    List<String> replicas = topics.replicas(topic);
     List<Member> kept = new ArrayList<>();
-    voters.stream().map(roster::find).filter(Objects::nonNull).forEach(kept::add);
-    if (kept.size() < voters.size() && !overdue(activatedAt)) {
+    replicas.stream().map(roster::find).filter(Objects::nonNull).forEach(kept::add);
+    if (kept.size() < replicas.size() && !overdue(activatedAt)) {
       return null;
     }
     if (kept.size() < ClusterSpec.REPLICAS) {
@@ -135,7 +138,8 @@ final class TopicKeeper {
         break;
       }
     }
-    return topics.learners(topic).isEmpty() ? null : kept;
+    boolean needlessLearner = !replicas.containsAll(topics.learners(topic));
+    return needlessLearner ? kept : null;
   }
 
   /** For a topic with a founder that never came, or that an operator has cut down to survivors. */
@@ -168,7 +172,7 @@ final class TopicKeeper {
       Topics topics, int topic, List<Member> kept, List<Member> usable, int limit) {
     // The best node is waited for even when it is busy, so haste never costs a zone.
     return usable.stream()
-        .filter(node -> !topics.voters(topic).contains(node.id()) && !kept.contains(node))
+        .filter(node -> !topics.replicas(topic).contains(node.id()) && !kept.contains(node))
         .min(
             Comparator.<Member>comparingLong(node -> inZone(kept, node))
                 .thenComparing(node -> !topics.learners(topic).contains(node.id()))

@@ -61,6 +61,14 @@ final class Topics {
     return status == null ? cluster.founders().get(topic) : status.voters();
   }
 
+  /** The voters, and a learner that stands in for a missing one, as a demoted voter does. */
+  List<String> replicas(int topic) {
+    List<String> voters = voters(topic);
+    return voters.size() < ClusterSpec.REPLICAS
+        ? Stream.concat(voters.stream(), learners(topic).stream()).toList()
+        : voters;
+  }
+
   List<String> learners(int topic) {
     TopicStatus status = newest[topic];
     return status == null ? List.of() : status.learners();
@@ -90,7 +98,7 @@ final class Topics {
     return new TopicView(
         topic,
         leader == null ? "" : leader.id(),
-        voters(topic),
+        replicas(topic),
         inSync(topic),
         status == null ? 0 : status.retainedBytes(),
         status == null ? List.of() : status.pinnedBy(),

@@ -164,10 +164,15 @@ public final class LogNode implements Node {
       }
       directory.learn(envelope.from(), from);
       Replica replica = replicas.of(envelope.topic());
-      if (replica == null) {
-        directory.refresh();
-      } else {
+      if (replica != null) {
         replica.onPeerMessage(envelope.from(), envelope.body());
+      } else if (!(envelope.body() instanceof PeerMessage.SpareRequest)) {
+        directory.refresh();
+      } else if (host != null && !stopping && host.store().room().plenty()) {
+        peers.send(
+            from,
+            new PeerMessage.Envelope(
+                envelope.to(), envelope.from(), envelope.topic(), new PeerMessage.SpareResponse()));
       }
     }
 

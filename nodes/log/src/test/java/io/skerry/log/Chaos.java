@@ -34,6 +34,9 @@ final class Chaos {
   private final int topics;
   private final double eagerness;
 
+  /** The chance that a step lasts long enough for a silent voter to be demoted. */
+  private final double lingering;
+
   /** The one node whose disk is bad, until it has made that good. */
   private String badDisk = "";
 
@@ -59,6 +62,7 @@ final class Chaos {
       keepWorking(client);
     }
     eagerness = random.nextDouble(0.6);
+    lingering = random.nextDouble(0.25);
     world.network().addFilter(this::aim);
   }
 
@@ -86,6 +90,7 @@ final class Chaos {
   private static double interest(PeerMessage message) {
     return switch (message) {
       case PeerMessage.InstallSnapshot _ -> 1;
+      case PeerMessage.MembershipChanged _ -> 0.15;
       case PeerMessage.PullEntriesResponse _, PeerMessage.FetchRegion _ -> 0.05;
       case PeerMessage.AppendEntries append
           when append.entries().stream()
@@ -112,6 +117,9 @@ final class Chaos {
       strike();
       striking = true;
       world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 40 : 1200)));
+      if (world.chance(lingering)) {
+        linger();
+      }
       striking = false;
       if (twoMustSuffice() && random.nextBoolean()) {
         calm();
@@ -134,6 +142,29 @@ final class Chaos {
       committed += lease.committed;
     }
     return committed;
+  }
+
+  /**
+   * A node that stays down and is demoted no longer counts as the one bad disk, and the others must
+   * be able to restart without it, one of them on any disk.
+   */
+  private void linger() {
+    List<String> down = cluster.ids().stream().filter(id -> !cluster.host(id).running()).toList();
+    if (down.size() != 1 || corrupted || random.nextBoolean()) {
+      world.runFor(Duration.ofMillis(random.nextInt(1500, 4000)));
+      return;
+    }
+    String dead = down.getFirst();
+    striking = false;
+    calm();
+    world.runFor(Duration.ofSeconds(5));
+    if (!cluster.storedAsVoter(dead)) {
+      badDisk = badDisk.equals(dead) ? "" : badDisk;
+      SimHost victim = cluster.host(world.pick(cluster.running()));
+      spoilDisk(victim);
+      cluster.restart(victim.id());
+      cluster.awaitReady();
+    }
   }
 
   /** Whether one of three nodes is down, and the others have sound disks and have recovered. */

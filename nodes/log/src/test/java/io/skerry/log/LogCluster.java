@@ -3,8 +3,11 @@ package io.skerry.log;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.TopicStatus;
+import io.skerry.log.raft.StoredMembership;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -22,11 +25,13 @@ final class LogCluster {
 
   final SimWorld world;
   private final LogSettings settings;
+  private final int topics;
   private final Map<String, LogNode> nodes = new TreeMap<>();
 
   LogCluster(long seed, int regions, int topics, LogSettings settings) {
     world = new SimWorld(seed, SimWorld.spec(regions, topics, 3));
     this.settings = settings;
+    this.topics = topics;
     List.of("l1", "l2", "l3").forEach(this::add);
   }
 
@@ -86,6 +91,17 @@ final class LogCluster {
   List<String> followers(int topic) {
     String leader = leader(topic);
     return leaderStatus(topic).voters().stream().filter(id -> !id.equals(leader)).toList();
+  }
+
+  /** Whether any topic's latest membership in the object store has the node as a voter. */
+  boolean storedAsVoter(String id) {
+    try {
+      Map<Integer, StoredMembership> stored = StoredMembership.latest(world.store(), Map.of());
+      return stored.size() < topics
+          || stored.values().stream().anyMatch(topic -> topic.membership().voters().contains(id));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void awaitReady() {

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -169,7 +170,7 @@ class ReplicaRulesTest {
   }
 
   @Test
-  void aReplicaWithGapsDoesNotCommitAVotersRemoval() {
+  void aVotersRemovalIsNotStoredWhileAnotherHasGapsAndCommitsGoOn() throws IOException {
     Peer learner = new Peer("l4");
     learner.following = true;
     second.following = true;
@@ -179,14 +180,21 @@ class ReplicaRulesTest {
     host.post(() -> node.reconfigure(0, wanted));
     world.runFor(Duration.ofSeconds(3));
     assertThat(second.hasGaps).isTrue();
-    assertThat(node.topics().getFirst().voters()).containsExactly("l1", "l2", "l3");
+    assertThat(storedVoters()).containsExactly("l1", "l2", "l3");
+    PeerMessage.AppendEntries heartbeat = second.next(PeerMessage.AppendEntries.class);
+    assertThat(heartbeat.committed()).isEqualTo(heartbeat.previous().index());
 
+    second.leapsAtRemoval = false;
     second.hasGaps = false;
     world.runFor(Duration.ofSeconds(1));
-    assertThat(node.topics().getFirst().voters()).containsExactly("l1", "l2", "l4");
+    assertThat(storedVoters()).containsExactly("l1", "l2", "l4");
   }
 
-  /** A leader could not commit a voter's removal while this follower reported gaps. */
+  private List<String> storedVoters() throws IOException {
+    return StoredMembership.latest(world.store(), Map.of()).get(0).membership().voters();
+  }
+
+  /** A leader could not store a voter's removal while this follower reported gaps. */
   @Test
   void aSnapshotThatNobodyServesLeavesNoGapsOnceTheLogHoldsIt() {
     ByteWriter records = new ByteWriter();

@@ -6,6 +6,7 @@ import io.skerry.log.raft.PeerMessage;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimWorld;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,14 @@ class StaleSnapshotTest {
 
   @Test
   void recoveriesEndWhenTheirSourceRestartsAndOffersAnEarlierSnapshot() {
+    // Both have gaps, so their recoveries must fetch a snapshot's entries before they take it.
+    for (String follower : List.of(heir, laggard)) {
+      world.network().isolate(follower);
+      client.write(lease, 20, 1000);
+      world.network().heal();
+      nextOffer(follower);
+    }
+    offered.clear();
     SimDisk.Image old = cluster.host(heir).disk().image();
     world.network().isolate(laggard);
     client.write(lease, 20, 1000);
@@ -56,7 +65,7 @@ class StaleSnapshotTest {
 
     long beforeRestart = restartTheLeaderAfterItsOffers(old);
     assertThat(offered.get(heir)).isLessThan(beforeRestart);
-    assertThat(client.takeOver(0).committed).isEqualTo(21);
+    assertThat(client.takeOver(0).committed).isEqualTo(61);
   }
 
   @Test

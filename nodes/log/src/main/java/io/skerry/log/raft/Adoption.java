@@ -73,7 +73,7 @@ final class Adoption {
     }
     if (message instanceof PeerMessage.InstallSnapshot install) {
       silentTicks = 0;
-      replica.backfill().reach(install.snapshot(), source);
+      replica.backfill().onSnapshot(install.snapshot(), source);
     } else if (message instanceof PeerMessage.PullEntriesResponse pulled
         && pulled.nonce() == response.nonce()
         && pulled.after().equals(agreed)) {

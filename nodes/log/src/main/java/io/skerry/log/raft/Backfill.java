@@ -29,19 +29,19 @@ final class Backfill {
 
   private record Gap(int region, long from, long until) {}
 
-  private static final class FetchRegion {
+  private static final class Fetch {
     final long from;
     int ticks;
     boolean storing;
 
-    FetchRegion(long from) {
+    Fetch(long from) {
       this.from = from;
     }
   }
 
   private final Replica replica;
   private final TopicLog log;
-  private final Map<Integer, FetchRegion> fetches = new TreeMap<>();
+  private final Map<Integer, Fetch> fetches = new TreeMap<>();
 
   /** Regions that a peer could not supply in this tick. */
   private final Set<Integer> resting = new HashSet<>();
@@ -66,38 +66,37 @@ final class Backfill {
   }
 
   /**
-   * Takes a leader's snapshot first and its entries afterwards, so that the log streams meanwhile:
-   * a busy topic would outrun one fetch after another. The entries skipped are on both other
-   * replicas. It falls back on {@link #reach} if this would discard a tail or add gaps to gaps.
-   */
-  void leapTo(Snapshot snapshot, String leader) {
-    if (complete && target == null && !log.contains(snapshot.position())) {
-      log.learnFrom(snapshot);
-      if (log.committed() == log.lastIndex() && log.committed() < snapshot.position().index()) {
-        complete = false;
-        source = leader;
-        replica.take(snapshot);
-      }
-    }
-    reach(snapshot, leader);
-  }
-
-  /**
-   * Fetches a snapshot's entries and then takes it, unless an earlier one is under way.
+   * Moves toward a peer's snapshot.
    *
-   * <p>It ends the fetching of a later one. Peers serve only what they know to be committed, a new
-   * leader or a restarted peer may know less than was offered, and it may need this replica to
-   * learn more. So whoever waits for a snapshot must go on asking for offers.
+   * <p>If it can, it installs the snapshot first and fetches the entries afterwards, so that the
+   * replica acknowledges new entries meanwhile. Until it has them it is not ready, and no voter is
+   * removed on its account. If installing would discard entries, or add gaps to those that it has,
+   * it fetches first.
+   *
+   * <p>An earlier snapshot then replaces a later one. Peers serve only what they know to be
+   * committed, and a new leader or a restarted peer may know less than was sent before, and may
+   * need this replica to learn more. So whoever waits for a snapshot must go on asking for one.
    */
-  void reach(Snapshot snapshot, String sentBy) {
-    if (target == null || snapshot.position().index() < target.position().index()) {
-      target = snapshot;
-      source = sentBy;
+  void onSnapshot(Snapshot snapshot, String sentBy) {
+    if (target == null && !complete) {
+      search();
     }
     long before = log.committed();
     log.learnFrom(snapshot);
-    if (log.committed() > before) {
-      replica.onCommittedBySnapshot();
+    long index = snapshot.position().index();
+    boolean discardsNothing = log.committed() == log.lastIndex() && log.committed() < index;
+    if (complete && target == null && discardsNothing) {
+      complete = false;
+      source = sentBy;
+      replica.take(snapshot);
+    } else {
+      if (target == null || index < target.position().index()) {
+        target = snapshot;
+        source = sentBy;
+      }
+      if (log.committed() > before) {
+        replica.onCommittedBySnapshot();
+      }
     }
     search();
   }
@@ -160,7 +159,7 @@ final class Backfill {
         && !resting.contains(region)
         && !fetches.containsKey(region)
         && fetches.size() < MAX_FETCHES) {
-      fetches.put(region, new FetchRegion(gap.from));
+      fetches.put(region, new Fetch(gap.from));
       replica.send(source, new PeerMessage.FetchRegion(region, gap.from, gap.until, maxBytes));
     }
   }
@@ -171,7 +170,7 @@ final class Backfill {
   }
 
   void onFetched(String from, PeerMessage.FetchRegionResponse fetched) {
-    FetchRegion fetch = fetches.get(fetched.region());
+    Fetch fetch = fetches.get(fetched.region());
     RegionIndex region = log.region(fetched.region());
     if (fetch == null || region == null || fetch.storing || fetch.from != fetched.from()) {
       return;

@@ -1,5 +1,6 @@
 package io.skerry.log.raft;
 
+import io.skerry.log.state.Membership;
 import io.skerry.log.store.TopicLog;
 import java.util.HashSet;
 import java.util.Set;
@@ -12,6 +13,7 @@ final class Candidate implements Phase {
   private final TopicLog log;
   private final boolean invited;
   private final Set<String> votes = new HashSet<>();
+  private final Reinforcement reinforcement;
   private long nonce;
   private boolean preVote;
   private boolean asked;
@@ -23,6 +25,7 @@ final class Candidate implements Phase {
     this.replica = replica;
     this.invited = invited;
     log = replica.log();
+    reinforcement = new Reinforcement(replica);
   }
 
   @Override
@@ -49,9 +52,13 @@ final class Candidate implements Phase {
       return;
     }
     asked = true;
-    for (String voter : replica.othersAmong(replica.membership().voters())) {
+    Membership membership = replica.membership();
+    // A pair's learner is asked only to see whether it could be promoted.
+    boolean learnerToo = preVote && membership.isPair();
+    for (String peer :
+        replica.othersAmong(learnerToo ? membership.members() : membership.voters())) {
       replica.send(
-          voter,
+          peer,
           preVote
               ? new PeerMessage.PreVote(nonce, log.term() + 1, log.last())
               : new PeerMessage.RequestVote(nonce, log.term(), log.last()));
@@ -64,6 +71,7 @@ final class Candidate implements Phase {
     if (++ticks % TICKS_PER_REFRESH == 0) {
       replica.host().directory().refresh();
     }
+    reinforcement.tick();
     if (!preVote && asked && --ticksLeft <= 0) {
       begin(true);
     } else {
@@ -80,14 +88,27 @@ final class Candidate implements Phase {
 
   @Override
   public void onMessage(String from, PeerMessage message) {
-    if (message instanceof PeerMessage.VoteResponse vote
-        && vote.nonce() == nonce
-        && vote.granted()) {
-      count(from);
+    if (message instanceof PeerMessage.VoteResponse vote && vote.nonce() == nonce) {
+      reinforcement.onVoteResponse(from);
+      if (vote.granted() && replica.membership().voters().contains(from)) {
+        count(from);
+      }
+    } else if (message instanceof PeerMessage.SpareResponse) {
+      reinforcement.onSpareResponse(from);
     } else if (message instanceof PeerMessage.AppendEntries) {
       Follower follower = Follower.expectant(replica);
       replica.become(follower);
       follower.onMessage(from, message);
+    }
+  }
+
+  @Override
+  public void onMembershipChanged() {
+    reinforcement.onMembershipChanged();
+    if (replica.mayStand()) {
+      begin(true);
+    } else {
+      replica.become(Follower.expectant(replica));
     }
   }
 

@@ -23,6 +23,8 @@ public final class Directory {
   private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
   private static final int TICKS_BETWEEN_READS = 5;
 
+  private static final int FRESH_TICKS = 20;
+
   private record Reading(Map<Integer, StoredMembership> memberships, List<NodeInfo> nodes) {}
 
   private final NodeContext context;
@@ -30,6 +32,8 @@ public final class Directory {
   private final Map<String, Address> addresses = new HashMap<>();
   private final Set<Integer> publishing = new HashSet<>();
   private Map<Integer, StoredMembership> memberships = Map.of();
+  private List<NodeInfo> logNodes = List.of();
+  private int freshTicks;
   private boolean known;
   private boolean wanted;
   private boolean urgent;
@@ -46,6 +50,16 @@ public final class Directory {
   /** Whether the store has been read since this process started. */
   public boolean known() {
     return known;
+  }
+
+  /** Whether the store has answered in the last two seconds, and not failed since. */
+  boolean fresh() {
+    return freshTicks > 0 && !failing;
+  }
+
+  /** Every log node that has ever started, running or not. */
+  List<NodeInfo> logNodes() {
+    return logNodes;
   }
 
   /** Null if the topic has not been born. */
@@ -79,6 +93,7 @@ public final class Directory {
 
   public void tick() {
     ticksSinceRead++;
+    freshTicks = Math.max(0, freshTicks - 1);
     proceed();
   }
 
@@ -132,6 +147,8 @@ public final class Directory {
     reading = false;
     failing = false;
     known = true;
+    freshTicks = FRESH_TICKS;
+    logNodes = result.nodes;
     memberships = result.memberships;
     result.nodes.forEach(node -> learn(node.id(), node.address()));
     onRead.run();

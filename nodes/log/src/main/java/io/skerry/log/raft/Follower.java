@@ -110,7 +110,7 @@ final class Follower implements Phase {
     switch (message) {
       case PeerMessage.AppendEntries append -> appendEntries(from, append);
       case PeerMessage.InstallSnapshot install ->
-          replica.backfill().leapTo(install.snapshot(), from);
+          replica.backfill().onSnapshot(install.snapshot(), from);
       case PeerMessage.TimeoutNow(long term) when term == log.term() && replica.mayStand() ->
           replica.become(new Candidate(replica, true));
       default -> {}

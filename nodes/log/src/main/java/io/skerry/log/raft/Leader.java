@@ -16,7 +16,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -40,6 +40,9 @@ final class Leader implements Phase {
   private final Set<Address> greeted = new HashSet<>();
   private long round;
 
+  /** The voters as of the last change of members. */
+  private List<String> voters;
+
   /** Entries up to here are part of a group commit; later ones wait for the next. */
   private long released;
 
@@ -51,6 +54,7 @@ final class Leader implements Phase {
     log = replica.log();
     requests = new Requests(replica, this);
     reconfiguration = new Reconfiguration(replica, this);
+    voters = replica.membership().voters();
   }
 
   @Override
@@ -111,11 +115,22 @@ final class Leader implements Phase {
 
   void configure(Membership next) {
     LOG.info("topic {} changes to {}", log.topic(), next);
-    // A learner's recovery tells nobody, so what it acknowledged as one may be gone.
-    Optional<Progress> learner = replica.membership().learner().map(followers::get);
-    learner.filter(peer -> next.voters().contains(peer.peer())).ifPresent(Progress::distrust);
+    Invariant.check(next.voters().contains(replica.id()), "a leader never removes itself");
     propose(new Command.Configure(next));
     trackMembers();
+  }
+
+  @Override
+  public void onMembershipChanged() {
+    if (replica.membership().voters().contains(replica.id())) {
+      trackMembers();
+    } else {
+      replica.become(Follower.expectant(replica));
+    }
+  }
+
+  Progress progressOf(String member) {
+    return Objects.requireNonNull(followers.get(member));
   }
 
   private void trackMembers() {
@@ -124,6 +139,14 @@ final class Leader implements Phase {
     // A node that leaves and returns within one term must not meet a session number twice.
     long session = replica.membership().version() << 32;
     others.forEach(id -> followers.computeIfAbsent(id, _ -> new Progress(replica, id, session)));
+    List<String> votersBefore = voters;
+    voters = replica.membership().voters();
+    for (String voter : replica.othersAmong(voters)) {
+      if (!votersBefore.contains(voter)) {
+        // A learner's recovery tells nobody, so what it acknowledged as one may be gone.
+        progressOf(voter).distrust();
+      }
+    }
   }
 
   /** Sends the entries that have been gathered. */
@@ -149,8 +172,8 @@ final class Leader implements Phase {
     Membership membership = replica.membership();
     long[] values = new long[membership.voters().size()];
     for (int i = 0; i < values.length; i++) {
-      Progress follower = followers.get(membership.voters().get(i));
-      values[i] = follower == null ? own : ofFollower.applyAsLong(follower);
+      String voter = membership.voters().get(i);
+      values[i] = voter.equals(replica.id()) ? own : ofFollower.applyAsLong(progressOf(voter));
     }
     Arrays.sort(values);
     return values[values.length - membership.quorum()];
@@ -260,7 +283,7 @@ final class Leader implements Phase {
   }
 
   private void advance() {
-    long reached = durableOnQuorum();
+    long reached = reachedByQuorum(log.durableIndex(), Progress::durable);
     if (reached > log.committed() && log.positionAt(reached).term() == log.term()) {
       boolean first = !established();
       log.commit(reached, requests);
@@ -274,16 +297,6 @@ final class Leader implements Phase {
     sendTimeoutNow();
   }
 
-  /** A removed voter deletes its copy, so only replicas without gaps may commit its removal. */
-  private long durableOnQuorum() {
-    Membership latest = log.membership();
-    if (latest.nominated() && latest.version() > log.state().membership().version()) {
-      return reachedByQuorum(
-          replica.backfill().complete() ? log.durableIndex() : 0, Progress::durableAndComplete);
-    }
-    return reachedByQuorum(log.durableIndex(), Progress::durable);
-  }
-
   /** The follower has restarted, so it may have lost what it acknowledged. */
   void onRestarted(String peer) {
     Progress follower = followers.get(peer);
@@ -294,9 +307,9 @@ final class Leader implements Phase {
 
   /** Begins to hand over to some voter, and says whether there is one fit for it. */
   boolean transferLeadershipToAny() {
-    List<String> voters = new ArrayList<>(replica.othersAmong(replica.membership().voters()));
-    Collections.rotate(voters, log.topic());
-    voters.forEach(this::transferLeadership);
+    List<String> others = new ArrayList<>(replica.othersAmong(voters));
+    Collections.rotate(others, log.topic());
+    others.forEach(this::transferLeadership);
     return transferring();
   }
 

@@ -145,4 +145,12 @@ public sealed interface PeerMessage {
   /** A hint that the object store has a new membership. */
   @Tag(30)
   record MembershipChanged() implements PeerMessage {}
+
+  /** From a topic that has lost its quorum to a node that is no member: could you become one? */
+  @Tag(31)
+  record SpareRequest() implements PeerMessage {}
+
+  /** The sender is running, and has room for another replica. */
+  @Tag(32)
+  record SpareResponse() implements PeerMessage {}
 }

@@ -19,6 +19,9 @@ sealed interface Phase permits Recovery, Follower, Candidate, Leader {
   /** The peer has restarted, or its connection has broken. */
   default void onPeerLost(String peer) {}
 
+  /** The object store has shown a later membership. */
+  default void onMembershipChanged() {}
+
   /** Why the replica cannot take its full part yet; empty if it can. */
   String waiting();
 }

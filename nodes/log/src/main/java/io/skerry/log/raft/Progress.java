@@ -12,6 +12,9 @@ final class Progress {
   /** A follower that has been silent for this long counts as away. */
   private static final int TICKS_UNTIL_AWAY = 10;
 
+  /** A voter that has been silent for this long is demoted. */
+  private static final int TICKS_UNTIL_GIVEN_UP = 20;
+
   private static final int TICKS_UNTIL_OUT_OF_ROOM = 10;
 
   private final Replica replica;
@@ -58,10 +61,6 @@ final class Progress {
     return durable;
   }
 
-  long durableAndComplete() {
-    return durableAndComplete;
-  }
-
   long round() {
     return round;
   }
@@ -78,6 +77,10 @@ final class Progress {
 
   boolean present() {
     return silentTicks < TICKS_UNTIL_AWAY;
+  }
+
+  boolean givenUp() {
+    return silentTicks >= TICKS_UNTIL_GIVEN_UP;
   }
 
   /** Whether it has lacked the room for its next append for a while. */

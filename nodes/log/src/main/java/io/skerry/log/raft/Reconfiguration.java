@@ -8,23 +8,34 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Steps a leader's topic toward the voters that are wanted. A step is proposed only when the one
- * before is committed and in the object store, which is what lets a recovery know whom to ask.
+ * A leader's changes of members: it demotes a voter that has gone silent, promotes a learner that
+ * has caught up, and steps toward the voters that the controller wants.
+ *
+ * <p>A change that leaves two voters is logged first, and stored once it is committed and both hold
+ * the whole log. Any other is stored first, and logged afterwards only to tell the followers. So
+ * every voter that can count anywhere is among the stored ones, which is what lets a {@link
+ * Recovery} know whom to ask. journal/log-quorum.md has the argument.
  */
 final class Reconfiguration {
   /** A wish lapses unless it is repeated within this time. */
   private static final int WISH_TICKS = 50;
 
+  /** A logged change that is not fit to be stored within this time is called off. */
+  private static final int TICKS_UNTIL_CALLED_OFF = 20;
+
   private final Replica replica;
   private final Leader leader;
   private final TopicLog log;
+  private final Directory directory;
   private List<String> wanted = List.of();
   private int wishTicks;
+  private int unstoredTicks;
 
   Reconfiguration(Replica replica, Leader leader) {
     this.replica = replica;
     this.leader = leader;
     log = replica.log();
+    directory = replica.host().directory();
   }
 
   void want(List<String> voters) {
@@ -40,54 +51,100 @@ final class Reconfiguration {
       wanted = List.of();
     }
     StoredMembership stored = replica.stored();
-    Membership current = replica.membership();
-    if (stored == null || !leader.established() || leader.transferring()) {
+    if (stored == null) {
       return;
     }
-    if (stored.forced() && current.version() == stored.version()) {
+    Membership current = replica.membership();
+    unstoredTicks = current.version() > stored.version() ? unstoredTicks + 1 : 0;
+    if (unstoredTicks > 0) {
+      storeOrCallOff(stored, current);
+    } else if (current.isPair() && learnerInSync(current)) {
+      // This needs no commit, so it also helps a leader whose partner takes no entries.
+      replica.store(stored.changedTo(current.promotingLearner()));
+    } else if (leader.established() && !leader.transferring()) {
+      step(stored, current);
+    }
+  }
+
+  private void storeOrCallOff(StoredMembership stored, Membership logged) {
+    directory.refresh();
+    if (stored.version() + 1 < logged.version()) {
+      return;
+    }
+    boolean committed = leader.established() && log.state().membership().equals(logged);
+    boolean nobodyLeaves = logged.voters().containsAll(stored.membership().voters());
+    if (committed && (nobodyLeaves || allInSync(logged.voters()))) {
+      replica.store(stored.followedBy(logged, log.state().applied()));
+    } else if (unstoredTicks > TICKS_UNTIL_CALLED_OFF && !stored.forced()) {
+      replica.store(stored.reaffirmed());
+    }
+  }
+
+  private void step(StoredMembership stored, Membership current) {
+    if (stored.forced()) {
       // Logging the forced voters as an ordinary change ends the waiver on blank disks.
       leader.configure(current.withLearner(Optional.empty()));
-    } else if (current.version() == log.state().membership().version()) {
-      if (stored.version() < current.version()) {
-        StoredMembership next = stored.followedBy(current, log.state().applied());
-        replica.host().directory().publish(log.topic(), next);
-      } else {
-        step(current);
-      }
+    } else if (!log.membership().equals(current)) {
+      leader.configure(current);
+    } else if (current.hasVacancy() && learnerInSync(current)) {
+      leader.configure(current.promotingLearner());
+    } else if (!removeSilentVoter(current) && !wanted.isEmpty()) {
+      stepTowardWanted(stored, current);
     }
   }
 
-  private void step(Membership current) {
-    List<String> voters = current.voters();
-    boolean vacancy = voters.size() < ClusterSpec.REPLICAS;
-    Optional<String> learner = current.learner();
-    if (!wanted.isEmpty() && !learner.map(wanted::contains).orElse(false)) {
-      Optional<String> missing = wanted.stream().filter(id -> !voters.contains(id)).findFirst();
-      if (!missing.equals(learner)) {
-        leader.configure(current.withLearner(missing));
-      }
-    } else if (learner.isPresent() && leader.inSync(learner.get())) {
-      if (current.nominated()) {
-        leader.configure(current.promotingLearner());
-      } else if (vacancy) {
-        leader.configure(current.nominatingLearnerBeside(voters));
-      } else if (!wanted.isEmpty()) {
-        makeRoom(current);
-      }
-    }
-  }
-
-  /** Removes an unwanted voter, if the two that stay can commit without it. */
-  private void makeRoom(Membership current) {
+  /** Returns whether one is being removed. */
+  private boolean removeSilentVoter(Membership current) {
     for (String voter : replica.othersAmong(current.voters())) {
-      List<String> staying = current.voters().stream().filter(id -> !id.equals(voter)).toList();
-      if (!wanted.contains(voter) && staying.stream().allMatch(leader::inSync)) {
-        leader.configure(current.nominatingLearnerBeside(staying));
+      Progress progress = leader.progressOf(voter);
+      if (!progress.present() && canDoWithout(current, voter) && progress.givenUp()) {
+        leader.configure(
+            learnerInSync(current) ? current.replacing(voter) : current.demoting(voter));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void stepTowardWanted(StoredMembership stored, Membership current) {
+    Optional<String> learner = current.learner();
+    if (learner.filter(wanted::contains).isEmpty()) {
+      Optional<String> missing =
+          wanted.stream().filter(id -> !current.voters().contains(id)).findFirst();
+      if (!missing.equals(learner)) {
+        replica.store(stored.changedTo(current.withLearner(missing)));
+      }
+    } else if (learnerInSync(current)) {
+      replaceUnwantedVoter(current);
+    }
+  }
+
+  private void replaceUnwantedVoter(Membership current) {
+    for (String voter : replica.othersAmong(current.voters())) {
+      if (!wanted.contains(voter) && canDoWithout(current, voter)) {
+        leader.configure(current.replacing(voter));
         return;
       }
     }
     if (!wanted.contains(replica.id())) {
       wanted.forEach(leader::transferLeadership);
     }
+  }
+
+  /** A pair gets its third voter back only through the object store, so that must be in reach. */
+  private boolean canDoWithout(Membership current, String voter) {
+    if (current.hasVacancy() || !allInSync(current.votersWithout(voter))) {
+      return false;
+    }
+    directory.refresh();
+    return directory.fresh();
+  }
+
+  private boolean allInSync(List<String> members) {
+    return members.stream().allMatch(leader::inSync);
+  }
+
+  private boolean learnerInSync(Membership current) {
+    return current.learner().filter(leader::inSync).isPresent();
   }
 }

@@ -40,7 +40,7 @@ final class Recovery implements Phase {
     log = replica.log();
     nonce = replica.random().nextLong();
     stored = replica.stored();
-    List<String> all = replica.host().directory().membership(log.topic()).witnesses();
+    List<String> all = replica.host().directory().membership(log.topic()).voters();
     witnesses = all.contains(replica.id()) ? replica.othersAmong(all) : List.of();
   }
 

@@ -172,12 +172,21 @@ public final class Replica {
     if (before == null || phase instanceof Recovery || now.forcedVersion() > before.version()) {
       backfill.abandonSnapshot();
       become(new Recovery(this));
-    } else if (phase instanceof Leader) {
+      return;
+    }
+    if (phase instanceof Leader || phase instanceof Candidate) {
       Stream.concat(before.membership().members().stream(), now.membership().members().stream())
           .distinct()
           .filter(member -> !member.equals(id()))
           .forEach(member -> send(member, new PeerMessage.MembershipChanged()));
     }
+    phase.onMembershipChanged();
+    host.onChange().run();
+  }
+
+  /** Tries to put the next membership in the object store. It takes effect once it is read back. */
+  void store(StoredMembership next) {
+    host.directory().publish(log.topic(), next);
   }
 
   /** Moves to a peer's committed state. */
@@ -237,13 +246,15 @@ public final class Replica {
     if (reason.isEmpty() && (outOfRoom || host.store().failing())) {
       return "its disk refuses writes";
     }
-    return reason.isEmpty() && !backfill.complete() ? "fetching missing entries" : reason;
+    if (reason.isEmpty() && !backfill.complete()) {
+      return "fetching missing entries";
+    }
+    boolean duePromotion = membership().hasVacancy() && !membership().voters().contains(id());
+    return reason.isEmpty() && duePromotion ? "waiting to become a voter" : reason;
   }
 
   public TopicStatus status() {
-    Membership committed = log.state().membership();
-    Membership shown =
-        stored != null && stored.version() > committed.version() ? stored.membership() : committed;
+    Membership shown = orStored(log.state().membership());
     return new TopicStatus(
         log.topic(),
         log.term(),
@@ -276,7 +287,7 @@ public final class Replica {
                 log.topic(),
                 id,
                 Optional.ofNullable(leader == null ? null : directory.addressOf(leader)),
-                directory.addressesOf(membership().voters())));
+                directory.addressesOf(membership().members())));
   }
 
   void tellOwners(LogMessage notice) {
@@ -292,21 +303,20 @@ public final class Replica {
     }
   }
 
-  /** The membership in force: the latest in the log, unless an operator has forced a later one. */
+  /** The membership in force: the later of the log's and the object store's, which wins a tie. */
   Membership membership() {
-    Membership logged = log.membership();
-    return stored != null && stored.forcedVersion() > logged.version()
-        ? Membership.of(stored.forcedVersion(), stored.survivors())
-        : logged;
+    return orStored(log.membership());
   }
 
-  /** The other members, by the log or the object store, whichever is ahead. */
+  private Membership orStored(Membership logged) {
+    return stored != null && stored.version() >= logged.version() ? stored.membership() : logged;
+  }
+
+  /** The other nodes with a copy. One that is being removed keeps its own until that is stored. */
   List<String> peers() {
-    Membership logged = membership();
+    List<String> kept = stored == null ? List.of() : stored.membership().members();
     return othersAmong(
-        stored != null && stored.version() > logged.version()
-            ? stored.membership().members()
-            : logged.members());
+        Stream.concat(membership().members().stream(), kept.stream()).distinct().toList());
   }
 
   List<String> othersAmong(List<String> nodes) {

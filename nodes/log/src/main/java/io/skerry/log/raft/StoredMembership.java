@@ -1,5 +1,6 @@
 package io.skerry.log.raft;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
@@ -13,8 +14,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A committed membership, as the object store holds it. Each is stored before the next is proposed,
- * and none is ever replaced. The first is the record of the topic's birth.
+ * A membership as the object store holds it. Each version is written once, by whoever is first, and
+ * overrules any logged membership of the same version. The first is the record of the topic's
+ * birth.
  *
  * @param term a term that the topic has reached
  * @param committed a position that it has committed; no lesser log may lead
@@ -35,13 +37,35 @@ public record StoredMembership(
   /** Far more terms than the lost replicas can have gone through. */
   private static final long FORCED_TERM_JUMP = 1L << 32;
 
+  /** A nominated learner is a voter here, also in what earlier releases stored. */
+  public StoredMembership {
+    membership = membership.onceStored();
+  }
+
   static StoredMembership birth(ClusterSpec cluster, int topic) {
     return new StoredMembership(
         Membership.founding(cluster, topic), 0, Position.START, 0, List.of());
   }
 
+  /** The next version, for a change that the log has committed by the given position. */
   StoredMembership followedBy(Membership next, Position reached) {
+    Invariant.check(next.version() == version() + 1, "stored versions have no gaps");
     return new StoredMembership(next, reached.term(), reached, forcedVersion, survivors);
+  }
+
+  /** The next version, for a change that is safe without the log's consent. */
+  StoredMembership changedTo(Membership next) {
+    Invariant.check(next.version() == version() + 1, "stored versions have no gaps");
+    Invariant.check(
+        next.voters().equals(membership.voters())
+            || (membership.isPair() && next.voters().containsAll(membership.voters())),
+        "without the log, only a pair's third voter may be added");
+    return new StoredMembership(next, term, committed, forcedVersion, survivors);
+  }
+
+  /** The same members under the next version, which calls off a change logged with that version. */
+  StoredMembership reaffirmed() {
+    return changedTo(membership.withLearner(membership.learner()));
   }
 
   /** Skips a version, which the lost replicas may have logged without storing it. */

@@ -1,16 +1,16 @@
 package io.skerry.log.state;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.cluster.ClusterSpec;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The nodes that hold a topic. A voter is replaced in three steps: add a learner; once it has
- * caught up, remove the voter and nominate the learner; promote it. So there are never over three
- * voters.
+ * The nodes that hold a topic: up to three voters, and a learner that is sent the log but counts in
+ * no quorum. A voter is replaced by way of a pair, so there are never four.
  *
- * @param nominated whether the next membership may make the learner a voter
+ * @param nominated whether the learner becomes a voter as soon as this is in the object store
  */
 public record Membership(
     long version, List<String> voters, Optional<String> learner, boolean nominated) {
@@ -23,15 +23,42 @@ public record Membership(
   }
 
   public Membership withLearner(Optional<String> newLearner) {
+    Invariant.check(newLearner.filter(voters::contains).isEmpty(), "a learner is not a voter");
     return new Membership(version + 1, voters, newLearner, false);
   }
 
-  public Membership nominatingLearnerBeside(List<String> staying) {
-    return new Membership(version + 1, staying, learner, true);
+  /** The voter keeps its copy as the learner, in place of any other. */
+  public Membership demoting(String voter) {
+    return new Membership(version + 1, votersWithout(voter), Optional.of(voter), false);
+  }
+
+  /** The voter leaves, and the learner is nominated for its place. */
+  public Membership replacing(String voter) {
+    Invariant.check(learner.isPresent(), "only a learner replaces a voter");
+    return new Membership(version + 1, votersWithout(voter), learner, true);
   }
 
   public Membership promotingLearner() {
+    Invariant.check(hasVacancy() && learner.isPresent(), "a learner fills a vacancy");
     return of(version + 1, members());
+  }
+
+  /** What this membership amounts to once it is in the object store. */
+  public Membership onceStored() {
+    return nominated ? of(version, members()) : this;
+  }
+
+  public List<String> votersWithout(String voter) {
+    return voters.stream().filter(id -> !id.equals(voter)).toList();
+  }
+
+  public boolean hasVacancy() {
+    return voters.size() < ClusterSpec.REPLICAS;
+  }
+
+  /** With two voters a quorum is both, so each of them holds every committed entry. */
+  public boolean isPair() {
+    return voters.size() == 2;
   }
 
   public int quorum() {
@@ -41,10 +68,5 @@ public record Membership(
   /** The voters, then the learner. */
   public List<String> members() {
     return Stream.concat(voters.stream(), learner.stream()).toList();
-  }
-
-  /** The nodes that can vote in this membership or the next, all of whom a recovery must hear. */
-  public List<String> witnesses() {
-    return nominated ? members() : voters;
   }
 }
