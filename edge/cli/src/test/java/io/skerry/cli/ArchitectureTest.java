@@ -57,7 +57,9 @@ class ArchitectureTest {
           entry("gateway", "control rows write"),
           entry("storage", "control logclient lsm query rows series write"),
           entry("api", "control gateway ingest promql query rows runtime series"),
-          entry("cli", "api bench control controller gateway log lsm query runtime storage"));
+          entry(
+              "cli",
+              "api bench control controller gateway log logclient lsm query runtime storage"));
 
   private static final List<String> EDGE = List.of("runtime", "api", "cli", "bench");
 

@@ -63,7 +63,7 @@ final class Standby implements ControllerNode.Duty {
   @Override
   public void tick() {
     if (latest != null) {
-      if (latest.epoch() > 0) {
+      if (latest.owned()) {
         around.link().watch(latest.owner().address());
       }
       claimIfVacant(latest);
@@ -108,7 +108,7 @@ final class Standby implements ControllerNode.Duty {
     long patience =
         around.liveness().patience() * (heardEpoch >= current.epoch() ? 1 : unheardFactor);
     // An owner with this process's address is its predecessor.
-    if (current.epoch() == 0
+    if (!current.owned()
         || current.owner().address().equals(around.context().self().address())
         || breaks >= Liveness.BREAKS_WHEN_DEAD
         || around.ticks().since(heardAt) > patience) {

@@ -3,9 +3,11 @@ package io.skerry.log;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.raft.StoredMembership;
+import io.skerry.logclient.Baseline;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The operator's override for a topic that has lost its quorum for good. It goes through the object
@@ -14,13 +16,22 @@ import java.util.Map;
 public final class ForcedRecovery {
   private ForcedRecovery() {}
 
+  /** The voters of each topic that has started. Blocks. */
+  public static Map<Integer, List<String>> voters(ObjectStore store) throws IOException {
+    Map<Integer, List<String>> voters = new TreeMap<>();
+    StoredMembership.latest(store, Map.of())
+        .forEach((topic, stored) -> voters.put(topic, stored.membership().voters()));
+    return voters;
+  }
+
   /**
-   * Makes the given members a topic's only voters. They go on from the best log among them, so
-   * whatever only the others held is lost. The others must be stopped. Blocks.
+   * Makes the given members a topic's only voters. They go on from the best log among them, and
+   * from the baseline where that log is behind the store. So whatever only the others held, and was
+   * not flushed, is lost. The others must be stopped. Blocks.
    *
    * @throws IllegalArgumentException if the topic is unknown or a survivor is not a member of it
    */
-  public static void force(ObjectStore store, int topic, List<String> survivors)
+  public static void force(ObjectStore store, int topic, List<String> survivors, Baseline baseline)
       throws IOException {
     StoredMembership current = StoredMembership.latest(store, Map.of()).get(topic);
     if (current == null) {
@@ -33,6 +44,7 @@ public final class ForcedRecovery {
           "the survivors of topic %d must be one to three of its members: %s"
               .formatted(topic, String.join(", ", members)));
     }
+    baseline.store(store, topic);
     if (!current.forcedTo(voters).store(store, topic)) {
       throw new IOException("the members of topic " + topic + " have just changed; look again");
     }

@@ -61,7 +61,7 @@ final class Checkpointer {
     this.intake = intake;
     this.services = services;
     this.workers = workers;
-    keys = new ObjectKeys(region, writer.epoch());
+    keys = new ObjectKeys(services.context().cluster(), region, writer.epoch());
   }
 
   int region() {
@@ -190,7 +190,7 @@ final class Checkpointer {
 
   private void save(Manifest manifest, boolean withRewrite) {
     publishing = true;
-    String key = keys.nextManifest();
+    String key = keys.nextManifest(data.checkpoint(), manifest.sequence());
     unlisted.add(key);
     Loop loop = services.loop();
     loop.offload(
@@ -210,6 +210,7 @@ final class Checkpointer {
           if (!backoff.failing()) {
             LOG.warn("region {}: cannot store {}: {}", region, key, failure.toString());
           }
+          workers.janitor().deleteLater(key);
           abandon(key);
           loop.after(backoff.next(), this::stopPublishing);
         });
@@ -226,13 +227,14 @@ final class Checkpointer {
 
   private void onCommitted(Checkpoint checkpoint, Manifest manifest, boolean withRewrite) {
     Set<String> listed = objectsOf(checkpoint, manifest);
+    // The manifest goes first, so that one that is in the store finds its files there.
+    if (data.checkpoint().version() > 0) {
+      workers.janitor().deleteLater(data.checkpoint().manifest());
+    }
     for (FileInfo file : data.manifest().files()) {
       if (!listed.contains(file.name())) {
         workers.janitor().deleteLater(file.name());
       }
-    }
-    if (data.checkpoint().version() > 0) {
-      workers.janitor().deleteLater(data.checkpoint().manifest());
     }
     unlisted.removeIf(listed::contains);
     flushed.keySet().removeIf(sequence -> sequence <= checkpoint.sequence());

@@ -118,7 +118,9 @@ final class Janitor {
         .loop()
         .offload(
             Loop.Pool.IO,
-            () -> services.context().store().list(ObjectKeys.prefix(region.region())),
+            () ->
+                ObjectKeys.list(
+                    services.context().store(), services.context().cluster(), region.region()),
             stored -> {
               if (!region.closed()) {
                 region.garbageAmong(stored).forEach(this::deleteLater);

@@ -1,22 +1,32 @@
 package io.skerry.storage;
 
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.ManifestKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Names the objects that one epoch of one region writes: {@code regions/REGION/EPOCH-COUNTER.KIND}.
- * An epoch has one writer, which gives each attempt a new name, so no object is ever overwritten.
+ * Names the objects that one epoch of one region writes: files are {@code
+ * regions/REGION/EPOCH-COUNTER.data}, and manifests have a {@link ManifestKey}. An epoch has one
+ * writer, which gives each attempt a new name, so no object is ever overwritten.
  */
 final class ObjectKeys {
   private static final Pattern KEY =
       Pattern.compile("regions/[0-9]+/([0-9]{1,18})-[0-9]+\\.(?:data|manifest)");
 
+  private final ClusterSpec cluster;
   private final int region;
   private final long epoch;
   private long counter;
 
-  ObjectKeys(int region, long epoch) {
+  ObjectKeys(ClusterSpec cluster, int region, long epoch) {
+    this.cluster = cluster;
     this.region = region;
     this.epoch = epoch;
   }
@@ -25,24 +35,30 @@ final class ObjectKeys {
     return "regions/" + region + "/";
   }
 
+  /**
+   * All of a region's objects. Blocks. Manifests come first, as they are deleted first: one that is
+   * in the store should find its files there.
+   */
+  static List<String> list(ObjectStore store, ClusterSpec cluster, int region) throws IOException {
+    List<String> keys = new ArrayList<>(store.list(ManifestKey.regionPrefix(cluster, region)));
+    keys.addAll(store.list(prefix(region)));
+    return keys;
+  }
+
   /** The epoch that wrote an object; empty if the key is not one of ours. */
   static OptionalLong epochOf(String key) {
     Matcher matcher = KEY.matcher(key);
     return matcher.matches()
         ? OptionalLong.of(Long.parseLong(matcher.group(1)))
-        : OptionalLong.empty();
+        : ManifestKey.parse(key).stream().mapToLong(ManifestKey::epoch).findAny();
   }
 
   String nextData() {
-    return next("data");
+    return prefix(region) + epoch + "-" + ++counter + ".data";
   }
 
-  String nextManifest() {
-    return next("manifest");
-  }
-
-  private String next(String kind) {
-    counter++;
-    return prefix(region) + epoch + "-" + counter + "." + kind;
+  /** Names the manifest that is to follow a checkpoint. */
+  String nextManifest(Checkpoint current, long sequence) {
+    return ManifestKey.of(cluster, region, epoch, ++counter, current.version() + 1, sequence).key();
   }
 }

@@ -119,7 +119,7 @@ final class Region {
   /** What to tell a gateway whose parts this node does not take. */
   WriteMessage.Notice redirection() {
     Address address = known.owner().address();
-    return known.epoch() == 0 || address.equals(services.context().self().address())
+    return !known.owned() || address.equals(services.context().self().address())
         ? new WriteMessage.Wait(id)
         : new WriteMessage.Leader(id, known.epoch(), known.owner().node(), address);
   }
@@ -225,7 +225,7 @@ final class Region {
 
   /** Any flush frees all that a follower holds, so it asks for as little as it can. */
   void askLeaderToFlush() {
-    if (known.epoch() > 0) {
+    if (known.owned()) {
       var please = new PeerMessage.PleaseFlush(id, data.checkpoint().sequence() + 1);
       workers.peers().send(known.owner().address(), please);
     }

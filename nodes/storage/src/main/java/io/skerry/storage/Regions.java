@@ -43,7 +43,7 @@ final class Regions {
 
   void rememberLeader(int id, RegionState state) {
     WriteMessage.Leader before = leaders.get(id);
-    if (state.epoch() > (before == null ? 0 : before.epoch())) {
+    if (state.owned() && state.epoch() > (before == null ? 0 : before.epoch())) {
       var owner = state.owner();
       leaders.put(id, new WriteMessage.Leader(id, state.epoch(), owner.node(), owner.address()));
     }

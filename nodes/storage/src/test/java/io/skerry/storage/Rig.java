@@ -213,7 +213,11 @@ final class Rig {
   }
 
   List<String> storedObjects(int region) {
-    return world.store().list(ObjectKeys.prefix(region));
+    try {
+      return ObjectKeys.list(world.store(), world.cluster(), region);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**

@@ -6,4 +6,9 @@ package io.skerry.logclient;
  */
 public record RegionState(long epoch, Owner owner, long nextSequence, Checkpoint checkpoint) {
   public static final RegionState INITIAL = new RegionState(0, Owner.NONE, 1, Checkpoint.NONE);
+
+  /** Whether anyone has claimed it. A {@link Baseline} raises the epoch without an owner. */
+  public boolean owned() {
+    return !owner.equals(Owner.NONE);
+  }
 }

@@ -6,6 +6,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.admin.ClusterClient;
 import io.skerry.cli.node.NodeFolder;
 import io.skerry.cli.node.RoleOptions;
+import io.skerry.log.raft.RollbackGuard;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.net.Ports;
 import java.io.Closeable;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -144,7 +146,7 @@ final class LocalCluster implements Closeable {
     Layout.replace(clusterFile(), cluster.toPrettyString() + "\n");
   }
 
-  private void awaitReady() throws InterruptedException {
+  private void awaitReady() throws IOException, InterruptedException {
     List<LocalNode> waiting = new ArrayList<>(nodes);
     long nextReport = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
     String lastObstacle = "";
@@ -157,6 +159,7 @@ final class LocalCluster implements Closeable {
         }
       }
       waiting.removeIf(node -> client.isReady(node.url()));
+      failIfLogIsBehind(waiting);
       String obstacle = waiting.isEmpty() ? regionsNotActive() : describe(waiting);
       if (obstacle.isEmpty()) {
         return;
@@ -174,6 +177,17 @@ final class LocalCluster implements Closeable {
         System.err.println("waiting for " + note);
       }
       Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** No amount of waiting helps such a topic. */
+  private void failIfLogIsBehind(List<LocalNode> waiting) throws IOException {
+    for (LocalNode node : waiting) {
+      Optional<String> complaint =
+          node.role() == Role.LOG ? node.logged(RollbackGuard.BEHIND) : Optional.empty();
+      if (complaint.isPresent()) {
+        throw new StartupException(complaint.get().replace("STORE", options.storeLocation()));
+      }
     }
   }
 

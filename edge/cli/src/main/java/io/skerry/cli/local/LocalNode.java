@@ -6,11 +6,13 @@ import io.skerry.cli.node.RoleOptions;
 import io.skerry.cli.options.HostPort;
 import io.skerry.cli.options.Settings;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** One running node of a local cluster. {@code command} starts it again. */
 record LocalNode(
@@ -19,6 +21,7 @@ record LocalNode(
     String url,
     Path directory,
     Path log,
+    long logStart,
     List<String> command,
     Process process) {
 
@@ -47,6 +50,7 @@ record LocalNode(
     }
 
     Path log = Files.createDirectories(up.directory.resolve("logs")).resolve(id + ".log");
+    long logStart = log.toFile().length();
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
@@ -55,7 +59,20 @@ record LocalNode(
     builder.environment().keySet().removeIf(name -> name.startsWith("SKERRY_"));
     builder.environment().put(NodeProcess.TIED_TO_PARENT, "true");
     String url = up.common.security.scheme() + "://" + listen;
-    return new LocalNode(options.role(), id, url, directory, log, command, builder.start());
+    return new LocalNode(
+        options.role(), id, url, directory, log, logStart, command, builder.start());
+  }
+
+  /** The message of the first line with this text that the process has logged. */
+  Optional<String> logged(String text) throws IOException {
+    try (InputStream in = Files.newInputStream(log)) {
+      in.skip(logStart);
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.contains(text))
+          .map(line -> line.substring(line.indexOf(": ") + 2))
+          .findFirst();
+    }
   }
 
   /** Says how the process ended, with its own reason if it gave one. */

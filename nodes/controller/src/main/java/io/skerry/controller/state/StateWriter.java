@@ -1,22 +1,22 @@
 package io.skerry.controller.state;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
+import io.skerry.logclient.ManifestKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Locale;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The active controller's end of the stream: batches changes, and takes snapshots. */
 public final class StateWriter {
   private static final int MAX_CHANGES_PER_ENTRY = 1000;
-  private static final String PREFIX = "control/";
   private static final Logger LOG = LoggerFactory.getLogger(StateWriter.class);
 
   private record Entry(long sequence, List<Change> changes, List<Runnable> callbacks) {}
@@ -87,7 +87,7 @@ public final class StateWriter {
     }
     snapshotting = true;
     ControlState.Changes content = state.snapshot();
-    String key = keyPrefix(checkpoint.version() + 1) + epoch() + "-" + state.sequence();
+    String key = keyOfNextSnapshot();
     Checkpoint next = checkpoint.next(state.sequence(), key);
     context
         .loop()
@@ -135,17 +135,18 @@ public final class StateWriter {
         });
   }
 
-  /** Keys sort by version, and a version below a committed one can never be current again. */
+  /** A version below a committed one can never be current again. */
   private void deleteBefore(long version) {
-    String first = keyPrefix(version);
+    ClusterSpec cluster = context.cluster();
+    String prefix = ManifestKey.regionPrefix(cluster, cluster.controlRegion());
     context
         .loop()
         .offload(
             Loop.Pool.BACKGROUND,
             () -> {
-              for (String key : context.store().list(PREFIX)) {
-                if (key.compareTo(first) < 0) {
-                  context.store().delete(key);
+              for (ManifestKey stored : ManifestKey.among(context.store().list(prefix))) {
+                if (stored.version() < version) {
+                  context.store().delete(stored.key());
                 }
               }
               return version;
@@ -154,7 +155,11 @@ public final class StateWriter {
             failure -> LOG.warn("cannot delete old controller snapshots: {}", failure.toString()));
   }
 
-  private static String keyPrefix(long version) {
-    return String.format(Locale.ROOT, "%s%016x-", PREFIX, version);
+  private String keyOfNextSnapshot() {
+    ClusterSpec cluster = context.cluster();
+    long sequence = state.sequence();
+    return ManifestKey.of(
+            cluster, cluster.controlRegion(), epoch(), sequence, checkpoint.version() + 1, sequence)
+        .key();
   }
 }

@@ -3,9 +3,11 @@ package io.skerry.log.state;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Tag;
 import io.skerry.logclient.AppendRecords;
+import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.Owner;
+import java.util.List;
 
 /** What a log entry asks for. It is logged as it came, and judged when it is committed. */
 public sealed interface Command {
@@ -28,4 +30,10 @@ public sealed interface Command {
   /** New members, in force on each replica from the moment it logs them. */
   @Tag(5)
   record Configure(Membership membership) implements Command {}
+
+  /** Moves regions on to a {@link Baseline}: each takes the epoch and the given checkpoint. */
+  @Tag(20)
+  record Advance(long epoch, List<Region> regions) implements Command {
+    public record Region(int id, Checkpoint checkpoint) {}
+  }
 }

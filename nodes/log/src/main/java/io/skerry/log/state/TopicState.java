@@ -116,6 +116,7 @@ public final class TopicState {
         membership = next;
         yield Verdict.CLEAN;
       }
+      case Command.Advance advance -> advance(advance, effects);
       case Command.Noop _ -> Verdict.CLEAN;
     };
   }
@@ -144,6 +145,23 @@ public final class TopicState {
     if (place >= 0 && epochs[place] == claim.expectedEpoch()) {
       epochs[place]++;
       owners[place] = claim.owner();
+    }
+    return Verdict.CLEAN;
+  }
+
+  private Verdict advance(Command.Advance advance, Effects effects) {
+    for (Command.Advance.Region region : advance.regions()) {
+      int place = regions.placeOf(region.id());
+      Checkpoint next = region.checkpoint();
+      if (epochs[place] < advance.epoch()) {
+        epochs[place] = advance.epoch();
+        if (next.version() > checkpoints[place].version()) {
+          Invariant.check(next.sequence() >= checkpoints[place].sequence(), "checkpoints advance");
+          checkpoints[place] = next;
+          nextSequences[place] = Math.max(nextSequences[place], next.sequence() + 1);
+          effects.onFlushed(place, next.sequence());
+        }
+      }
     }
     return Verdict.CLEAN;
   }

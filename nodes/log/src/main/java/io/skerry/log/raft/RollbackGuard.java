@@ -1,0 +1,177 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Loop;
+import io.skerry.log.state.Command;
+import io.skerry.log.state.HighWaterMark;
+import io.skerry.log.state.TopicState;
+import io.skerry.logclient.ManifestKey;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a replica from serving clients until it has seen its state reach the store's {@link
+ * HighWaterMark}.
+ *
+ * <p>Peers cannot tell that they were all rolled back together, but a rollback restarts them all.
+ * So the mark is read once at each start and forced recovery, and neither elections nor flushes
+ * wait for the store. A topic that is behind logs nothing for clients and keeps its members, so the
+ * right disks can still be put back.
+ */
+public final class RollbackGuard {
+  /** How a replica's {@code waiting} starts while its topic is held. */
+  public static final String BEHIND = "its log is behind the object store";
+
+  private static final Logger LOG = LoggerFactory.getLogger(RollbackGuard.class);
+  private static final int TICKS_AFTER_FAILURE = 5;
+  private static final int TICKS_BETWEEN_READS_WHILE_HELD = 100;
+
+  private final Replica replica;
+
+  /** Those that have restarted since the topic last had a leader. */
+  private final Set<String> restartedPeers = new HashSet<>();
+
+  /** Null until it is read, and again once it is {@link #reached}. */
+  private @Nullable HighWaterMark mark;
+
+  private boolean reached;
+
+  /** Counts the readings begun, so that only the last one is used. */
+  private int readings;
+
+  private boolean reading;
+  private int ticksUntilReading;
+  private boolean failing;
+
+  /** The term in which this replica led, and so changed nothing, when the mark was asked for. */
+  private long askedInTerm = -1;
+
+  private long advancedInTerm = -1;
+  private String complaint = "";
+
+  RollbackGuard(Replica replica) {
+    this.replica = replica;
+  }
+
+  /** Forgets what it knew, as at a start. */
+  void restart() {
+    mark = null;
+    reached = false;
+    complaint = "";
+    askedInTerm = -1;
+    read();
+  }
+
+  /** If every other voter has restarted, they may have been rolled back while this one lagged. */
+  void onPeerRestarted(String peer) {
+    if (restartedPeers.add(peer)
+        && restartedPeers.containsAll(replica.othersAmong(replica.membership().voters()))) {
+      restart();
+    }
+  }
+
+  void onLeaderKnown() {
+    restartedPeers.clear();
+  }
+
+  void tick() {
+    if (ticksUntilReading > 0 && --ticksUntilReading == 0 && !reached) {
+      read();
+    }
+  }
+
+  /** Whether it could judge its state without the store, and so is fit to lead. */
+  boolean informed() {
+    return reached || mark != null;
+  }
+
+  boolean reached() {
+    return reached;
+  }
+
+  /** Compares a leader's state with the mark. Says whether it has just been found to reach it. */
+  boolean review(Leader leader) {
+    if (mark == null) {
+      return false;
+    }
+    TopicState state = replica.log().state();
+    Optional<Command.Advance> advance = mark.advance(state);
+    Optional<ManifestKey> proof = mark.proofAgainst(state);
+    if (advance.isEmpty() && proof.isEmpty()) {
+      mark = null;
+      reached = true;
+      complaint = "";
+    } else if (leader.established()) {
+      advance.ifPresentOrElse(command -> propose(leader, command), () -> hold(proof.orElseThrow()));
+    }
+    return reached;
+  }
+
+  private void propose(Leader leader, Command.Advance advance) {
+    if (advancedInTerm != replica.log().term() && !leader.transferring()) {
+      advancedInTerm = replica.log().term();
+      LOG.info("topic {} goes on from the object store's manifests", replica.log().topic());
+      leader.propose(advance);
+    }
+  }
+
+  /** A listing taken while the topic ran may have missed a manifest, so it asks again first. */
+  private void hold(ManifestKey proof) {
+    if (askedInTerm != replica.log().term()) {
+      askedInTerm = replica.log().term();
+      mark = null;
+      read();
+    } else if (ticksUntilReading == 0 && !reading) {
+      ticksUntilReading = TICKS_BETWEEN_READS_WHILE_HELD;
+      int topic = replica.log().topic();
+      complaint =
+          ("%s, which holds %s. Put back the log nodes' latest directories. Or, to keep all that"
+               + " was flushed and give up the rest, stop the storage nodes, controllers and"
+               + " gateways and run: skerry force-recovery --store STORE --topic %d --survivors %s"
+               + " --accept-data-loss")
+              .formatted(
+                  BEHIND, proof.key(), topic, String.join(",", replica.membership().voters()));
+      LOG.error("topic {} serves nothing: {}", topic, complaint);
+    }
+  }
+
+  private void read() {
+    int number = ++readings;
+    reading = true;
+    ticksUntilReading = 0;
+    NodeContext context = replica.host().context();
+    int topic = replica.log().topic();
+    boolean born = replica.stored() != null;
+    context
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> HighWaterMark.read(context.store(), context.cluster(), topic, born),
+            result -> {
+              failing = false;
+              if (number == readings) {
+                reading = false;
+                mark = reached ? null : result;
+              }
+            },
+            failure -> {
+              if (!failing) {
+                LOG.warn("topic {} cannot list its manifests: {}", topic, failure.toString());
+              }
+              failing = true;
+              if (number == readings) {
+                reading = false;
+                ticksUntilReading = TICKS_AFTER_FAILURE;
+              }
+            });
+  }
+
+  /** Why a leader serves nothing yet. */
+  String waiting() {
+    return complaint.isEmpty() ? "comparing its log with the object store" : complaint;
+  }
+}

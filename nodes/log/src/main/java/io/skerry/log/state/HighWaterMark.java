@@ -1,0 +1,90 @@
+package io.skerry.log.state;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.Baseline;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.logclient.RegionState;
+import io.skerry.logclient.migration.OldManifests;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * What the object store proves that a topic has committed. A state below it comes from disks that
+ * were rolled back or lost: it lacks flushed points, and would take their files for orphans.
+ */
+public final class HighWaterMark {
+  private final List<Integer> regions;
+  private final Baseline baseline;
+  private final List<ManifestKey> manifests;
+  private final Set<String> keys = new HashSet<>();
+
+  HighWaterMark(List<Integer> regions, Baseline baseline, List<ManifestKey> manifests) {
+    this.regions = regions;
+    this.baseline = baseline;
+    this.manifests = manifests;
+    manifests.forEach(manifest -> keys.add(manifest.key()));
+  }
+
+  /** Blocks. */
+  public static HighWaterMark read(ObjectStore store, ClusterSpec cluster, int topic, boolean born)
+      throws IOException {
+    TopicRegions places = TopicRegions.of(cluster, topic);
+    List<Integer> regions = IntStream.range(0, places.count()).mapToObj(places::regionAt).toList();
+    List<ManifestKey> manifests =
+        new ArrayList<>(ManifestKey.among(store.list(ManifestKey.topicPrefix(topic))));
+    manifests.addAll(OldManifests.ofTopic(store, cluster, topic, regions, born));
+    return new HighWaterMark(regions, Baseline.load(store, topic), manifests);
+  }
+
+  /** The command that brings a state up to the baseline, unless it is there. */
+  public Optional<Command.Advance> advance(TopicState state) {
+    Map<Integer, ManifestKey> newest = new HashMap<>();
+    baseline.manifests().forEach(manifest -> newest.put(manifest.region(), manifest));
+    List<Command.Advance.Region> moved = new ArrayList<>();
+    for (int region : regions) {
+      if (state.region(region).epoch() < baseline.epoch()) {
+        Checkpoint checkpoint = state.region(region).checkpoint();
+        ManifestKey manifest = newest.get(region);
+        if (manifest != null && manifest.supersedes(checkpoint)) {
+          long version = Math.max(checkpoint.version() + 1, manifest.version());
+          checkpoint = new Checkpoint(version, manifest.sequence(), manifest.key());
+        }
+        moved.add(new Command.Advance.Region(region, checkpoint));
+      }
+    }
+    return moved.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Command.Advance(baseline.epoch(), moved));
+  }
+
+  /** A manifest which proves that the topic has been further than this state, if there is one. */
+  public Optional<ManifestKey> proofAgainst(TopicState state) {
+    return manifests.stream()
+        .filter(manifest -> manifest.epoch() > baseline.epoch())
+        .filter(manifest -> isAhead(manifest, state.region(manifest.region())))
+        .findFirst();
+  }
+
+  /**
+   * The manifest after the checkpoint's may just never have been committed. But if it had not, the
+   * checkpoint's own would not have been deleted.
+   */
+  private boolean isAhead(ManifestKey manifest, RegionState region) {
+    Checkpoint checkpoint = region.checkpoint();
+    return manifest.epoch() > region.epoch()
+        || manifest.sequence() >= region.nextSequence()
+        || manifest.version() > checkpoint.version() + 1
+        || (checkpoint.version() > 0
+            && !keys.contains(checkpoint.manifest())
+            && manifest.supersedes(checkpoint));
+  }
+}

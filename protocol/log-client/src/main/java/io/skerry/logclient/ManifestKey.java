@@ -1,0 +1,79 @@
+package io.skerry.logclient;
+
+import io.skerry.base.cluster.ClusterSpec;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The name of a manifest: {@code manifests/TOPIC/REGION/EPOCH-COUNTER-VERSION-SEQUENCE.manifest}.
+ *
+ * <p>Whether or not its checkpoint was ever committed, the name proves that the log had committed
+ * the epoch, the sequence and the checkpoint before. So one listing gives a topic's high-water
+ * mark, and a flush pays no request for it.
+ *
+ * @param counter orders the manifests of one epoch
+ * @param version that of the checkpoint it was written for; 0 for a manifest of 0.3.0 or earlier
+ */
+public record ManifestKey(
+    String key, int region, long epoch, long counter, long version, long sequence) {
+  /** The order of writing. A later manifest holds all that was committed before it. */
+  public static final Comparator<ManifestKey> OLDEST_FIRST =
+      Comparator.comparingLong(ManifestKey::epoch).thenComparingLong(ManifestKey::counter);
+
+  public static final String PREFIX = "manifests/";
+
+  private static final Pattern KEY =
+      Pattern.compile(
+          PREFIX + "\\d+/(\\d{1,9})/(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})\\.manifest");
+
+  public static ManifestKey of(
+      ClusterSpec cluster, int region, long epoch, long counter, long version, long sequence) {
+    String name = epoch + "-" + counter + "-" + version + "-" + sequence + ".manifest";
+    return new ManifestKey(
+        regionPrefix(cluster, region) + name, region, epoch, counter, version, sequence);
+  }
+
+  public static String topicPrefix(int topic) {
+    return PREFIX + topic + "/";
+  }
+
+  public static String regionPrefix(ClusterSpec cluster, int region) {
+    return topicPrefix(cluster.topicOf(region)) + region + "/";
+  }
+
+  /** Empty for the key of any other object. */
+  public static Optional<ManifestKey> parse(String key) {
+    Matcher parts = KEY.matcher(key);
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new ManifestKey(
+            key,
+            Integer.parseInt(parts.group(1)),
+            Long.parseLong(parts.group(2)),
+            Long.parseLong(parts.group(3)),
+            Long.parseLong(parts.group(4)),
+            Long.parseLong(parts.group(5))));
+  }
+
+  /** The manifests in a listing. */
+  public static List<ManifestKey> among(List<String> keys) {
+    return keys.stream().flatMap(key -> parse(key).stream()).toList();
+  }
+
+  /** The checkpoint that this manifest was written for. */
+  public Checkpoint checkpoint() {
+    return new Checkpoint(version, sequence, key);
+  }
+
+  /** Whether this manifest was written to follow the checkpoint's, directly or not. */
+  public boolean supersedes(Checkpoint checkpoint) {
+    return sequence >= checkpoint.sequence()
+        && !key.equals(checkpoint.manifest())
+        && parse(checkpoint.manifest()).map(other -> version > other.version).orElse(true);
+  }
+}
