@@ -10,7 +10,7 @@ import io.skerry.rows.Partitioner;
  */
 public final class WriteParser {
   /** A body or its rows past this size make a request large. */
-  static final int LARGE_BYTES = 4 << 20;
+  public static final int LARGE_BYTES = 4 << 20;
 
   private final Input input;
   private final Output output;
@@ -24,8 +24,8 @@ public final class WriteParser {
   /**
    * Makes a parser whose owner bounds the memory of large requests.
    *
-   * @param onLarge runs, perhaps many times, before buffers grow past 4 MiB. They stay that large,
-   *     so the parser should then be dropped
+   * @param onLarge runs, perhaps many times, before buffers grow past 4 MiB. They stay that large.
+   *     It may throw to break the request off
    */
   public WriteParser(Partitioner partitioner, Runnable onLarge) {
     input = new Input(onLarge);

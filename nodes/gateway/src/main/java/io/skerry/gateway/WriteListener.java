@@ -10,4 +10,9 @@ public interface WriteListener {
   default boolean hasLeft() {
     return false;
   }
+
+  /** A number that is the same for all of one sender's writes. */
+  default int sender() {
+    return 0;
+  }
 }

@@ -34,12 +34,21 @@ record Answer(HttpExchange exchange, int points, int rejected, List<String> caus
     fail(exchange, status, cause, 0);
   }
 
+  /** Answers that the request may be sent again. */
+  static void refuse(HttpExchange exchange, Style style, String cause) {
+    fail(exchange, style, 503, "nothing was stored, try again: " + cause);
+  }
+
+  @Override
+  public int sender() {
+    return exchange.sender();
+  }
+
   @Override
   public void onResult(WriteResult result) {
     switch (result) {
       case WriteResult.Stored _ -> stored();
-      case WriteResult.Refused refused ->
-          fail(exchange, style, 503, "nothing was stored, try again: " + refused.cause());
+      case WriteResult.Refused refused -> refuse(exchange, style, refused.cause());
       case WriteResult.InDoubt doubt ->
           exchange.fail(504, "the outcome is unknown, and it is safe to resend: " + doubt.cause());
     }

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Hands writes from the HTTP threads to the gateway's loop, waking it once a tick. */
 final class Mailbox {
-  private record Letter(RoutedRows rows, WriteListener listener) {}
+  record Letter(RoutedRows rows, long arrivedNanos, WriteListener listener) {}
 
   private final Loop loop;
   private final GatewayNode gateway;
@@ -24,18 +24,22 @@ final class Mailbox {
     maxBytes = gateway.settings().memoryBytes() / 4;
   }
 
-  void post(RoutedRows rows, WriteListener listener) {
-    int ahead = add(new Letter(rows, listener));
+  void post(Letter letter) {
+    int ahead = add(letter);
     if (ahead == 0) {
       loop.post(() -> gateway.beforeNextTick(this::deliver));
     } else if (ahead < 0) {
-      listener.onResult(new WriteResult.Refused("the gateway is overloaded"));
+      letter.listener.onResult(new WriteResult.Refused(Parsers.OVERLOADED));
     }
+  }
+
+  synchronized boolean isFull() {
+    return bytes >= maxBytes;
   }
 
   /** Returns how many letters are ahead of this one, or -1 if there is no room. */
   private synchronized int add(Letter letter) {
-    if (bytes >= maxBytes) {
+    if (isFull()) {
       return -1;
     }
     bytes += letter.rows.bodies().length;
@@ -51,6 +55,6 @@ final class Mailbox {
   }
 
   private void deliver() {
-    takeAll().forEach(letter -> gateway.write(letter.rows, letter.listener));
+    takeAll().forEach(letter -> gateway.write(letter.rows, letter.arrivedNanos, letter.listener));
   }
 }

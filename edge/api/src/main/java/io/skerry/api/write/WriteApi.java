@@ -1,10 +1,12 @@
 package io.skerry.api.write;
 
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.Pauses;
 import io.skerry.ingest.BodyException;
 import io.skerry.ingest.Limits;
 import io.skerry.ingest.Parsed;
@@ -17,34 +19,35 @@ import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Parses writes on the HTTP threads, each with a parser of its own, and posts them to the loop. */
+/** The write endpoints: they have each request parsed, and post its rows to the loop. */
 public final class WriteApi {
   /** Reads a request's parameters and body. */
   private interface Decoder {
     Parsed decode(WriteParser parser, WriteParameters parameters, Slice body);
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(WriteApi.class);
+
+  private static final int TYPICAL_SNAPPY_RATIO = 4;
+
   private final Loop loop;
+  private final Pauses pauses;
+  private final Parsers parsers;
   private final Mailbox mailbox;
   private final PartitionWatch partitionWatch;
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
 
-  /**
-   * Large requests are parsed one at a time, as each may need 250 MB for a fraction of a second.
-   */
-  private final ReentrantLock largeRequest = new ReentrantLock();
-
-  @SuppressWarnings("ThreadLocalUsage") // A parser belongs to one cluster's partitioner.
-  private final ThreadLocal<WriteParser> parsers;
-
   public WriteApi(NodeContext context, GatewayNode gateway) {
     loop = context.loop();
     mailbox = new Mailbox(loop, gateway);
-    parsers = ThreadLocal.withInitial(() -> new WriteParser(gateway.partitioner(), this::takeTurn));
+    pauses = gateway.pauses();
+    parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4);
     partitionWatch = new PartitionWatch(context);
     Metrics metrics = context.metrics();
     rejectedLines =
@@ -88,11 +91,62 @@ public final class WriteApi {
   }
 
   private void write(HttpExchange exchange, Decoder decoder, Answer.Style style) {
-    WriteParser parser = parsers.get();
-    try {
+    Request request = new Request(exchange, decoder, style);
+    Slice body = body(exchange);
+    if (mailbox.isFull()) {
+      request.refuse(Parsers.OVERLOADED);
+    } else {
+      parsers.submit(request, body, expectedBytes(exchange, body), request.arrivedNanos);
+    }
+  }
+
+  /** What a body says of its size once decompressed. It may be wrong. */
+  private static long expectedBytes(HttpExchange exchange, Slice body) {
+    String encoding = Objects.requireNonNullElse(exchange.header("content-encoding"), "");
+    long stated = 0;
+    if (body.length() >= Long.BYTES + 2 && encoding.contains("gzip")) {
+      stated = Integer.toUnsignedLong(Bytes.getInt(body.array(), body.end() - Integer.BYTES));
+    } else if (encoding.contains("snappy")) {
+      stated = (long) TYPICAL_SNAPPY_RATIO * body.length();
+    }
+    return Math.max(stated, body.length());
+  }
+
+  /** A write from when its body is whole until it is in the mailbox, or is answered. */
+  private final class Request implements Parsers.Job {
+    private final HttpExchange exchange;
+    private final Decoder decoder;
+    private final Answer.Style style;
+    private final long arrivedNanos;
+
+    Request(HttpExchange exchange, Decoder decoder, Answer.Style style) {
+      this.exchange = exchange;
+      this.decoder = decoder;
+      this.style = style;
+      arrivedNanos = pauses.arrivalOf(exchange.beganNanos());
+    }
+
+    @Override
+    public void parse(WriteParser parser, Slice body) {
+      try {
+        post(parser, body);
+      } catch (BodyException bad) {
+        reject(bad.tooLarge() ? 413 : 400, bad);
+      } catch (HttpException bad) {
+        reject(bad.status(), bad);
+      } catch (RuntimeException thrown) {
+        if (Parsers.movesRequest(thrown)) {
+          throw thrown;
+        }
+        LOG.error("{} failed", exchange.path(), thrown);
+        exchange.fail(500, "internal error: " + thrown);
+      }
+    }
+
+    private void post(WriteParser parser, Slice body) {
       WriteParameters parameters = new WriteParameters(exchange);
       boolean acceptsPartial = parameters.acceptsPartial();
-      Parsed parsed = decoder.decode(parser, parameters, body(exchange));
+      Parsed parsed = decoder.decode(parser, parameters, body);
       rejectedLines.add(parsed.rejected());
       Answer answer = new Answer(exchange, parsed, style);
       if (parsed.rejected() > 0 && !acceptsPartial) {
@@ -100,28 +154,18 @@ public final class WriteApi {
             400, "nothing was stored, as accept_partial is false: " + answer.listCauses());
       }
       partitionWatch.note(parsed.unpartitioned());
-      mailbox.post(parsed.rows(), answer);
-    } catch (BodyException bad) {
-      reject(exchange, style, bad.tooLarge() ? 413 : 400, bad);
-    } catch (HttpException bad) {
-      reject(exchange, style, bad.status(), bad);
-    } finally {
-      if (largeRequest.isHeldByCurrentThread()) {
-        parsers.remove();
-        largeRequest.unlock();
-      }
+      mailbox.post(new Mailbox.Letter(parsed.rows(), arrivedNanos, answer));
     }
-  }
 
-  private void takeTurn() {
-    if (!largeRequest.isHeldByCurrentThread()) {
-      largeRequest.lock();
+    @Override
+    public void refuse(String cause) {
+      Answer.refuse(exchange, style, cause);
     }
-  }
 
-  private void reject(HttpExchange exchange, Answer.Style style, int status, Exception cause) {
-    rejectedBodies.increment();
-    Answer.fail(exchange, style, status, "unable to parse the request: " + cause.getMessage());
+    private void reject(int status, Exception cause) {
+      rejectedBodies.increment();
+      Answer.fail(exchange, style, status, "unable to parse the request: " + cause.getMessage());
+    }
   }
 
   private static Slice body(HttpExchange exchange) {

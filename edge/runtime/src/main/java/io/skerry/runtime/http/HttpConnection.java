@@ -19,6 +19,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Locale;
@@ -226,6 +228,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static void refuse(Call current, int status, String message) {
     current.dropBody();
     current.exchange.fail(status, message);
+  }
+
+  /** Null if the client left before it could be asked. */
+  @Nullable InetAddress remoteHost() {
+    InetSocketAddress remote = channel.remoteAddress();
+    return remote == null ? null : remote.getAddress();
   }
 
   /** Sends a whole answer. Called from any thread. */

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class HttpExchange {
   private final Map<String, List<String>> parameters = new LinkedHashMap<>();
   private final AtomicBoolean answered = new AtomicBoolean();
   private final CompletableFuture<Boolean> left = new CompletableFuture<>();
+  private final long beganNanos = System.nanoTime();
   private String path = "";
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
@@ -56,6 +58,16 @@ public final class HttpExchange {
 
   public String method() {
     return request.method().name();
+  }
+
+  /** When the request's head was read, by {@link System#nanoTime}. */
+  public long beganNanos() {
+    return beganNanos;
+  }
+
+  /** Who sent it, as far as can be told: the same for one program on one host with one token. */
+  public int sender() {
+    return Objects.hash(connection.remoteHost(), header("authorization"), header("user-agent"));
   }
 
   /** The path as sent, without the query. */

@@ -1,0 +1,157 @@
+package io.skerry.api.write;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.WriteParser;
+import io.skerry.rows.Partitioner;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Chooses the thread that parses a request. An HTTP thread parses what is quick, since a hand-over
+ * would cost more. The rest queues for a pool, so that small requests never wait behind it. Under
+ * overload requests are refused from that queue, before any work is spent on them.
+ */
+final class Parsers {
+  /** One request. Exactly one of its two calls runs to the end, on any thread. */
+  interface Job {
+    /** May be broken off, by an exception from the parser, and called again. */
+    void parse(WriteParser parser, Slice body);
+
+    void refuse(String cause);
+  }
+
+  /** Leaves half of the time for admission to a request that is parsed after its wait. */
+  private static final long QUEUE_NANOS = 2_000_000_000;
+
+  /** Parsing this much takes a few milliseconds. */
+  private static final int QUICK_BYTES = 1 << 20;
+
+  /** A hand-over costs about as much as parsing this. */
+  private static final int TINY_BYTES = 16 << 10;
+
+  private static final long WINDOW_NANOS = 50_000_000;
+  private static final long PARSING_NANOS_PER_WINDOW = 35_000_000;
+  private static final int IDLE_THREAD_SECONDS = 5;
+
+  /** Breaks off a request that proves to be large, on a thread that does not take those. */
+  private static final class LargeException extends RuntimeException {
+    LargeException() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** A thread's parser, and how much of the current window it has spent on parsing. */
+  private static final class Worker {
+    final WriteParser parser;
+    long windowStartNanos = System.nanoTime();
+    long spentNanos;
+
+    Worker(WriteParser parser) {
+      this.parser = parser;
+    }
+
+    boolean hasTime(long nowNanos) {
+      if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+        windowStartNanos = nowNanos;
+        spentNanos = 0;
+      }
+      return spentNanos < PARSING_NANOS_PER_WINDOW;
+    }
+  }
+
+  /** Threads, and the bodies that wait for them. */
+  private final class Pool {
+    private final Executor threads;
+    private final AtomicLong queuedBytes = new AtomicLong();
+
+    @SuppressWarnings("ThreadLocalUsage") // A parser belongs to one cluster's partitioner.
+    private final ThreadLocal<Worker> workers;
+
+    Pool(String name, int size, Runnable onLarge) {
+      workers = ThreadLocal.withInitial(() -> new Worker(new WriteParser(partitioner, onLarge)));
+      var executor =
+          new ThreadPoolExecutor(
+              size,
+              size,
+              IDLE_THREAD_SECONDS,
+              TimeUnit.SECONDS,
+              new LinkedBlockingQueue<>(),
+              Thread.ofPlatform().daemon().name(name + "-", 1).factory());
+      executor.allowCoreThreadTimeOut(true);
+      threads = executor;
+    }
+
+    void add(Job job, Slice body, long arrivedNanos) {
+      if (queuedBytes.getAndAdd(body.length()) >= queueBytes) {
+        queuedBytes.addAndGet(-body.length());
+        job.refuse(OVERLOADED);
+        return;
+      }
+      Slice copy = Slice.of(body.toArray());
+      threads.execute(
+          () -> {
+            queuedBytes.addAndGet(-copy.length());
+            parse(workers.get(), job, copy, arrivedNanos);
+          });
+    }
+  }
+
+  static final String OVERLOADED = "the gateway is overloaded";
+
+  private final Partitioner partitioner;
+  private final long queueBytes;
+  private final Pool ordinary;
+
+  /** A large request may need 250 MB for a fraction of a second, so they go one at a time. */
+  private final Pool large;
+
+  /** Each of the two pools queues up to {@code queueBytes} of bodies. */
+  Parsers(Partitioner partitioner, long queueBytes) {
+    this.partitioner = partitioner;
+    this.queueBytes = queueBytes;
+    ordinary =
+        new Pool(
+            "parse",
+            Runtime.getRuntime().availableProcessors(),
+            () -> {
+              throw new LargeException();
+            });
+    large = new Pool("parse-large", 1, () -> {});
+  }
+
+  /**
+   * Parses a request now or later. The body is not used after this returns.
+   *
+   * @param expectedBytes its size once decompressed, as far as it says
+   */
+  void submit(Job job, Slice body, long expectedBytes, long arrivedNanos) {
+    long startNanos = System.nanoTime();
+    Worker self = ordinary.workers.get();
+    if (expectedBytes <= (self.hasTime(startNanos) ? QUICK_BYTES : TINY_BYTES)) {
+      parse(self, job, body, arrivedNanos);
+      self.spentNanos += System.nanoTime() - startNanos;
+    } else {
+      (expectedBytes > WriteParser.LARGE_BYTES ? large : ordinary).add(job, body, arrivedNanos);
+    }
+  }
+
+  private void parse(Worker worker, Job job, Slice body, long arrivedNanos) {
+    if (System.nanoTime() - arrivedNanos >= QUEUE_NANOS) {
+      job.refuse(OVERLOADED + ", or has been paused");
+      return;
+    }
+    try {
+      job.parse(worker.parser, body);
+    } catch (LargeException _) {
+      large.add(job, body, arrivedNanos);
+    }
+  }
+
+  /** Whether a parser threw this to move a request to another thread. It must be passed on. */
+  static boolean movesRequest(RuntimeException thrown) {
+    return thrown instanceof LargeException;
+  }
+}
