@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
@@ -81,7 +82,7 @@ class LateWritesTest {
 
     List<Answered> small = new ArrayList<>();
     do {
-      small.add(send(gateway, "beside v=1 " + small.size()).join());
+      small.add(send(gateway, "beside v=1 " + small.size() + "000000").join());
     } while (!crowd.stream().allMatch(CompletableFuture::isDone));
 
     List<Answered> answers = crowd.stream().map(CompletableFuture::join).toList();
@@ -91,7 +92,8 @@ class LateWritesTest {
     assertThat(answers).extracting(Answered::status).containsOnly(204, 503);
     assertThat(slowest(answers)).isLessThan(Duration.ofSeconds(30));
     assertThat(small).extracting(Answered::status).containsOnly(204);
-    assertThat(get("/api/v1/export?match[]=beside_v")).contains(small.size() - 1 + "]}");
+    assertThat(get("/api/v1/export?match[]=beside_v"))
+        .contains(IntStream.range(0, small.size()).boxed().toList().toString().replace(" ", ""));
     assertThat(get("/api/v1/export?match[]=crowd_f")).contains("\"values\":[1]");
   }
 
