@@ -8,6 +8,8 @@ import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.FormatLevel;
+import io.skerry.base.format.Levels;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -115,6 +117,7 @@ public final class SimHost {
             check,
             disk.openFor(started),
             objects,
+            new FormatLevel(Levels.OF_THIS_RELEASE.newest()),
             metrics));
   }
 

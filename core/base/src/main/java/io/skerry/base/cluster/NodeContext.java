@@ -5,6 +5,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.FormatLevel;
 
 /**
  * Everything that one process is given.
@@ -22,4 +23,5 @@ public record NodeContext(
     IdentityCheck peers,
     Disk disk,
     ObjectStore store,
+    FormatLevel formats,
     Metrics metrics) {}

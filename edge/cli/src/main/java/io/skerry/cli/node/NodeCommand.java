@@ -8,6 +8,7 @@ import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.FormatLevel;
 import io.skerry.cli.options.HostPort;
 import io.skerry.cli.options.StoreLocation;
 import io.skerry.runtime.NettyLoop;
@@ -139,12 +140,22 @@ public abstract class NodeCommand implements Callable<Integer> {
     // Both ports are taken before the node makes itself known, so a failed start disturbs no one.
     NodeProcess process = new NodeProcess(loop, metrics, serving);
     Incarnation incarnation = Registration.take(self, objects, loop, tls);
+    FormatLevel formats = Registration.joinFormatLevel(incarnation, objects, loop);
     IdentityCheck check = new IdentityCheck(incarnation, loop, objects, Registration::yieldTo);
     network.start(check);
     process.start(
         roleOptions(),
         new NodeContext(
-            self, incarnation.token(), cluster, loop, network, check, disk, objects, metrics));
+            self,
+            incarnation.token(),
+            cluster,
+            loop,
+            network,
+            check,
+            disk,
+            objects,
+            formats,
+            metrics));
     return process;
   }
 

@@ -4,6 +4,10 @@ import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.FormatLevel;
+import io.skerry.base.format.LevelException;
+import io.skerry.base.format.LevelStore;
+import io.skerry.base.format.Levels;
 import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.net.Greeting;
@@ -35,6 +39,20 @@ final class Registration {
     }
     return NodeDirectory.register(store, self, new SecureRandom().nextLong(1, Long.MAX_VALUE))
         .orElseThrow(() -> new StartupException(name(self) + " is being started twice at once"));
+  }
+
+  /** Records which formats this process reads, and refuses a cluster that may hold others. */
+  static FormatLevel joinFormatLevel(Incarnation self, ObjectStore store, NettyLoop loop)
+      throws IOException {
+    Levels own = Levels.OF_THIS_RELEASE;
+    try {
+      FormatLevel level =
+          new FormatLevel(new LevelStore(store).join(self.node().id(), self.number(), own));
+      loop.post(() -> level.follow(loop, store, own));
+      return level;
+    } catch (LevelException misfit) {
+      throw new StartupException(String.valueOf(misfit.getMessage()), misfit);
+    }
   }
 
   /** Ends the process at once. It has nothing to hand over, since its peers no longer hear it. */

@@ -17,7 +17,9 @@ import java.security.MessageDigest;
  * {@link Verdict} on the other's incarnation.
  */
 final class Handshake {
-  /** Raise this with any change that a node of the previous release could not read. */
+  /**
+   * Nodes of two versions refuse each other, so this stays as it is: messages gain fields instead.
+   */
   private static final int WIRE_VERSION = 4;
 
   private static final StoredFormat<Hello> FORMAT =

@@ -10,6 +10,7 @@ import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.base.env.ObjectStore;
@@ -42,6 +43,16 @@ import org.junit.jupiter.api.io.TempDir;
 class TcpNetworkTest {
   public record Note(Slice bytes) {}
 
+  sealed interface Earlier {}
+
+  sealed interface Later {}
+
+  @Tag(1)
+  record Known() implements Earlier, Later {}
+
+  @Tag(2)
+  record Added() implements Later {}
+
   private record Heard(Address from, Note note) {}
 
   private record Lost(Address peer) {}
@@ -61,6 +72,7 @@ class TcpNetworkTest {
     final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
     final BlockingQueue<Incarnation> successors = new LinkedBlockingQueue<>();
     final Address address;
+    final TcpNetwork network;
     Network.Channel<Note> channel;
 
     final Incarnation incarnation;
@@ -77,7 +89,7 @@ class TcpNetworkTest {
         throws IOException {
       this.address = address;
       ends.add(this);
-      TcpNetwork network =
+      network =
           new TcpNetwork(
               loop,
               new InetSocketAddress(address.host(), address.port()),
@@ -126,6 +138,24 @@ class TcpNetworkTest {
   void stop() {
     ends.forEach(end -> end.loop.close());
     assertThat(crashes).isEmpty();
+  }
+
+  @Test
+  void aKindOfALaterReleaseIsDroppedAndTheConnectionStays() throws Exception {
+    End later = new End(free());
+    End earlier = new End(free());
+    earlier.loop.post(
+        () -> {
+          earlier.network.open(
+              Protocol.of(20, Earlier.class), (_, message) -> earlier.events.add(message));
+          later.loop.post(
+              () -> {
+                var channel = later.network.open(Protocol.of(20, Later.class), (_, _) -> {});
+                channel.send(earlier.address, new Added());
+                channel.send(earlier.address, new Known());
+              });
+        });
+    assertThat(earlier.next()).isEqualTo(new Known());
   }
 
   @Test

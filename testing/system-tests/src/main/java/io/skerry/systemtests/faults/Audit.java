@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
@@ -39,6 +40,11 @@ final class Audit {
 
   private static Bench bench(String options) throws IOException {
     return Bench.of(options.split("\\s+", -1));
+  }
+
+  /** How the bulk load's writes have been answered so far. */
+  Map<String, Long> loadStatuses() {
+    return bench.tally().statuses();
   }
 
   Recorder recorder() {

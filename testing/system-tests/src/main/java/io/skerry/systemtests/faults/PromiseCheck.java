@@ -208,7 +208,10 @@ public final class PromiseCheck implements Callable<Integer> {
     Random random = new Random(seed);
     List<Scenario> scenarios = new ArrayList<>();
     if (earlierRelease != null) {
-      scenarios.addAll(new UpgradeScenarios(cluster, recorder).all());
+      scenarios.addAll(
+          new UpgradeScenarios(
+                  cluster, recorder, earlierRelease, Programs.skerry(), Duration.ofSeconds(10))
+              .all());
     }
     if (files) {
       ExportScenarios exports = new ExportScenarios(cluster, recorder, random);
@@ -243,8 +246,7 @@ public final class PromiseCheck implements Callable<Integer> {
   }
 
   /** Runs a scenario and waits for recovery. Returns false if the scenario itself failed. */
-  private static boolean run(Scenario scenario, LocalCluster cluster, Recorder recorder)
-      throws Exception {
+  static boolean run(Scenario scenario, LocalCluster cluster, Recorder recorder) throws Exception {
     History history = recorder.history();
     long start = history.now();
     boolean completed = true;

@@ -7,6 +7,7 @@ import io.skerry.bench.store.StoreClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -46,6 +47,11 @@ public final class NodeProcess {
 
   public Path dir() {
     return dir;
+  }
+
+  /** What the node has printed since it was first restarted. */
+  public String output() throws IOException {
+    return Files.readString(log);
   }
 
   public long pid() {
@@ -95,10 +101,10 @@ public final class NodeProcess {
     this.launcher = List.copyOf(launcher);
   }
 
-  /** Makes later starts use this checkout's build, with the same options. */
-  public void useThisRelease() {
+  /** Makes later starts use the {@code bin/skerry} of any release, with the same options. */
+  public void useRelease(String skerry) {
     Stream<String> arguments = node.command().stream().dropWhile(word -> !word.equals(role()));
-    program = Stream.concat(Stream.of(Programs.skerry()), arguments).toList();
+    program = Stream.concat(Stream.of(skerry), arguments).toList();
   }
 
   /** Makes later starts use another directory. */

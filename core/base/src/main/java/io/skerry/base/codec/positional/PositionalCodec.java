@@ -18,8 +18,7 @@ public final class PositionalCodec<T> implements Codec<T> {
           "skerry-log-floors", 1,
           "skerry-log-index", 1,
           "skerry-manifest", 2,
-          "skerry-series-file", 4,
-          "skerry-wire", 3);
+          "skerry-series-file", 4);
 
   private final Class<T> type;
   private final Parts.Part part;
