@@ -7,30 +7,36 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Works out one round of moves that evens out load.
  *
- * <p>Each move must narrow the gap between its two nodes by a margin, so no sequence of them can
- * lead back to where it began. A region too hot to fit anywhere else stays, and its neighbours go.
+ * <p>With one exception, each move must narrow the gap between its two nodes by a margin, so no
+ * sequence of them can lead back to where it began. A region too hot to fit anywhere else stays,
+ * and its neighbours go.
  */
 final class BalancePlan {
   /** A planned move. */
   record Step(Region region, Member from, Member to) {}
 
-  /** A round stops when every node is within this share of the mean. */
+  /** A node is mended once it is within this share of the mean. */
   private static final double TOLERANCE = 0.03;
 
   /** A region moves only if it weighs less than this share of the gap between the two nodes. */
   private static final double MAX_SHARE_OF_GAP = 0.8;
+
+  private static final int MANY_TIMES = 8;
 
   private final Placer placer;
   private final List<Member> targets;
   private final Map<Member, Double> weights;
   private final Map<Member, List<Region>> movable;
   private final Set<List<Object>> topicsGained = new HashSet<>();
+  private final List<Step> steps = new ArrayList<>();
   private final double mean;
 
   /**
@@ -48,31 +54,78 @@ final class BalancePlan {
     this.weights = weights;
     this.movable = movable;
     this.targets = targets;
-    mean = weights.values().stream().mapToDouble(Double::doubleValue).average().orElse(0);
+    mean = mean(weights);
   }
 
-  List<Step> steps(int limit) {
-    List<Step> steps = new ArrayList<>();
-    while (steps.size() < limit && !movable.isEmpty() && !targets.isEmpty()) {
-      Member from = Collections.max(movable.keySet(), Comparator.comparingDouble(this::weight));
-      Member lightest = Collections.min(targets, Comparator.comparingDouble(this::weight));
-      if (weight(from) - weight(lightest) <= 2 * TOLERANCE * mean || weight(from) <= mean) {
-        break;
+  static double mean(Map<Member, Double> weights) {
+    return weights.values().stream().mapToDouble(Double::doubleValue).average().orElse(0);
+  }
+
+  List<Step> steps() {
+    return steps;
+  }
+
+  /** Brings these nodes to the mean, the heavy ones first, until the plan has so many steps. */
+  void mend(List<Member> nodes, int limit) {
+    Set<Member> chosen = new HashSet<>(nodes);
+    shift(node -> chosen.contains(node) && weight(node) > (1 + TOLERANCE) * mean, _ -> true, limit);
+    shift(
+        node -> weight(node) > mean,
+        node -> chosen.contains(node) && weight(node) < (1 - TOLERANCE) * mean,
+        limit);
+  }
+
+  /** Moves regions from the heaviest node that may give to the lightest that may take. */
+  private void shift(Predicate<Member> gives, Predicate<Member> takes, int limit) {
+    Comparator<Member> byWeight = Comparator.comparingDouble(this::weight);
+    Set<Member> exhausted = new HashSet<>();
+    while (steps.size() < limit) {
+      Member from =
+          movable.keySet().stream()
+              .filter(node -> gives.test(node) && !exhausted.contains(node))
+              .max(byWeight)
+              .orElse(null);
+      Member lightest = targets.stream().filter(takes).min(byWeight).orElse(null);
+      if (from == null || lightest == null) {
+        return;
       }
       Region region = choose(from, lightest);
       if (region == null) {
-        movable.remove(from);
-        continue;
+        exhausted.add(from);
+        separateLargeRegions(from);
+      } else {
+        double moved = placer.weight(region, from);
+        add(region, from, preferNeighbour(region, moved, from, takes).orElse(lightest));
       }
-      double moved = placer.weight(region, from);
-      Member to = preferNeighbour(region, moved, from, lightest);
-      Objects.requireNonNull(movable.get(from)).remove(region);
-      weights.merge(from, -moved, Double::sum);
-      weights.merge(to, moved, Double::sum);
-      topicsGained.add(List.of(to.id(), region.topic));
-      steps.add(new Step(region, from, to));
     }
-    return steps;
+  }
+
+  /**
+   * A heavy node may be left with a few regions, each too large for any gap. The smallest goes to a
+   * node with many more, which sheds its small ones in the next round.
+   */
+  private void separateLargeRegions(Member from) {
+    List<Region> regions = Objects.requireNonNull(movable.get(from));
+    if (weight(from) > Imbalance.HEAVY * mean
+        && regions.size() > 1
+        && regions.size() == from.leads.size()) {
+      Region smallest =
+          Collections.min(
+              regions, Comparator.comparingDouble(region -> placer.weight(region, from)));
+      targets.stream()
+          .filter(node -> node.leads.size() >= MANY_TIMES * regions.size() && weight(node) < mean)
+          .min(Comparator.comparingDouble(this::weight))
+          .ifPresent(to -> add(smallest, from, to));
+    }
+  }
+
+  private void add(Region region, Member from, Member to) {
+    double moved = placer.weight(region, from);
+    Objects.requireNonNull(movable.get(from)).remove(region);
+    weights.merge(from, -moved, Double::sum);
+    weights.merge(to, moved, Double::sum);
+    topicsGained.add(List.of(to.id(), region.topic));
+    steps.add(new Step(region, from, to));
   }
 
   /** The region nearest to what would bring one of the two nodes to the mean. */
@@ -93,12 +146,13 @@ final class BalancePlan {
   }
 
   /** A node that already writes the region's topic, if the region fits there under the mean. */
-  private Member preferNeighbour(Region region, double moved, Member from, Member lightest) {
+  private Optional<Member> preferNeighbour(
+      Region region, double moved, Member from, Predicate<Member> takes) {
     return targets.stream()
+        .filter(takes)
         .filter(node -> weight(node) + moved <= mean && hasTopic(node, region))
         .filter(node -> moved < MAX_SHARE_OF_GAP * (weight(from) - weight(node)))
-        .min(Comparator.comparingDouble(this::weight))
-        .orElse(lightest);
+        .min(Comparator.comparingDouble(this::weight));
   }
 
   private boolean hasTopic(Member node, Region region) {

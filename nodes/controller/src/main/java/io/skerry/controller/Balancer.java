@@ -1,6 +1,5 @@
 package io.skerry.controller;
 
-import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.controller.BalancePlan.Step;
 import java.util.ArrayList;
@@ -17,19 +16,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Evens out load in rounds: watch the nodes' totals, ask only the heavy nodes about their regions,
- * plan, move a few at a time, and let the measurements settle. When load is even, a round regroups
- * topics instead.
+ * plan, move a few at a time, and let the measurements settle. Only the nodes that are uneven are
+ * mended, so an even cluster sees no move.
  */
 final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
 
-  /** A round starts when a node has been outside these shares of the mean for some seconds. */
-  private static final double HEAVY = 1.10;
-
-  private static final double LIGHT = 0.75;
-  private static final int SECONDS_UNEVEN = 3;
   private static final int SETTLE_TICKS = 2 * Ticks.PER_SECOND;
-  private static final int REGROUP_RETRY_TICKS = 10 * Ticks.PER_SECOND;
   private static final int MAX_SOURCES = 128;
   private static final int MAX_STEPS = 1024;
 
@@ -60,11 +53,11 @@ final class Balancer {
 
   private final Surveys surveys;
   private final MoveQueue queue;
+  private final MoveRation ration;
+  private final Imbalance imbalance = new Imbalance();
   private final Map<Member, Long> hotUntil = new HashMap<>();
 
   private long settledAt;
-  private long nextRegroupAt;
-  private int secondsUneven;
   private boolean surveying;
 
   Balancer(
@@ -73,6 +66,7 @@ final class Balancer {
     this.roster = roster;
     this.regions = regions;
     this.queue = queue;
+    ration = queue.ration();
     this.surveys = surveys;
   }
 
@@ -81,73 +75,54 @@ final class Balancer {
     if (!queue.isEmpty()) {
       settledAt = now + SETTLE_TICKS;
     }
-    if (!around.settings().balance() || surveying || now < settledAt) {
+    if (!around.settings().balance()) {
       return;
     }
     Placer placer = placers.get();
     if (placer.nodes().isEmpty()) {
       return;
     }
-    evenOutFollowers(placer);
     Map<Member, Double> weights = weigh(placer);
-    double mean = weights.values().stream().mapToDouble(Double::doubleValue).average().orElse(0);
-    boolean uneven = weights.values().stream().anyMatch(w -> w > HEAVY * mean || w < LIGHT * mean);
-    secondsUneven = uneven ? secondsUneven + 1 : 0;
-    if (secondsUneven >= SECONDS_UNEVEN) {
-      secondsUneven = 0;
-      List<Member> heavy = worst(placer, node -> weights.getOrDefault(node, 0.0) - mean);
-      surveying = true;
-      surveys.ask(heavy, () -> balance(heavy, placers));
-    } else if (!uneven) {
-      regroup(placers);
-    }
-  }
-
-  /** The nodes that score above zero, highest first. */
-  private static List<Member> worst(Placer placer, ToDoubleFunction<Member> score) {
-    return placer.nodes().stream()
-        .filter(node -> score.applyAsDouble(node) > 0)
-        .sorted(Comparator.comparingDouble(score).reversed())
-        .limit(MAX_SOURCES)
-        .toList();
-  }
-
-  private void balance(List<Member> heavy, Supplier<Placer> placers) {
-    Placer placer = placers.get();
-    BalancePlan plan = new BalancePlan(placer, weigh(placer), movable(heavy), targets(placer));
-    if (!carryOut(plan.steps(MAX_STEPS), "even out load")) {
-      regroup(placers);
-    }
-  }
-
-  private void regroup(Supplier<Placer> placers) {
-    ClusterSpec cluster = around.cluster();
-    List<Member> scattered = worst(placers.get(), node -> RegroupPlan.excess(cluster, node));
-    if (scattered.isEmpty() || around.ticks().now() < nextRegroupAt) {
+    imbalance.observe(weights);
+    if (surveying || now < settledAt) {
       return;
     }
-    surveying = true;
-    surveys.ask(
-        scattered,
-        () -> {
-          Placer placer = placers.get();
-          RegroupPlan plan = new RegroupPlan(cluster, placer, weigh(placer), targets(placer));
-          if (!carryOut(plan.steps(movable(scattered)), "regroup topics")) {
-            nextRegroupAt = around.ticks().now() + REGROUP_RETRY_TICKS;
-          }
-        });
+    evenOutFollowers(placer);
+    List<Member> uneven = imbalance.uneven(placer.nodes());
+    if (uneven.stream().anyMatch(node -> ration.available() > 0 || imbalance.urgent(node))) {
+      List<Member> sources = sources(weights, uneven);
+      surveying = true;
+      surveys.ask(sources, () -> balance(uneven, sources, placers.get()));
+    }
   }
 
-  private boolean carryOut(List<Step> steps, String purpose) {
+  /** The nodes that may have to give, heaviest first. Any can help to fill a light node. */
+  private static List<Member> sources(Map<Member, Double> weights, List<Member> uneven) {
+    double mean = BalancePlan.mean(weights);
+    ToDoubleFunction<Member> excess = node -> weights.getOrDefault(node, mean) - mean;
+    boolean anyLight = uneven.stream().anyMatch(node -> excess.applyAsDouble(node) < 0);
+    return (anyLight ? weights.keySet() : uneven)
+        .stream()
+            .filter(node -> excess.applyAsDouble(node) > 0)
+            .sorted(Comparator.comparingDouble(excess).reversed())
+            .limit(MAX_SOURCES)
+            .toList();
+  }
+
+  private void balance(List<Member> uneven, List<Member> sources, Placer placer) {
     surveying = false;
+    BalancePlan plan = new BalancePlan(placer, weigh(placer), movable(sources), targets(placer));
+    plan.mend(uneven.stream().filter(imbalance::urgent).toList(), MAX_STEPS);
+    plan.mend(uneven, Math.min(MAX_STEPS, ration.available()));
+    List<Step> steps = plan.steps();
+    settledAt = around.ticks().now() + SETTLE_TICKS + Ticks.PER_SECOND;
     if (!steps.isEmpty()) {
-      LOG.info("planning {} moves to {}", steps.size(), purpose);
+      LOG.info("planning {} moves to even out load", steps.size());
       int bySize = roster.withRole(Role.STORAGE).size() / NODES_PER_MOVE_A_SECOND;
       int byPlan = steps.size() / MAX_ROUND_SECONDS;
       queue.addAll(steps, Math.max(MIN_MOVES_PER_SECOND, Math.max(bySize, byPlan)));
-      settledAt = around.ticks().now() + SETTLE_TICKS + Ticks.PER_SECOND;
+      ration.spend(steps.size());
     }
-    return !steps.isEmpty();
   }
 
   /**

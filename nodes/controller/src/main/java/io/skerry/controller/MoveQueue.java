@@ -34,6 +34,10 @@ final class MoveQueue {
     startsPerTick = Math.ceilDiv(perSecond, Ticks.PER_SECOND);
   }
 
+  MoveRation ration() {
+    return moves.ration();
+  }
+
   boolean isEmpty() {
     return waiting.isEmpty();
   }

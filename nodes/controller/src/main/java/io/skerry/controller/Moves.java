@@ -47,11 +47,13 @@ final class Moves {
   private final Map<Region, Running> running = new LinkedHashMap<>();
   private final Deque<MoveView> history = new ArrayDeque<>();
   private final Metrics.Durations pauses;
+  private final MoveRation ration;
 
   Moves(Surroundings around, Roster roster, RegionMap regions) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;
+    ration = new MoveRation(around.ticks());
     pauses =
         around
             .metrics()
@@ -69,9 +71,16 @@ final class Moves {
     return running.size();
   }
 
+  MoveRation ration() {
+    return ration;
+  }
+
   /** Starts to move a region that is {@link Region#atRest}. */
   void start(Region region, Member target, Reason reason, long callId) {
     advance(region);
+    if (reason == Reason.OPERATOR) {
+      ration.onOperatorMove();
+    }
     track(region, target, reason);
     regions.place(
         region, region.placement.withMove(new Move(target.id(), region.epoch + 1, reason, callId)));

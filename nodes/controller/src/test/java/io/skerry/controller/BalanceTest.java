@@ -2,9 +2,7 @@ package io.skerry.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.control.admin.AdminRequest;
 import io.skerry.testkit.SimHost;
-import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +78,15 @@ class BalanceTest {
   }
 
   @Test
+  void separatesTwoRegionsThatAreEachTooLargeForAnyGap() {
+    var cluster = ModelCluster.running(14, 400, 10, ControllerSettings.defaults());
+    IntStream.range(0, 400)
+        .forEach(region -> cluster.setRate(region, region < 2 ? 600_000 : 20_000));
+    assertSettles(cluster, 1.15);
+    assertThat(cluster.leader(0)).isNotEqualTo(cluster.leader(1));
+  }
+
+  @Test
   void movesNeighboursAwayFromARegionThatFillsTheBuffer() {
     var cluster = ModelCluster.running(9, 80, 4, ControllerSettings.defaults());
     IntStream.range(0, 80).forEach(region -> cluster.setRate(region, 20_000));
@@ -104,33 +111,21 @@ class BalanceTest {
   }
 
   @Test
-  void keepsRegionsWithTheirTopicWhileOperatorsScatterThem() {
-    var cluster =
-        new ModelCluster(12, SimWorld.spec(3_200, 16, 3), ControllerSettings.defaults(), 1);
-    var random = cluster.world.random();
-    cluster.addStorage(40);
-    cluster.awaitServed(10_000);
-    for (int region = 0; region < 3_200; region++) {
-      cluster.setRate(region, 20_000 * Math.exp(random.nextGaussian()));
+  void ignoresSendersThatReportOnTheClock() {
+    var cluster = ModelCluster.running(13, 600, 30, ControllerSettings.defaults());
+    IntStream.range(0, 600).forEach(region -> cluster.setRate(region, 20_000));
+    cluster.run(60_000);
+    long epochs = cluster.epochs();
+    for (int minute = 0; minute < 5; minute++) {
+      for (double rate : new double[] {200_000, 20_000}) {
+        for (String node : cluster.storage.keySet()) {
+          cluster.ledBy(node).forEach(region -> cluster.setRate(region, rate));
+          cluster.run(20);
+        }
+        cluster.run(rate > 20_000 ? 3_000 : 56_000);
+      }
     }
-    for (int move = 0; move < 2_400; move++) {
-      cluster.send(new AdminRequest.Move(random.nextInt(3_200), "s" + random.nextInt(1, 41)));
-      cluster.run(375);
-    }
-    System.out.printf(
-        "topics a node: %.1f after %d moves in all%n",
-        topicsPerNode(cluster), cluster.epochs() - 3_200);
-    assertThat(topicsPerNode(cluster)).isLessThan(6);
-    assertSettles(cluster, 1.15);
-  }
-
-  private static double topicsPerNode(ModelCluster cluster) {
-    return IntStream.range(0, cluster.regions())
-            .mapToObj(
-                region -> List.of(cluster.leader(region), cluster.world.cluster().topicOf(region)))
-            .distinct()
-            .count()
-        / (double) cluster.storage.size();
+    assertThat(cluster.epochs()).isEqualTo(epochs);
   }
 
   @Test
