@@ -31,6 +31,12 @@ public final class ByteKeyTable {
     return 8L * slots.length + 4L * starts.length + arena.length;
   }
 
+  /** The most heap that it takes during and after the addition of a key of this length. */
+  public long heapBytesToAdd(int length) {
+    // Each array doubles, and its old copy lives until the new one is filled.
+    return 3L * (starts[size] + length) + 60L * (size + 8);
+  }
+
   /** Forgets every key, and keeps the memory. */
   public void clear() {
     Arrays.fill(slots, 0);

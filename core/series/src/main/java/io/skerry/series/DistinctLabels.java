@@ -2,6 +2,7 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.bytes.Slice;
 import java.util.function.Consumer;
 
 /** Finds label names and values by scanning series, for stores that have no quicker way. */
@@ -9,23 +10,15 @@ final class DistinctLabels {
   private DistinctLabels() {}
 
   static void names(
-      SeriesSnapshot snapshot, Selection selection, ScanGuard guard, Consumer<String> names) {
-    var seen = new ByteKeyTable();
+      SeriesSnapshot snapshot, Selection selection, ScanGuard guard, LabelSink names) {
+    Slice metricName = Slice.of(Labels.METRIC_NAME.getBytes(UTF_8));
     forEach(
         snapshot,
         selection,
         guard,
         key -> {
-          if (seen.size() == 0) {
-            seen.intern(key.bytes(), 0, 0);
-            names.accept(Labels.METRIC_NAME);
-          }
-          int position = key.offset();
-          while (position < key.offset() + key.length()) {
-            long name = LabelKeys.spanAt(key.bytes(), position);
-            reportIfNew(seen, key.bytes(), name, names);
-            position = LabelKeys.labelEnd(key.bytes(), position);
-          }
+          names.accept(metricName);
+          names.acceptNames(key.bytes(), key.offset(), key.length());
         });
   }
 
@@ -34,23 +27,15 @@ final class DistinctLabels {
       String name,
       Selection selection,
       ScanGuard guard,
-      Consumer<String> values) {
-    if (name.equals(Labels.METRIC_NAME)) {
-      forEach(snapshot, selection, guard, key -> values.accept(key.metric()));
-      return;
-    }
+      LabelSink values) {
     byte[] nameBytes = name.getBytes(UTF_8);
-    var seen = new ByteKeyTable();
     forEach(
         snapshot,
         selection,
         guard,
-        key -> {
-          long value = LabelKeys.find(key.bytes(), key.offset(), key.length(), nameBytes);
-          if (value != LabelKeys.ABSENT) {
-            reportIfNew(seen, key.bytes(), value, values);
-          }
-        });
+        name.equals(Labels.METRIC_NAME)
+            ? key -> values.accept(key.metric())
+            : key -> values.acceptValue(key.bytes(), key.offset(), key.length(), nameBytes));
   }
 
   private static void forEach(
@@ -60,13 +45,6 @@ final class DistinctLabels {
         guard.check();
         action.accept(cursor.key());
       }
-    }
-  }
-
-  private static void reportIfNew(ByteKeyTable seen, byte[] key, long span, Consumer<String> to) {
-    int known = seen.size();
-    if (seen.intern(key, LabelKeys.start(span), LabelKeys.end(span)) == known) {
-      to.accept(LabelKeys.text(key, span));
     }
   }
 }

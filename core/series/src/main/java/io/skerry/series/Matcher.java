@@ -79,8 +79,8 @@ public final class Matcher {
   }
 
   /**
-   * The only values that match, as for {@code ="a"} or {@code =~"a|b"}: distinct and none empty, so
-   * an index can look them up. Null if other values, or a missing label, can match.
+   * The only values that match, as for {@code ="a"} or {@code =~"a|b"}: ascending, distinct and
+   * none empty, so an index can look them up. Null if other values, or a missing label, can match.
    */
   public @Nullable List<String> requiredValues() {
     return !negated && pattern instanceof ValuePattern.AnyOf anyOf && !matchesEmpty()

@@ -13,6 +13,15 @@ public interface ScanGuard {
   void check();
 
   /**
+   * Throws unless the query may take this much more heap. A store calls it before it allocates
+   * anything whose size the data decides. All of it is given back when the cursor is closed.
+   */
+  default void reserve(long bytes) {}
+
+  /** Gives back early some of what was reserved. */
+  default void release(long bytes) {}
+
+  /**
    * Throws if the query may not hold this many points of one series at once. A store calls it as a
    * series grows, since a single long series could otherwise fill the heap. Cheap.
    */
@@ -24,5 +33,10 @@ public interface ScanGuard {
    */
   default int partPoints() {
     return Integer.MAX_VALUE;
+  }
+
+/** About how much heap the keys and pieces that a scan works on at once should take. */
+  default int batchBytes() {
+    return 2 << 20;
   }
 }

@@ -44,6 +44,17 @@ public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Ne
     return true;
   }
 
+  /** The same, for a name in UTF-8. */
+  public boolean matchesMetric(byte[] name, int offset, int length) {
+    for (int i = 0; i < matchers.size(); i++) {
+      Matcher matcher = matchers.get(i);
+      if (matcher.onMetricName() && !matcher.matches(name, offset, length)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether all the other matchers accept this {@link LabelKeys label key}. */
   public boolean matchesKey(byte[] key, int offset, int length) {
     for (int i = 0; i < matchers.size(); i++) {

@@ -1,7 +1,5 @@
 package io.skerry.series;
 
-import java.util.function.Consumer;
-
 /**
  * One region's data at one moment. Immutable and safe to read from several threads. Reads may block
  * on the object store, so they never run on a deciding loop.
@@ -13,13 +11,12 @@ public interface SeriesSnapshot extends AutoCloseable {
   SeriesCursor open(Selection selection, ScanGuard guard);
 
   /** Reports the label names of the selected series, {@code __name__} too, maybe repeatedly. */
-  default void labelNames(Selection selection, ScanGuard guard, Consumer<String> names) {
+  default void labelNames(Selection selection, ScanGuard guard, LabelSink names) {
     DistinctLabels.names(this, selection, guard, names);
   }
 
   /** Reports the values that one label has among the selected series, maybe repeatedly. */
-  default void labelValues(
-      String name, Selection selection, ScanGuard guard, Consumer<String> values) {
+  default void labelValues(String name, Selection selection, ScanGuard guard, LabelSink values) {
     DistinctLabels.values(this, name, selection, guard, values);
   }
 

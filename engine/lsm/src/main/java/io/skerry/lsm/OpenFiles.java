@@ -9,6 +9,7 @@ import io.skerry.lsm.cache.MemoryCache.Slot;
 import io.skerry.lsm.file.FileIndex;
 import io.skerry.lsm.file.FileMerge;
 import io.skerry.lsm.file.PageSource;
+import io.skerry.lsm.migration.OldFileIndexes;
 import io.skerry.lsm.scan.Source;
 import io.skerry.series.ScanGuard;
 import java.io.IOException;
@@ -77,7 +78,11 @@ final class OpenFiles {
   }
 
   private static FileIndex index(FileInfo file, Slice bytes) {
-    return FileIndex.decode(bytes, file.indexChecksum(), (int) file.bytes() - file.indexBytes());
+    return FileIndex.decode(
+        bytes,
+        OldFileIndexes::decodeAnyVersion,
+        file.indexChecksum(),
+        (int) file.bytes() - file.indexBytes());
   }
 
   private <T> T read(FileInfo file, int offset, int length, Function<Slice, T> check) {

@@ -2,6 +2,7 @@ package io.skerry.lsm;
 
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.lsm.scan.Source;
+import io.skerry.series.LabelSink;
 import io.skerry.series.Labels;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -10,7 +11,6 @@ import io.skerry.series.SeriesSnapshot;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** A region's files and buffers, each oldest first, read as one. */
 record RegionView(
@@ -32,7 +32,7 @@ record RegionView(
 
   /** With no matchers, names come from the indexes, and time is judged a file at a time. */
   @Override
-  public void labelNames(Selection selection, ScanGuard guard, Consumer<String> names) {
+  public void labelNames(Selection selection, ScanGuard guard, LabelSink names) {
     if (!selection.matchers().isEmpty()) {
       SeriesSnapshot.super.labelNames(selection, guard, names);
       return;
@@ -40,13 +40,12 @@ record RegionView(
     for (Source source : sources(selection, guard)) {
       guard.check();
       names.accept(Labels.METRIC_NAME);
-      source.labelNames(names);
+      source.labelNames(guard, names);
     }
   }
 
   @Override
-  public void labelValues(
-      String name, Selection selection, ScanGuard guard, Consumer<String> values) {
+  public void labelValues(String name, Selection selection, ScanGuard guard, LabelSink values) {
     if (!selection.matchers().isEmpty()) {
       SeriesSnapshot.super.labelValues(name, selection, guard, values);
       return;
@@ -54,9 +53,9 @@ record RegionView(
     for (Source source : sources(selection, guard)) {
       guard.check();
       if (name.equals(Labels.METRIC_NAME)) {
-        source.metrics(values);
+        source.metrics(guard, values);
       } else {
-        source.labelValues(name.getBytes(StandardCharsets.UTF_8), values);
+        source.labelValues(name.getBytes(StandardCharsets.UTF_8), guard, values);
       }
     }
   }

@@ -2,7 +2,6 @@ package io.skerry.lsm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.base.bytes.Bytes;
 import io.skerry.lsm.Compaction.Coding;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
@@ -70,18 +69,10 @@ final class LongStringsTest {
         Selection.of());
   }
 
-  /** The release that knows version 3 can read all other files, as a rolling upgrade needs. */
   @Test
-  void onlyDistinctStringsCutAChunkAndRaiseTheVersion() throws IOException {
+  void aRepeatedStringDoesNotCutAChunk() throws IOException {
     FileInfo repeated = flush(256, row -> row, row -> row % 2 + FILLING);
     assertThat(repeated.bytes()).isLessThan(3L * FILLING.length());
-    assertThat(version(repeated)).isEqualTo(3);
-    assertThat(version(flush(256, row -> row, row -> row + FILLING))).isEqualTo(4);
-  }
-
-  private int version(FileInfo file) throws IOException {
-    byte[] content = fixtures.objects.get(file.name()).orElseThrow();
-    return content[Bytes.getInt(content, 0) + 1 + "skerry-series-file".length()];
   }
 
   /** Flushes rows of a number and of a note, which share their times. */

@@ -3,6 +3,7 @@ package io.skerry.lsm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.lsm.coding.Column;
+import io.skerry.series.LabelSink;
 import io.skerry.series.Labels;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
@@ -77,9 +78,13 @@ final class Model {
     snapshot.labelNames(
         Selection.of(),
         ScanGuard.NONE,
-        name ->
-            snapshot.labelValues(
-                name, Selection.of(), ScanGuard.NONE, value -> found.add(name + "=" + value)));
+        LabelSink.of(
+            name ->
+                snapshot.labelValues(
+                    name,
+                    Selection.of(),
+                    ScanGuard.NONE,
+                    LabelSink.of(value -> found.add(name + "=" + value)))));
     Set<String> expected = new TreeSet<>();
     series.forEach(
         (labels, points) -> {

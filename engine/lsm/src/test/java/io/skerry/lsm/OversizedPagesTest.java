@@ -8,6 +8,7 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.Compaction.Coding;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.file.ColumnWriter;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileWriter;
 import io.skerry.lsm.file.PackedKeys;
@@ -115,11 +116,13 @@ final class OversizedPagesTest {
         column.numbers()[index] = number;
         model.put(Labels.of(Labels.METRIC_NAME, metric), nanos, value);
       }
+      ColumnWriter chunks = new ColumnWriter();
       for (int from = 0; from < points; from += Column.CHUNK_POINTS) {
         int count = Math.min(Column.CHUNK_POINTS, points - from);
         int run = writer.addTimes(column.times(), from, count);
-        writer.addChunk(writer.metricNumber(metric), 0, run, column, from, count);
+        writer.addChunk(chunks, 0, run, column, from, count);
       }
+      writer.endColumn(Slice.of(metric.getBytes(UTF_8)), chunks);
     }
     FileImage image = writer.finish();
     files.add(FileInfo.of("old" + files.size(), image, 0, true));

@@ -12,7 +12,6 @@ import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +84,7 @@ final class WriteBufferTest {
 
   @Test
   void theCountedMemoryIsWhatTheHeapHolds() {
-    long before = heapInUse();
+    long before = Heap.inUse();
     WriteBuffer buffer = new WriteBuffer();
     for (int first = 0; first < 200_000; first += 100) {
       buffer.append(rows(first, 100, 0));
@@ -93,7 +92,7 @@ final class WriteBufferTest {
     var view = store.view(List.of(), List.of(buffer.snapshot()), Long.MIN_VALUE, () -> {});
     assertThat(Model.read(view, Selection.of(Matcher.equal("device", "d7")))).hasSize(10);
     buffer.append(rows(0, 1, 1));
-    long held = heapInUse() - before;
+    long held = Heap.inUse() - before;
     assertThat((double) buffer.memoryBytes() / held).isBetween(0.9, 1.1);
     assertThat(buffer.memoryBytes() / 2_000_000).as("bytes a series").isLessThan(30);
   }
@@ -142,14 +141,5 @@ final class WriteBufferTest {
           IntStream.range(0, 10).mapToObj(field -> 230.5 + field).toArray());
     }
     return batch.build();
-  }
-
-  /** As the collection left it, without the allocation buffers that threads have taken since. */
-  private static long heapInUse() {
-    System.gc();
-    return ManagementFactory.getMemoryPoolMXBeans().stream()
-        .filter(pool -> pool.getType() == MemoryType.HEAP)
-        .mapToLong(pool -> pool.getCollectionUsage().getUsed())
-        .sum();
   }
 }

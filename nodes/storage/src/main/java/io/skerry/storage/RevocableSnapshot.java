@@ -1,5 +1,6 @@
 package io.skerry.storage;
 
+import io.skerry.series.LabelSink;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -8,7 +9,6 @@ import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,13 +36,12 @@ final class RevocableSnapshot implements SeriesSnapshot {
   }
 
   @Override
-  public void labelNames(Selection selection, ScanGuard guard, Consumer<String> names) {
+  public void labelNames(Selection selection, ScanGuard guard, LabelSink names) {
     valid(snapshot).labelNames(selection, guard, names);
   }
 
   @Override
-  public void labelValues(
-      String name, Selection selection, ScanGuard guard, Consumer<String> values) {
+  public void labelValues(String name, Selection selection, ScanGuard guard, LabelSink values) {
     valid(snapshot).labelValues(name, selection, guard, values);
   }
 

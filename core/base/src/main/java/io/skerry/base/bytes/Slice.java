@@ -49,6 +49,11 @@ public final class Slice {
     return Arrays.copyOfRange(array, offset, end());
   }
 
+  /** Orders slices by their unsigned bytes. */
+  public static int compare(Slice a, Slice b) {
+    return Arrays.compareUnsigned(a.array, a.offset, a.end(), b.array, b.offset, b.end());
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Slice that

@@ -1,17 +1,15 @@
 package io.skerry.lsm.buffer;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.PackedKeys;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
-import io.skerry.series.ByteKeyTable;
-import io.skerry.series.LabelKeys;
+import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * A {@link RowTable} at one moment. The arrays are shared with the writer, and the counts and the
@@ -28,8 +26,7 @@ public final class BufferContents implements Source {
   private final int[] nextStreamOfKey;
   final long[] records;
   final int streamCount;
-  final String[][] metricsOfSchema;
-  final int schemaCount;
+  final Schemas schemas;
   final LabelIndex labels;
   private final long minNanos;
   private final long maxNanos;
@@ -39,8 +36,7 @@ public final class BufferContents implements Source {
       int rowLimit,
       int rowCount,
       StreamIndex streams,
-      String[][] metricsOfSchema,
-      int schemaCount,
+      Schemas schemas,
       LabelIndex labels,
       long minNanos,
       long maxNanos) {
@@ -53,8 +49,7 @@ public final class BufferContents implements Source {
     nextStreamOfKey = streams.nextStreamOfKey();
     records = streams.records();
     streamCount = streams.streamCount();
-    this.metricsOfSchema = metricsOfSchema;
-    this.schemaCount = schemaCount;
+    this.schemas = schemas;
     this.labels = labels;
     this.minNanos = minNanos;
     this.maxNanos = maxNanos;
@@ -71,36 +66,27 @@ public final class BufferContents implements Source {
   }
 
   @Override
-  public void metrics(Consumer<String> names) {
-    Arrays.stream(metricsOfSchema, 0, schemaCount).flatMap(Arrays::stream).forEach(names);
-  }
-
-  @Override
-  public void labelNames(Consumer<String> names) {
-    ByteKeyTable seen = new ByteKeyTable();
-    for (int key = 0; key < keyCount; key++) {
-      int end = keyStart(key) + keyLength(key);
-      for (int label = keyStart(key); label < end; label = LabelKeys.labelEnd(keyBytes, label)) {
-        reportIfNew(LabelKeys.spanAt(keyBytes, label), seen, names);
-      }
+  public void metrics(ScanGuard guard, LabelSink names) {
+    ByteWriter scratch = new ByteWriter();
+    for (int number = 0; number < schemas.count(); number++) {
+      int schema = number;
+      guard.check();
+      schemas.forEachField(
+          schema, (_, suffixAt) -> names.accept(schemas.name(schema, suffixAt, scratch)));
     }
   }
 
   @Override
-  public void labelValues(byte[] name, Consumer<String> values) {
-    ByteKeyTable seen = new ByteKeyTable();
+  public void labelNames(ScanGuard guard, LabelSink names) {
     for (int key = 0; key < keyCount; key++) {
-      long value = LabelKeys.find(keyBytes, keyStart(key), keyLength(key), name);
-      if (value != LabelKeys.ABSENT) {
-        reportIfNew(value, seen, values);
-      }
+      names.acceptNames(keyBytes, keyStart(key), keyLength(key));
     }
   }
 
-  private void reportIfNew(long span, ByteKeyTable seen, Consumer<String> to) {
-    int known = seen.size();
-    if (seen.intern(keyBytes, LabelKeys.start(span), LabelKeys.end(span)) == known) {
-      to.accept(LabelKeys.text(keyBytes, span));
+  @Override
+  public void labelValues(byte[] name, ScanGuard guard, LabelSink values) {
+    for (int key = 0; key < keyCount; key++) {
+      values.acceptValue(keyBytes, keyStart(key), keyLength(key), name);
     }
   }
 

@@ -18,14 +18,13 @@ final class BufferFlush {
 
   private static final int CACHE_LINE_BYTES = 64;
 
+  /** For each field of a schema: its place among the names, and its metric's entry in the file. */
+  static final int HEAP_PER_FIELD = SortedFields.HEAP_PER_FIELD + 64;
+
   private final byte[][] pages;
   private final FileWriter file;
 
-  /** For each schema, the file's number for each of its metrics. */
-  private final int[][] metricsOfSchema;
-
-  /** For each metric, the rank of the last key that was seen to have it, plus one. */
-  private final int[] lastKeyOfMetric;
+  private final FlushMetrics metrics;
 
   private final int[] firstPlaceOfRank;
   private final int[] schemaOfPlace;
@@ -46,12 +45,8 @@ final class BufferFlush {
     PackedKeys keys = contents.keys();
     int[] keyAtRank = keys.sortedOrder();
     file = new FileWriter(keys.inOrder(keyAtRank));
-    metricsOfSchema = new int[contents.schemaCount][];
-    for (int schema = 0; schema < contents.schemaCount; schema++) {
-      metricsOfSchema[schema] =
-          Arrays.stream(contents.metricsOfSchema[schema]).mapToInt(file::metricNumber).toArray();
-    }
-    lastKeyOfMetric = new int[file.metricCount()];
+    metrics = new FlushMetrics(contents.schemas);
+
     firstPlaceOfRank = new int[contents.keyCount + 1];
     int[] streams = new int[contents.streamCount];
     int place = 0;
@@ -70,58 +65,70 @@ final class BufferFlush {
   }
 
   FileImage write() {
-    for (int rank = 0; rank + 1 < firstPlaceOfRank.length; rank++) {
-      writeKey(rank, firstPlaceOfRank[rank], firstPlaceOfRank[rank + 1]);
+    for (int first = 0; first < metrics.count(); first += FlushPass.METRICS_MAX) {
+      FlushPass pass = new FlushPass(first, metrics.count());
+      InterleavedFlush interleaved = new InterleavedFlush(pages, addresses, pass);
+      warmedEnd = 0;
+      for (int rank = 0; rank + 1 < firstPlaceOfRank.length; rank++) {
+        writeKey(pass, interleaved, rank);
+      }
+      for (int metric = first; pass.has(metric); metric++) {
+        file.endColumn(metrics.nextName(), pass.column(metric));
+      }
     }
     return file.finish();
   }
 
-  private void writeKey(int rank, int from, int to) {
-    if (to - from > 1 && shareMetric(rank, from, to)) {
-      InterleavedFlush interleaved = new InterleavedFlush(pages);
-      for (int place = from; place < to; place++) {
-        interleaved.addStream(
-            metrics(place), Arrays.copyOfRange(addresses, starts[place], starts[place + 1]));
+  private void writeKey(FlushPass pass, InterleavedFlush interleaved, int rank) {
+    int from = firstPlaceOfRank[rank];
+    int to = firstPlaceOfRank[rank + 1];
+    boolean shared = to - from > 1 && shareMetric(pass, rank, from, to);
+    for (int place = from; place < to; place++) {
+      if (!metrics.mayBeIn(pass, schemaOfPlace[place])) {
+        continue;
       }
+      if (shared) {
+        interleaved.addStream(metrics.of(schemaOfPlace[place]), starts[place], starts[place + 1]);
+      } else {
+        writeStream(pass, rank, place);
+      }
+    }
+    if (shared) {
       interleaved.write(file, rank, column);
-    } else {
-      for (int place = from; place < to; place++) {
-        writeStream(rank, place);
-      }
     }
   }
 
-  private int[] metrics(int place) {
-    return metricsOfSchema[schemaOfPlace[place]];
-  }
-
-  private boolean shareMetric(int rank, int from, int to) {
+  private boolean shareMetric(FlushPass pass, int rank, int from, int to) {
     for (int place = from; place < to; place++) {
-      for (int metric : metrics(place)) {
-        if (lastKeyOfMetric[metric] == rank + 1) {
-          return true;
+      if (metrics.mayBeIn(pass, schemaOfPlace[place])) {
+        for (int metric : metrics.of(schemaOfPlace[place])) {
+          if (pass.has(metric) && pass.isRepeat(metric, rank)) {
+            return true;
+          }
         }
-        lastKeyOfMetric[metric] = rank + 1;
       }
     }
     return false;
   }
 
   /** The usual case: the stream alone has its metrics, so whole rows are ordered, and only once. */
-  private void writeStream(int rank, int place) {
+  private void writeStream(FlushPass pass, int rank, int place) {
     int start = starts[place];
     int count = orderRows(start, starts[place + 1] - start);
     for (int from = 0; from < count; from += Column.CHUNK_POINTS) {
       int points = Math.min(Column.CHUNK_POINTS, count - from);
       int run = file.addTimes(times, from, points);
       startRows(start + from, points);
-      for (int metric : metrics(place)) {
+      for (int metric : metrics.of(schemaOfPlace[place])) {
         readField(points);
+        if (!pass.has(metric)) {
+          continue;
+        }
         if (ChunkLimit.mayCut(column)) {
           System.arraycopy(times, from, column.times(), 0, points);
-          file.addPoints(metric, rank, column);
+          file.addPoints(pass.column(metric), rank, column);
         } else {
-          file.addChunk(metric, rank, run, column, 0, points);
+          file.addChunk(pass.column(metric), rank, run, column, 0, points);
         }
       }
     }
@@ -173,6 +180,8 @@ final class BufferFlush {
       winners[row] = addresses[start + winners[row]];
     }
     System.arraycopy(winners, 0, addresses, start, kept);
+    // A later pass finds only repeats of a winner in place of the losers.
+    Arrays.fill(addresses, start + kept, start + count, winners[kept - 1]);
     readTimes(start, kept);
     return kept;
   }

@@ -1,18 +1,18 @@
 package io.skerry.lsm.buffer;
 
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
+import io.skerry.lsm.file.PackedKeys;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
+import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -30,59 +30,149 @@ final class BufferScan implements SourceScan {
   private static final int FIELD = 2;
   private static final int NEXT = 3;
 
-  /** A metric's field in one schema, and that schema's selected (key number, stream) pairs. */
-  private record Field(int index, IntList streams) {}
+  /** A selected stream of the batch is a key number, a stream, and the schema's one before it. */
+  private static final int SELECTED_STRIDE = 3;
+
+  private static final int EARLIER = 2;
 
   private final BufferContents contents;
   private final long minNanos;
   private final long maxNanos;
   private final boolean labelsOnly;
-  private final IntList keys;
-  private final Map<String, List<Field>> fieldsOfMetric = new HashMap<>();
-  private final IntList members = new IntList();
-  private final int[] firstMemberOfKey;
+  private final SelectedFields selectedFields;
+  private final int[] keys;
   private final int[] heads = new int[Streams.CHAINS];
-  private final FoundRows found = new FoundRows();
+  private final FoundRows found;
   private final ScanGuard guard;
+  private final Reservation batchMemory;
+  private final ByteWriter name = new ByteWriter();
+
+  private final IntList selected = new IntList();
+  private final IntList schemasOfBatch = new IntList();
+
+  /** For each schema, one more than the position of its last stream in {@link #selected}. */
+  private final int[] lastSelectedOfSchema;
+
+  private SortedFields fields;
+  private int firstKey;
+  private int[] firstMemberOfKey = new int[0];
+
+  /** The current metric's range of places in {@link #fields}, and the members of its series. */
+  private int metricStart;
+
+  private int metricEnd;
+  private final IntList members = new IntList();
+
   private boolean triedDecoding;
 
   /** Set if the scan is for most fields of a single stream. */
   private @Nullable DecodedRows decoded;
 
   static Optional<SourceScan> open(BufferContents contents, Selection selection, ScanGuard guard) {
-    IntList keys = contents.labels.select(contents, selection, guard);
-    if (keys.size() == 0) {
-      return Optional.empty();
-    }
-    BufferScan scan = new BufferScan(contents, selection, keys, guard);
-    return scan.fieldsOfMetric.isEmpty() ? Optional.empty() : Optional.of(scan);
+    var fields = new SelectedFields(contents.schemas, selection, guard);
+    int[] keys =
+        contents.labels.select(contents, selection, key -> hasField(contents, key, fields), guard);
+    return keys.length == 0
+        ? Optional.empty()
+        : Optional.of(new BufferScan(contents, selection, fields, keys, guard));
   }
 
-  private BufferScan(BufferContents contents, Selection selection, IntList keys, ScanGuard guard) {
+  private static boolean hasField(BufferContents contents, int key, SelectedFields fields) {
+    int stream = contents.firstStreamOfKey[key];
+    while (stream >= 0 && fields.count(Streams.schema(contents.records, stream)) == 0) {
+      stream = contents.nextStream(stream);
+    }
+    return stream >= 0;
+  }
+
+  private BufferScan(
+      BufferContents contents,
+      Selection selection,
+      SelectedFields selectedFields,
+      int[] keys,
+      ScanGuard guard) {
     this.contents = contents;
     this.guard = guard;
     this.minNanos = selection.minNanos();
     this.maxNanos = selection.maxNanos();
+    this.selectedFields = selectedFields;
     this.keys = keys;
     labelsOnly = selection.need() == Selection.Need.LABELS;
-    firstMemberOfKey = new int[keys.size()];
-    Arrays.fill(firstMemberOfKey, NO_MEMBER);
-    IntList unselected = new IntList();
-    IntList[] streamsOfSchema = new IntList[contents.schemaCount];
-    for (int number = 0; number < keys.size(); number++) {
-      int stream = contents.firstStreamOfKey[keys.get(number)];
+    found = new FoundRows(guard);
+    batchMemory = new Reservation(guard);
+    guard.reserve((long) Integer.BYTES * contents.schemas.count());
+    lastSelectedOfSchema = new int[contents.schemas.count()];
+    fields = new SortedFields(contents.schemas, 0);
+  }
+
+  @Override
+  public void sortKeys() {
+    if (keys.length > 1) {
+      long bytes =
+          (long) Integer.BYTES * contents.keyCount
+              + (long) PackedKeys.SORT_HEAP_PER_STRING * keys.length;
+      guard.reserve(bytes);
+      contents.keys().sort(keys);
+      guard.release(bytes);
+    }
+  }
+
+  @Override
+  public void startBatch(int from, int to) {
+    for (int index = 0; index < schemasOfBatch.size(); index++) {
+      lastSelectedOfSchema[schemasOfBatch.get(index)] = 0;
+    }
+    schemasOfBatch.clear();
+    selected.clear();
+    int fieldCount = 0;
+    for (int number = from; number < to; number++) {
+      int stream = contents.firstStreamOfKey[keys[number]];
       for (; stream >= 0; stream = contents.nextStream(stream)) {
         int schema = Streams.schema(contents.records, stream);
-        if (streamsOfSchema[schema] == null) {
-          IntList streams = new IntList();
-          streamsOfSchema[schema] = selectFields(schema, selection, streams) ? streams : unselected;
-        }
-        if (streamsOfSchema[schema] != unselected && mayOverlap(stream)) {
-          streamsOfSchema[schema].add(number);
-          streamsOfSchema[schema].add(stream);
+        if (selectedFields.count(schema) > 0 && mayOverlap(stream)) {
+          fieldCount += lastSelectedOfSchema[schema] == 0 ? selectedFields.count(schema) : 0;
+          reserveBatch(to - from, fieldCount);
+          select(number, stream, schema);
         }
       }
     }
+    firstKey = from;
+    if (selected.size() > 0 && firstMemberOfKey.length < to - from) {
+      firstMemberOfKey = new int[to - from];
+      Arrays.fill(firstMemberOfKey, NO_MEMBER);
+    }
+    sortFields(fieldCount);
+  }
+
+  /** Reserves for one more stream. A metric has at most one member for each stream. */
+  private void reserveBatch(int keyCount, int fieldCount) {
+    long streams = selected.size() / SELECTED_STRIDE + 1L;
+    long ints = streams * (SELECTED_STRIDE + MEMBER_STRIDE) + schemasOfBatch.size();
+    batchMemory.growTo(
+        IntList.heapBytesToHold(ints)
+            + (long) Integer.BYTES * keyCount
+            + (long) SortedFields.HEAP_PER_FIELD * fieldCount);
+  }
+
+  private void select(int number, int stream, int schema) {
+    int earlier = lastSelectedOfSchema[schema];
+    if (earlier == 0) {
+      schemasOfBatch.add(schema);
+    }
+    lastSelectedOfSchema[schema] = selected.size() + 1;
+    selected.add(number);
+    selected.add(stream);
+    selected.add(earlier);
+  }
+
+  private void sortFields(int fieldCount) {
+    fields = new SortedFields(contents.schemas, fieldCount);
+    for (int index = 0; index < schemasOfBatch.size(); index++) {
+      int schema = schemasOfBatch.get(index);
+      selectedFields.forEach(schema, (field, suffixAt) -> fields.add(schema, field, suffixAt));
+    }
+    fields.sort();
+    metricEnd = 0;
   }
 
   /**
@@ -98,54 +188,46 @@ final class BufferScan implements SourceScan {
     return latest >= minNanos;
   }
 
-  private boolean selectFields(int schema, Selection selection, IntList streams) {
-    String[] metrics = contents.metricsOfSchema[schema];
-    boolean any = false;
-    for (int index = 0; index < metrics.length; index++) {
-      if (selection.matchesMetric(metrics[index])) {
-        fieldsOfMetric
-            .computeIfAbsent(metrics[index], _ -> new ArrayList<>(2))
-            .add(new Field(index, streams));
-        any = true;
-      }
-    }
-    return any;
-  }
-
   @Override
   public int keyCount() {
-    return keys.size();
+    return keys.length;
   }
 
   @Override
   public void key(int number, String metric, SeriesKey into) {
-    int key = keys.get(number);
+    int key = keys[number];
     into.set(metric, contents.keyBytes, contents.keyStart(key), contents.keyLength(key));
   }
 
   @Override
-  public Collection<String> metrics() {
-    return fieldsOfMetric.keySet();
+  public @Nullable Slice nextMetric() {
+    metricStart = metricEnd;
+    if (metricStart == fields.size()) {
+      return null;
+    }
+    metricEnd = fields.metricEnd(metricStart);
+    return fields.name(metricStart, name);
   }
 
   @Override
-  public void listPieces(String metric, PieceSink sink) {
+  public void listPieces(PieceSink sink) {
     members.clear();
-    for (Field field : fieldsOfMetric.getOrDefault(metric, List.of())) {
-      for (int index = 0; index < field.streams.size(); index += 2) {
-        int number = field.streams.get(index);
+    for (int place = metricStart; place < metricEnd; place++) {
+      int at = lastSelectedOfSchema[fields.schema(place)] - 1;
+      for (; at >= 0; at = selected.get(at + EARLIER) - 1) {
+        int number = selected.get(at);
         int member = members.size();
         members.add(number);
-        members.add(field.streams.get(index + 1));
-        members.add(field.index);
-        members.add(firstMemberOfKey[number]);
-        firstMemberOfKey[number] = member;
+        members.add(selected.get(at + STREAM));
+        members.add(fields.field(place));
+        members.add(firstMemberOfKey[number - firstKey]);
+        firstMemberOfKey[number - firstKey] = member;
       }
     }
-    for (int member = 0; member < members.size(); member += MEMBER_STRIDE) {
+    for (int member = members.size() - MEMBER_STRIDE; member >= 0; member -= MEMBER_STRIDE) {
       int number = members.get(member);
-      if (firstMemberOfKey[number] == member) {
-        firstMemberOfKey[number] = NO_MEMBER;
+      if (firstMemberOfKey[number - firstKey] == member) {
+        firstMemberOfKey[number - firstKey] = NO_MEMBER;
         boolean alone = members.get(member + NEXT) == NO_MEMBER;
         long latest = Streams.maxNanos(contents.records, members.get(member + STREAM));
         sink.accept(number, member, alone ? latest : Long.MAX_VALUE);
@@ -165,22 +247,21 @@ final class BufferScan implements SourceScan {
   }
 
   private @Nullable DecodedRows decodeOnlyStream() {
-    if (keys.size() > 1 || fieldsOfMetric.size() < 2) {
+    if (keys.length > 1 || fields.size() < 2) {
       return null;
     }
-    int stream = contents.firstStreamOfKey[keys.get(0)];
-    int fields = contents.metricsOfSchema[Streams.schema(contents.records, stream)].length;
-    if (contents.nextStream(stream) >= 0 || 2 * fieldsOfMetric.size() < fields) {
+    int stream = contents.firstStreamOfKey[keys[0]];
+    int width = contents.schemas.fieldCount(Streams.schema(contents.records, stream));
+    if (contents.nextStream(stream) >= 0 || 2 * fields.size() < width) {
       return null;
     }
     found.clear();
-    walk(stream, 0, false, DecodedRows.rowsMax(fields));
-    if (found.count() > DecodedRows.rowsMax(fields)) {
+    walk(stream, 0, false, DecodedRows.rowsMax(width));
+    if (found.count() > DecodedRows.rowsMax(width)) {
       return null;
     }
-    // A decoded value takes about a quarter of what a point of the current series does.
-    guard.admitPoints(found.count() * (1 + fields / 4));
-    return DecodedRows.of(found, contents.rows.pages(), fields);
+    guard.reserve(DecodedRows.heapBytes(found.count(), width));
+    return DecodedRows.of(found, contents.rows.pages(), width);
   }
 
   private boolean read(int firstMember, boolean latestOnly, int weightMax, Column into) {
@@ -210,14 +291,14 @@ final class BufferScan implements SourceScan {
     for (int member = (int) handle; member != NO_MEMBER; member = members.get(member + NEXT)) {
       series.add(member);
     }
-    int[] fields = new int[series.size()];
+    int[] fieldOfStream = new int[series.size()];
     int[] allHeads = new int[series.size() * Streams.CHAINS];
     for (int index = 0; index < series.size(); index++) {
-      fields[index] = members.get(series.get(index) + FIELD);
+      fieldOfStream[index] = members.get(series.get(index) + FIELD);
       findHeads(members.get(series.get(index) + STREAM));
       System.arraycopy(heads, 0, allHeads, index * Streams.CHAINS, Streams.CHAINS);
     }
-    return new LongRows(contents.rows.pages(), fields, found)
+    return new LongRows(contents.rows.pages(), fieldOfStream, found)
         .split(allHeads, minNanos, maxNanos, points);
   }
 

@@ -30,6 +30,10 @@ final class DecodedRows {
     return POINTS_MAX / fields;
   }
 
+  static long heapBytes(int rows, int fields) {
+    return rows * (Long.BYTES + (Long.BYTES + 1L) * fields);
+  }
+
   /** Null if a value is a string. */
   static @Nullable DecodedRows of(FoundRows found, byte[][] pages, int fields) {
     int rows = found.count();

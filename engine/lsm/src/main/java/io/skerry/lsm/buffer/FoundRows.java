@@ -1,6 +1,8 @@
 package io.skerry.lsm.buffer;
 
 import io.skerry.lsm.coding.Column;
+import io.skerry.rows.Values;
+import io.skerry.series.ScanGuard;
 import java.util.Arrays;
 
 /** The rows that a walk back through a buffer found for one series, newest write first. */
@@ -9,6 +11,12 @@ final class FoundRows {
   private long[] found = new long[8];
 
   private int count;
+
+  private final ScanGuard guard;
+
+  FoundRows(ScanGuard guard) {
+    this.guard = guard;
+  }
 
   int count() {
     return count;
@@ -20,6 +28,7 @@ final class FoundRows {
 
   void add(int address, int field) {
     if (count == found.length) {
+      guard.admitPoints(count);
       found = Arrays.copyOf(found, 2 * count);
     }
     found[count++] = (long) address << Integer.SIZE | field;
@@ -45,6 +54,7 @@ final class FoundRows {
     if (into.weight() > weightMax) {
       return false;
     }
+    guard.admitPoints(into.weight() + count);
     int first = into.extend(count);
     for (int index = 0; index < count; index++) {
       if (into.weight() - count > weightMax) {
@@ -56,6 +66,9 @@ final class FoundRows {
       byte[] page = pages[RowLog.page(address)];
       into.times()[first + index] = RowLog.timestamp(page, RowLog.offset(address));
       into.setValue(first + index, page, RowLog.offset(address) + RowLog.HEADER_BYTES, (int) row);
+      if (into.tags()[first + index] == Values.STRING) {
+        guard.admitPoints(into.weight());
+      }
     }
     return true;
   }

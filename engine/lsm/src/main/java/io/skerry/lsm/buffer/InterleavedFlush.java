@@ -1,91 +1,120 @@
 package io.skerry.lsm.buffer;
 
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.file.FileWriter;
 import io.skerry.rows.ValueReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
- * Flushes one key whose streams share a metric, as when a correction has only some of the fields.
- * Each metric's values are gathered from all its streams in order of arrival.
+ * Flushes the keys whose streams share a metric, as when a correction has only some of the fields.
+ * It sorts a key's points by metric with a counting sort, and each metric's by order of arrival.
  */
 final class InterleavedFlush {
-  private record Field(Cursor cursor, int index) {}
+  /**
+   * A key with more points than this is sorted in about {@link #ROUNDS} rounds, to bound the heap.
+   */
+  private static final int ROUND_POINTS_MIN = 1 << 18;
+
+  private static final int ROUNDS = 8;
+
+  /** A stream's metrics, and the range of its rows in the flush's addresses. */
+  private record Stream(int[] metrics, int from, int to) {}
 
   private final byte[][] pages;
-  private final Map<Integer, List<Field>> fieldsOfMetric = new TreeMap<>();
+  private final int[] addresses;
+  private final FlushPass pass;
+  private final List<Stream> streams = new ArrayList<>();
 
-  InterleavedFlush(byte[][] pages) {
+  /** The key's metrics. */
+  private final IntList metrics = new IntList();
+
+  /** For each metric of the pass, the key's count of points, and then where the next one goes. */
+  private final int[] slots;
+
+  private long points;
+
+  InterleavedFlush(byte[][] pages, int[] addresses, FlushPass pass) {
     this.pages = pages;
+    this.addresses = addresses;
+    this.pass = pass;
+    slots = new int[pass.size()];
   }
 
-  void addStream(int[] metrics, int[] rowAddresses) {
-    Cursor cursor = new Cursor(rowAddresses);
-    for (int index = 0; index < metrics.length; index++) {
-      fieldsOfMetric
-          .computeIfAbsent(metrics[index], _ -> new ArrayList<>())
-          .add(new Field(cursor, index));
+  void addStream(int[] streamMetrics, int from, int to) {
+    streams.add(new Stream(streamMetrics, from, to));
+    for (int metric : streamMetrics) {
+      if (pass.has(metric)) {
+        if (slots[slotOf(metric)] == 0) {
+          metrics.add(metric);
+        }
+        slots[slotOf(metric)] += to - from;
+        points += to - from;
+      }
     }
   }
 
+  /** Writes the streams that were added since the last call. */
   void write(FileWriter file, int keyRank, Column column) {
-    fieldsOfMetric.forEach(
-        (metric, fields) -> {
-          gather(fields, column);
-          file.addPoints(metric, keyRank, column);
-        });
-  }
-
-  private void gather(List<Field> fields, Column column) {
-    long[] writes = new long[fields.stream().mapToInt(field -> field.cursor.rows.length).sum()];
-    int count = 0;
-    for (Field field : fields) {
-      field.cursor.moveTo(field.index);
-      for (int row = 0; row < field.cursor.rows.length; row++) {
-        writes[count++] = (long) field.cursor.rows[row] << Integer.SIZE | field.cursor.offsets[row];
+    int[] sorted = metrics.toArray();
+    Arrays.sort(sorted);
+    long roundPoints = Math.max(ROUND_POINTS_MIN, points / ROUNDS);
+    for (int first = 0, end = 0; first < sorted.length; first = end) {
+      int count = 0;
+      for (; end < sorted.length && count < roundPoints; end++) {
+        int start = count;
+        count += slots[slotOf(sorted[end])];
+        slots[slotOf(sorted[end])] = start;
+      }
+      long[] writes = gather(sorted[first], sorted[end - 1], count);
+      for (int index = first, from = 0; index < end; index++) {
+        int to = slots[slotOf(sorted[index])];
+        slots[slotOf(sorted[index])] = 0;
+        read(writes, from, to, column);
+        file.addPoints(pass.column(sorted[index]), keyRank, column);
+        from = to;
       }
     }
-    Arrays.sort(writes);
-    column.clear();
-    column.extend(count);
-    for (int index = 0; index < count; index++) {
-      int row = (int) (writes[index] >>> Integer.SIZE);
-      byte[] page = pages[RowLog.page(row)];
-      column.times()[index] = RowLog.timestamp(page, RowLog.offset(row));
-      column.setValue(index, page, (int) writes[index], 0);
-    }
-    column.resolve();
+    streams.clear();
+    metrics.clear();
+    points = 0;
   }
 
-  /** The offset of one field in each of a stream's rows. Forward is the cheap direction. */
-  private final class Cursor {
-    final int[] rows;
-    final int[] offsets;
-    private int field = Integer.MAX_VALUE;
+  private int slotOf(int metric) {
+    return metric - pass.firstMetric();
+  }
 
-    Cursor(int[] rows) {
-      this.rows = rows;
-      offsets = new int[rows.length];
-    }
-
-    void moveTo(int wanted) {
-      if (wanted < field) {
-        Arrays.setAll(offsets, row -> RowLog.offset(rows[row]) + RowLog.HEADER_BYTES);
-        field = 0;
-      }
-      ValueReader values = new ValueReader();
-      for (int row = 0; row < rows.length; row++) {
-        values.reset(pages[RowLog.page(rows[row])], offsets[row]);
-        for (int skipped = field; skipped < wanted; skipped++) {
+  /** The points of an inclusive range of metrics: each its row's address above its own offset. */
+  private long[] gather(int lowest, int highest, int count) {
+    long[] writes = new long[count];
+    ValueReader values = new ValueReader();
+    for (Stream stream : streams) {
+      for (int row = stream.from; row < stream.to; row++) {
+        int address = addresses[row];
+        values.reset(pages[RowLog.page(address)], RowLog.offset(address) + RowLog.HEADER_BYTES);
+        for (int metric : stream.metrics) {
+          if (metric >= lowest && metric <= highest) {
+            writes[slots[slotOf(metric)]++] = (long) address << Integer.SIZE | values.position();
+          }
           values.next();
         }
-        offsets[row] = values.position();
       }
-      field = wanted;
     }
+    return writes;
+  }
+
+  private void read(long[] writes, int from, int to, Column column) {
+    Arrays.sort(writes, from, to);
+    column.clear();
+    column.extend(to - from);
+    for (int index = 0; index < to - from; index++) {
+      int row = (int) (writes[from + index] >>> Integer.SIZE);
+      byte[] page = pages[RowLog.page(row)];
+      column.times()[index] = RowLog.timestamp(page, RowLog.offset(row));
+      column.setValue(index, page, (int) writes[from + index], 0);
+    }
+    column.resolve();
   }
 }

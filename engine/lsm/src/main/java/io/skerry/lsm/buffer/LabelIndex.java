@@ -6,12 +6,14 @@ import io.skerry.lsm.coding.IntList;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.Matcher;
+import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * the keys they can see, so writing pays nothing for it and never waits for its lock.
  */
 final class LabelIndex {
-  /** Each name takes 4 to 40 bytes a key. Further names are tested key by key. */
+  /** Further names are tested key by key. */
   private static final int NAMES_MAX = 8;
+
+  /** Each name takes 4 to 40 bytes a key. No name is added once all together take this much. */
+  private static final int BYTES_PER_KEY_MAX = 64;
 
   /** With no more keys than this, testing each is as quick as a look-up. */
   private static final int UNINDEXED_KEYS_MAX = 8;
@@ -32,27 +37,31 @@ final class LabelIndex {
     return heapBytes;
   }
 
-  /** The keys of {@code contents} that the selection's label matchers accept. */
-  IntList select(BufferContents contents, Selection selection, ScanGuard guard) {
+  /** The keys of {@code contents} that are wanted and that the label matchers accept. */
+  int[] select(BufferContents contents, Selection selection, IntPredicate wanted, ScanGuard guard) {
+    Reservation memory = new Reservation(guard);
     IntList candidates =
-        contents.keyCount <= UNINDEXED_KEYS_MAX ? null : candidates(contents, selection);
+        contents.keyCount <= UNINDEXED_KEYS_MAX ? null : candidates(contents, selection, guard);
     int count = candidates == null ? contents.keyCount : candidates.size();
     IntList selected = new IntList();
     for (int index = 0; index < count; index++) {
       int key = candidates == null ? index : candidates.get(index);
-      if (selection.matchesKey(
-          contents.keyBytes, contents.keyStart(key), contents.keyLength(key))) {
+      if (wanted.test(key)
+          && selection.matchesKey(
+              contents.keyBytes, contents.keyStart(key), contents.keyLength(key))) {
+        memory.growTo(IntList.heapBytesToHold(selected.size() + 1));
         selected.add(key);
       }
       if ((index & 1023) == 1023) {
         guard.check();
       }
     }
-    return selected;
+    return selected.toArray();
   }
 
   /** A superset from the narrowest matcher that lists its values, or null if there is none. */
-  private synchronized @Nullable IntList candidates(BufferContents contents, Selection selection) {
+  private synchronized @Nullable IntList candidates(
+      BufferContents contents, Selection selection, ScanGuard guard) {
     Postings narrowest = null;
     int[] narrowestHashes = new int[0];
     long fewest = contents.keyCount;
@@ -69,7 +78,11 @@ final class LabelIndex {
         }
       }
     }
-    return narrowest == null ? null : narrowest.keys(narrowestHashes, contents.keyCount);
+    if (narrowest == null) {
+      return null;
+    }
+    guard.reserve(IntList.heapBytesToHold(fewest));
+    return narrowest.keys(narrowestHashes, contents.keyCount);
   }
 
   private static int[] hashes(List<String> values) {
@@ -87,7 +100,9 @@ final class LabelIndex {
     for (Postings postings : indexed) {
       found = Arrays.equals(postings.name, name) ? postings : found;
     }
-    if (found == null && indexed.size() < NAMES_MAX) {
+    if (found == null
+        && indexed.size() < NAMES_MAX
+        && heapBytes < (long) BYTES_PER_KEY_MAX * contents.keyCount) {
       found = new Postings(name);
       indexed.add(found);
     }

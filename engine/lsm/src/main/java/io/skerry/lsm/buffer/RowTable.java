@@ -1,10 +1,10 @@
 package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import io.skerry.series.ByteKeyTable;
-import java.util.Arrays;
 
 /**
  * The writer's side of a buffer: finds each row's {@link Streams stream} and appends it to the
@@ -16,15 +16,13 @@ final class RowTable {
   /** The objects and array headers of an empty table. */
   private static final int FIXED_BYTES = 512;
 
-  private static final int STRING_OVERHEAD_BYTES = 48;
-
   private final RowLog rows = new RowLog();
   private final StreamIndex streams = new StreamIndex();
   private final ByteKeyTable schemas = new ByteKeyTable();
 
   private final LabelIndex labels;
-  private String[][] metricsOfSchema = new String[2][];
-  private long metricBytes;
+  private final IntList schemaStarts = new IntList();
+  private long fieldCount;
 
   private int rowCount;
   private long minNanos = Long.MAX_VALUE;
@@ -34,9 +32,17 @@ final class RowTable {
     this.labels = labels;
   }
 
-  /** Without the label index, which readers grow. */
+  /**
+   * Without the label index, which readers grow. With what a flush takes for each field of a
+   * schema, since a field can be just five bytes of a row and its schema.
+   */
   long heapBytes() {
-    return FIXED_BYTES + rows.heapBytes() + streams.heapBytes() + schemas.heapBytes() + metricBytes;
+    return FIXED_BYTES
+        + rows.heapBytes()
+        + streams.heapBytes()
+        + schemas.heapBytes()
+        + schemaStarts.heapBytes()
+        + BufferFlush.HEAP_PER_FIELD * fieldCount;
   }
 
   /** What the table holds now, for any thread to read while rows keep coming. */
@@ -46,8 +52,7 @@ final class RowTable {
         rows.limit(),
         rowCount,
         streams,
-        metricsOfSchema,
-        schemas.size(),
+        new Schemas(schemas.arena(), schemaStarts.array(), schemas.size()),
         labels,
         minNanos,
         maxNanos);
@@ -57,15 +62,8 @@ final class RowTable {
     int known = schemas.size();
     int schema = schemas.intern(source, offset, offset + length);
     if (schema == known) {
-      if (schema == metricsOfSchema.length) {
-        metricsOfSchema = Arrays.copyOf(metricsOfSchema, 2 * schema);
-      }
-      String[] names = new Schema(new Slice(source, offset, length)).names().toArray(String[]::new);
-      metricsOfSchema[schema] = names;
-      metricBytes += 24;
-      for (String name : names) {
-        metricBytes += STRING_OVERHEAD_BYTES + name.length();
-      }
+      schemaStarts.add(schemas.start(schema));
+      fieldCount += new Schema(new Slice(source, offset, length)).size();
     }
     return schema;
   }

@@ -44,4 +44,9 @@ public final class IntList {
   public long heapBytes() {
     return (long) Integer.BYTES * array.length;
   }
+
+  /** The most heap that a list takes on its way to this size, old and new array together. */
+  public static long heapBytesToHold(long count) {
+    return 3 * Integer.BYTES * count;
+  }
 }

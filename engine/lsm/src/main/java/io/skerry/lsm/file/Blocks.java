@@ -51,6 +51,16 @@ final class Blocks {
     return records[block * STRIDE + 2];
   }
 
+  /** No more keys than this have a chunk in the blocks, in a file with this many. */
+  long keysBound(int keyCount) {
+    long bound = 0;
+    for (int block = 0; block < count(); block++) {
+      int lastKey = block + 1 < count() ? firstKey(block + 1) : keyCount - 1;
+      bound += Math.min(ColumnWriter.BLOCK_CHUNKS_MAX, lastKey - firstKey(block) + 1);
+    }
+    return bound;
+  }
+
   int endOffset() {
     return endOffset;
   }

@@ -70,6 +70,21 @@ final class ChunkCursor {
     index.checkChunk(key, run);
   }
 
+  /** Moves to the first chunk of a later key, and steps over the blocks between. */
+  void nextKey() {
+    int passed = key;
+    int last = block;
+    while (last + 1 < blocks.count() && blocks.firstKey(last + 1) == passed) {
+      last++;
+    }
+    if (last > block) {
+      enter(last);
+    }
+    do {
+      next();
+    } while (key == passed);
+  }
+
   /**
    * Moves on to the key's first chunk that ends at or after a time. If there is none, {@link #key}
    * is some other.

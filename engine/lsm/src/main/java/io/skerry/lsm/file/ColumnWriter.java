@@ -17,11 +17,11 @@ import io.skerry.lsm.coding.IntList;
  *
  * <p>The directory holds each block's first key and run, so a look-up reads one block's headers.
  */
-final class ColumnWriter {
+public final class ColumnWriter {
   static final int CHUNK_COUNT_BITS = 8;
   static final int HEADER_BYTES_BITS = 16;
 
-  private static final int BLOCK_CHUNKS_MAX = 32;
+  static final int BLOCK_CHUNKS_MAX = 32;
   private static final int BLOCK_BYTES = 8 * 1024;
   private static final int USUAL_HEADER_BITS = 12;
 

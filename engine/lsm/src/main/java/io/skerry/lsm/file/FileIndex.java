@@ -6,25 +6,35 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
+import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
-import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A file's decoded index: where its pages, tables and blocks are. Immutable. */
 public final class FileIndex {
   /** No page of chunks within the {@link ChunkLimit} is this large. */
   private static final int OVERSIZED_PAGE_BYTES = 1 << 20;
 
+  /** The objects of a metric that is listed in the index, without its name and its blocks. */
+  static final int HEAP_PER_METRIC = 128;
+
+  /** A metric of a file that lists them in its index. */
+  record Metric(Slice name, Blocks blocks) {
+    static final Comparator<Metric> BY_NAME = Comparator.comparing(Metric::name, Slice::compare);
+  }
+
   private final int[] pageOffsets;
   private final int[] pageChecksums;
   private final StoredIndex.Keys keys;
   private final StoredIndex.Runs runs;
-  private final Map<String, Blocks> metrics = new LinkedHashMap<>();
+  private final List<Metric> metrics = new ArrayList<>();
+  private final List<StoredIndex.Section> sections;
   private final int chunksEndOffset;
   private final long heapBytes;
 
@@ -32,8 +42,9 @@ public final class FileIndex {
    * Throws {@link MalformedException} unless the bytes are the index with this checksum, of a file
    * whose pages end at {@code indexOffset}.
    */
-  public static FileIndex decode(Slice bytes, int expectedChecksum, int indexOffset) {
-    StoredIndex stored = StoredIndex.decode(bytes);
+  public static FileIndex decode(
+      Slice bytes, Function<Slice, StoredIndex> format, int expectedChecksum, int indexOffset) {
+    StoredIndex stored = format.apply(bytes);
     if (checksumOf(bytes) != expectedChecksum) {
       throw new MalformedException("it is not the file that the manifest describes");
     }
@@ -72,14 +83,16 @@ public final class FileIndex {
     // The names are slices, which keep the stored index alive.
     long bytes = 512 + 2L * storedBytes + 12L * pageOffsets.length + 64L * keys.names().size();
     for (StoredIndex.Metric metric : stored.metrics()) {
-      Blocks blocks = new Blocks(metric.blocks(), offset);
-      for (int block = 0; block < blocks.count(); block++) {
-        checkChunk(blocks.firstKey(block), blocks.firstRun(block));
-      }
-      metrics.put(metric.name(), blocks);
+      Blocks blocks = checked(metric.blocks(), offset);
+      metrics.add(new Metric(metric.name(), blocks));
       offset = blocks.endOffset();
-      bytes += 96 + metric.name().length() + blocks.heapBytes();
+      bytes += HEAP_PER_METRIC + blocks.heapBytes();
     }
+    metrics.sort(Metric.BY_NAME);
+    sections = stored.sections();
+    bytes += 64L * sections.size();
+    offset = sections.isEmpty() ? offset : sections.getFirst().offset();
+
     if (offset > indexOffset
         || indexOffset != pageOffsets[pageCount()]
         || pageChecksums.length != pageCount()) {
@@ -87,6 +100,19 @@ public final class FileIndex {
     }
     chunksEndOffset = offset;
     heapBytes = bytes;
+  }
+
+  /** Decodes the directory of the metric whose blocks start at this offset. */
+  Blocks checked(Slice directory, int offset) {
+    try {
+      Blocks blocks = new Blocks(directory, offset);
+      for (int block = 0; block < blocks.count(); block++) {
+        checkChunk(blocks.firstKey(block), blocks.firstRun(block));
+      }
+      return blocks;
+    } catch (IndexOutOfBoundsException | ArithmeticException e) {
+      throw new MalformedException("a metric's blocks contradict each other: " + e.getMessage());
+    }
   }
 
   public long heapBytes() {
@@ -134,20 +160,21 @@ public final class FileIndex {
       }
 
       @Override
-      public void metrics(Consumer<String> names) {
-        metrics.keySet().forEach(names);
-      }
-
-      @Override
-      public void labelNames(Consumer<String> names) {
-        for (StoredIndex.Name name : keys.names()) {
-          names.accept(new String(name.text().toArray(), StandardCharsets.UTF_8));
+      public void metrics(ScanGuard guard, LabelSink names) {
+        MetricCursor all = MetricCursor.of(FileIndex.this, pages);
+        while (all.next() && names.accept(all.name())) {
+          guard.check();
         }
       }
 
       @Override
-      public void labelValues(byte[] name, Consumer<String> values) {
-        new KeyIndex(FileIndex.this, pages).values(name, values);
+      public void labelNames(ScanGuard guard, LabelSink names) {
+        keys.names().forEach(name -> names.accept(name.text()));
+      }
+
+      @Override
+      public void labelValues(byte[] name, ScanGuard guard, LabelSink values) {
+        new KeyIndex(FileIndex.this, pages).values(name, guard, values);
       }
     };
   }
@@ -178,7 +205,12 @@ public final class FileIndex {
     return runs;
   }
 
-  Map<String, Blocks> metrics() {
+  /** In order of name. Empty if there are {@link #sections}. */
+  List<Metric> metrics() {
     return metrics;
+  }
+
+  List<StoredIndex.Section> sections() {
+    return sections;
   }
 }

@@ -1,12 +1,13 @@
 package io.skerry.lsm.file;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.Column;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges files of any size within a limit of heap, into as many files as that takes. No two of them
@@ -23,8 +24,8 @@ public final class FileMerge {
   private final KeyRanges ranges;
   private final ChunkEncoder encoder;
 
-  /** The range's metrics that are not finished. The first is the one being merged. */
-  private final TreeSet<String> metrics = new TreeSet<>();
+  /** The metric that is being merged, or null at the end of the range. */
+  private @Nullable Slice metric;
 
   /** The inputs that have the current series. */
   private final MergeInput[] active;
@@ -54,18 +55,17 @@ public final class FileMerge {
   }
 
   public boolean isDone() {
-    return metrics.isEmpty() && !ranges.hasNext();
+    return metric == null && !ranges.hasNext();
   }
 
   /** The next file, or none if no point was left. */
   public Optional<FileImage> next() {
     while (!isDone()) {
-      if (metrics.isEmpty()) {
+      if (metric == null) {
         startRange();
       }
       FileWriter output = new FileWriter(range.keys(), encoder);
-      while (!metrics.isEmpty() && mergeMetric(output)) {
-        metrics.removeFirst();
+      while (metric != null && mergeMetric(output, metric)) {
         startMetric();
       }
       rangeChunkHeapBytes += output.chunkHeapBytes();
@@ -82,26 +82,38 @@ public final class FileMerge {
     Arrays.fill(active, null);
     range = ranges.next(rangeChunkHeapBytes);
     rangeChunkHeapBytes = 0;
-    range.inputs().forEach(input -> metrics.addAll(input.index.metrics().keySet()));
+    range.inputs().forEach(MergeInput::rewindMetrics);
     startMetric();
   }
 
   private void startMetric() {
-    if (!metrics.isEmpty()) {
-      range.inputs().forEach(input -> input.start(metrics.first()));
+    Slice lowest = null;
+    for (MergeInput input : range.inputs()) {
+      Slice name = input.nextMetric();
+      if (name != null && (lowest == null || Slice.compare(name, lowest) < 0)) {
+        lowest = name;
+      }
+    }
+    metric = lowest == null ? null : Slice.of(lowest.toArray());
+    if (metric != null) {
+      for (MergeInput input : range.inputs()) {
+        input.start(metric);
+      }
     }
   }
 
   /** Returns whether it got to the metric's end before the output was full. */
-  private boolean mergeMetric(FileWriter output) {
-    int metric = output.metricNumber(metrics.first());
-    while (rank != ChunkCursor.END || startSeries()) {
-      if (!output.isEmpty() && output.chunkHeapBytes() >= range.chunkHeapBytes()) {
-        return false;
+  private boolean mergeMetric(FileWriter output, Slice name) {
+    ColumnWriter column = new ColumnWriter();
+    boolean full = false;
+    while (!full && (rank != ChunkCursor.END || startSeries())) {
+      full = !output.isEmpty() && output.chunkHeapBytes() >= range.chunkHeapBytes();
+      if (!full) {
+        mergeSlice(output, column);
       }
-      mergeSlice(output, metric);
     }
-    return true;
+    output.endColumn(name, column);
+    return !full;
   }
 
   /** Finds the lowest key that any input is at, and makes those inputs the active ones. */
@@ -126,7 +138,7 @@ public final class FileMerge {
    * Takes the series' next slice of time. All points are in the chunks at hand, up to the earliest
    * end of a chunk that has another after it. An oversized chunk is taken in several slices.
    */
-  private void mergeSlice(FileWriter output, int metric) {
+  private void mergeSlice(FileWriter output, ColumnWriter column) {
     long to = Long.MAX_VALUE;
     for (int index = 0; index < activeCount; index++) {
       MergeInput input = active[index];
@@ -141,10 +153,10 @@ public final class FileMerge {
     }
     pending.resolve();
     if (to == Long.MAX_VALUE) {
-      output.addPoints(metric, rank, pending);
+      output.addPoints(column, rank, pending);
       rank = ChunkCursor.END;
     } else {
-      pending.dropFirst(output.addFullChunks(metric, rank, pending));
+      pending.dropFirst(output.addFullChunks(column, rank, pending));
       fromNanos = to + 1;
     }
   }

@@ -1,17 +1,18 @@
 package io.skerry.lsm.file;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
-import io.skerry.series.Matcher;
+import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scan of a file. A piece is a chunk, and its handle is its run above its values' position. After
@@ -26,104 +27,107 @@ final class FileScan implements SourceScan {
 
   private static final int CHUNKS_BEFORE_TAIL = 8;
 
+  private static final int TAIL_HEAP_BYTES = 48;
+
+  /** The readers' own arrays, and the pages that they hold on to. */
+  private static final int READERS_HEAP_BYTES = 96 << 10;
+
   private final FileIndex index;
+  private final PageSource pages;
   private final ScanGuard guard;
   private final Selection selection;
-  private final int[] keys;
-  private final List<String> metrics;
+
+  /** The file's number for each selected key, or null if all are selected. */
+  private final int @Nullable [] keys;
+
   private final ChunkReader chunks;
   private final KeyIndex keyIndex;
 
   /** Those of the metric that was listed last. */
   private final List<Tail> tails = new ArrayList<>();
 
+  private final Reservation tailMemory;
+  private SelectedMetrics metrics;
+  private int batchStart;
+  private int batchEnd;
+
   static Optional<SourceScan> open(
       FileIndex index, PageSource pages, Selection selection, ScanGuard guard) {
-    List<String> metrics = selectMetrics(index, selection);
-    if (metrics.isEmpty()) {
+    if (index.keyCount() == 0 || !new SelectedMetrics(index, pages, selection, guard).next()) {
       return Optional.empty();
     }
     KeyIndex keyIndex = new KeyIndex(index, pages);
-    int[] keys = keyIndex.select(selection, guard);
-    return keys.length == 0
-        ? Optional.empty()
-        : Optional.of(
-            new FileScan(
-                index,
-                new ChunkReader(index, pages, guard),
-                keyIndex,
-                selection,
-                guard,
-                keys,
-                metrics));
-  }
-
-  private static List<String> selectMetrics(FileIndex index, Selection selection) {
-    Collection<String> candidates = index.metrics().keySet();
-    for (Matcher matcher : selection.matchers()) {
-      List<String> required = matcher.onMetricName() ? matcher.requiredValues() : null;
-      candidates = required == null ? candidates : required;
+    int[] keys = keyIndex.select(selection, new MetricKeys(index, pages, selection, guard), guard);
+    if (keys != null && keys.length == 0) {
+      return Optional.empty();
     }
-    List<String> selected = new ArrayList<>();
-    for (String metric : candidates) {
-      if (index.metrics().containsKey(metric) && selection.matchesMetric(metric)) {
-        selected.add(metric);
-      }
-    }
-    return selected;
+    guard.reserve(Math.min(READERS_HEAP_BYTES, 4096L + index.pageOffset(index.pageCount())));
+    return Optional.of(new FileScan(index, pages, keyIndex, selection, guard, keys));
   }
 
   private FileScan(
       FileIndex index,
-      ChunkReader chunks,
+      PageSource pages,
       KeyIndex keyIndex,
       Selection selection,
       ScanGuard guard,
-      int[] keys,
-      List<String> metrics) {
+      int @Nullable [] keys) {
     this.index = index;
+    this.pages = pages;
     this.selection = selection;
     this.guard = guard;
     this.keys = keys;
-    this.metrics = metrics;
-    this.chunks = chunks;
     this.keyIndex = keyIndex;
+    chunks = new ChunkReader(index, pages, guard);
+    metrics = new SelectedMetrics(index, pages, selection, guard);
+    tailMemory = new Reservation(guard);
   }
 
   @Override
   public int keyCount() {
-    return keys.length;
+    return keys == null ? index.keyCount() : keys.length;
+  }
+
+  private int keyAt(int number) {
+    return keys == null ? number : keys[number];
   }
 
   @Override
   public void key(int number, String metric, SeriesKey into) {
-    StringCursor key = keyIndex.key(keys[number]);
+    StringCursor key = keyIndex.key(keyAt(number));
     into.set(metric, key.bytes(), 0, key.length());
   }
 
+  /** A file's keys are in order. */
   @Override
-  public Collection<String> metrics() {
-    return metrics;
+  public void sortKeys() {}
+
+  @Override
+  public void startBatch(int from, int to) {
+    batchStart = from;
+    batchEnd = to;
+    metrics = new SelectedMetrics(index, pages, selection, guard);
   }
 
   @Override
-  public void listPieces(String metric, PieceSink sink) {
-    Blocks blocks = index.metrics().get(metric);
-    if (blocks == null) {
-      return;
-    }
+  public @Nullable Slice nextMetric() {
+    return batchStart < batchEnd && metrics.next() ? metrics.name() : null;
+  }
 
+  @Override
+  public void listPieces(PieceSink sink) {
+    Blocks blocks = metrics.blocks();
     tails.clear();
     // A search for the latest point skips pieces by their times, so it wants each chunk apart.
     int chunksMax =
         selection.need() == Selection.Need.LATEST_NUMBER ? Integer.MAX_VALUE : CHUNKS_BEFORE_TAIL;
     ChunkCursor cursor = chunks.cursor(blocks);
-    int number = 0;
-    while (number < keys.length) {
-      int key = keys[number];
+    for (int number = batchStart; number < batchEnd; number = firstFrom(number + 1, cursor.key())) {
+      int key = keyAt(number);
       cursor.seek(key, selection.minNanos());
       for (int listed = 0; isAt(cursor, key, selection.maxNanos()); listed++) {
         if (listed == chunksMax) {
+          tailMemory.growTo(TAIL_HEAP_BYTES * (tails.size() + 1L));
           sink.accept(number, ~tails.size(), selection.maxNanos());
           tails.add(new Tail(blocks, key, cursor.times().minNanos()));
           break;
@@ -131,12 +135,18 @@ final class FileScan implements SourceScan {
         sink.accept(number, handle(cursor), cursor.times().maxNanos());
         cursor.nextUpTo(key);
       }
-      number++;
-      if (number < keys.length && keys[number] < cursor.key()) {
-        int found = Arrays.binarySearch(keys, number, keys.length, cursor.key());
-        number = found >= 0 ? found : -found - 1;
-      }
     }
+  }
+
+  /** The first number from this one on whose key is not below the given key. */
+  private int firstFrom(int number, int key) {
+    if (keys == null) {
+      return Math.max(number, key);
+    } else if (number == batchEnd || keys[number] >= key) {
+      return number;
+    }
+    int found = Arrays.binarySearch(keys, number, batchEnd, key);
+    return found >= 0 ? found : -found - 1;
   }
 
   private static boolean isAt(ChunkCursor cursor, int key, long maxNanos) {

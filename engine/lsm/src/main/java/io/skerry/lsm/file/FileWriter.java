@@ -8,12 +8,10 @@ import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.coding.Column;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Builds a file in memory. Each metric's chunks must come in order of key rank and then of time.
- * Metrics may interleave in any way.
+ * Metrics may interleave in any way, and must be ended in ascending order of their names.
  */
 public final class FileWriter {
   /** A byte of a chunk lies in an array that grows by doubling, and is then copied to the file. */
@@ -21,14 +19,24 @@ public final class FileWriter {
 
   private static final int COLUMN_HEAP_BYTES = 512;
 
+  /**
+   * Ended columns wait for the file's array, so that it is sized once, unless there are this many.
+   */
+  private static final int WAITING_COLUMNS_MAX = 2048;
+
+  private record Ended(byte[] name, ColumnWriter column) {}
+
   private final KeyIndexWriter keys;
-  private final Map<String, Integer> metricNumbers = new TreeMap<>();
-  private final List<ColumnWriter> columns = new ArrayList<>();
+  private final List<Ended> waiting = new ArrayList<>();
+  private final MetricListWriter metrics = new MetricListWriter();
+  private final ByteWriter out = new ByteWriter(0);
+  private final PageWriter pages;
   private final TimeRunsWriter runs = new TimeRunsWriter();
   private final ChunkEncoder encoder;
   private final ChunkLimit limit = new ChunkLimit();
   private long chunkBits;
-  private boolean hasCutChunks;
+  private long waitingHeapBytes;
+  private long series;
 
   /** Starts a flush's file with these distinct keys, in ascending order. */
   public FileWriter(PackedKeys sorted) {
@@ -41,6 +49,8 @@ public final class FileWriter {
   FileWriter(KeyIndexWriter keys, ChunkEncoder encoder) {
     this.keys = keys;
     this.encoder = encoder;
+    out.writeInt(0);
+    pages = new PageWriter(out);
   }
 
   boolean isEmpty() {
@@ -49,22 +59,9 @@ public final class FileWriter {
 
   /** About the most heap that the chunks so far take until the file is finished. */
   long chunkHeapBytes() {
-    return HEAP_PER_BYTE * (chunkBits / Byte.SIZE)
+    return HEAP_PER_BYTE * (chunkBits / Byte.SIZE + 2L * metrics.bytes())
         + runs.heapBytes()
-        + (long) COLUMN_HEAP_BYTES * columns.size();
-  }
-
-  public int metricNumber(String metric) {
-    return metricNumbers.computeIfAbsent(
-        metric,
-        _ -> {
-          columns.add(new ColumnWriter());
-          return columns.size() - 1;
-        });
-  }
-
-  public int metricCount() {
-    return columns.size();
+        + waitingHeapBytes;
   }
 
   /** Returns the run for a chunk's strictly ascending times. */
@@ -73,13 +70,14 @@ public final class FileWriter {
   }
 
   /** Adds a chunk of values within the {@link ChunkLimit}, whose times are those of the run. */
-  public void addChunk(int metric, int keyRank, int run, Column values, int from, int count) {
+  public void addChunk(
+      ColumnWriter metric, int keyRank, int run, Column values, int from, int count) {
     runs.countPoints(run, count);
-    chunkBits += columns.get(metric).add(keyRank, run, values, from, count, encoder);
+    chunkBits += metric.add(keyRank, run, values, from, count, encoder);
   }
 
   /** Adds a resolved column's points. */
-  public void addPoints(int metric, int keyRank, Column points) {
+  public void addPoints(ColumnWriter metric, int keyRank, Column points) {
     int added = addFullChunks(metric, keyRank, points);
     if (added < points.size()) {
       addChunk(metric, keyRank, points, added, points.size() - added);
@@ -87,52 +85,70 @@ public final class FileWriter {
   }
 
   /** Adds as many of a resolved column's first points as fill chunks, and returns their count. */
-  int addFullChunks(int metric, int keyRank, Column points) {
+  int addFullChunks(ColumnWriter metric, int keyRank, Column points) {
     for (int from = 0; ; ) {
       int count = limit.pointsFrom(points, from);
       if (from + count > points.size()) {
         return from;
       }
-      hasCutChunks |= count < Column.CHUNK_POINTS;
+
       addChunk(metric, keyRank, points, from, count);
       from += count;
     }
   }
 
-  private void addChunk(int metric, int keyRank, Column points, int from, int count) {
+  private void addChunk(ColumnWriter metric, int keyRank, Column points, int from, int count) {
     addChunk(metric, keyRank, addTimes(points.times(), from, count), points, from, count);
   }
 
-  public FileImage finish() {
-    long columnBytes = columns.stream().mapToLong(ColumnWriter::endBlock).sum();
-    long estimate =
-        columnBytes + columnBytes / 32 + runs.bytesBound() + keys.bytes() + keys.count() / 4;
-    ByteWriter out = new ByteWriter(Math.toIntExact(estimate + 64L * (columns.size() + 1)));
-    out.writeInt(0);
-    PageWriter pages = new PageWriter(out);
+  /** Gives a column its metric's name, after its last chunk. One with no chunks is left out. */
+  public void endColumn(Slice name, ColumnWriter column) {
+    if (column.endBlock() > 0) {
+      waiting.add(new Ended(name.toArray(), column));
+      waitingHeapBytes += COLUMN_HEAP_BYTES + name.length();
+      series += column.series();
+      if (waiting.size() == WAITING_COLUMNS_MAX) {
+        writeWaiting(0);
+      }
+    }
+  }
 
-    List<StoredIndex.Metric> metrics = new ArrayList<>();
-    metricNumbers.forEach(
-        (name, number) -> {
-          ColumnWriter column = columns.get(number);
-          if (column.endBlock() > 0) {
-            metrics.add(new StoredIndex.Metric(name, column.finish(pages)));
-          }
-        });
+  private void writeWaiting(long bytesToFollow) {
+    long columnBytes = waiting.stream().mapToLong(ended -> ended.column.endBlock()).sum();
+    out.reserve(
+        Math.toIntExact(
+            columnBytes + columnBytes / 32 + 64L * (waiting.size() + 1) + bytesToFollow));
+    for (Ended ended : waiting) {
+      metrics.add(ended.name, pages.offset(), ended.column.finish(pages));
+    }
+    waiting.clear();
+    waitingHeapBytes = 0;
+  }
+
+  public FileImage finish() {
+    writeWaiting(metrics.bytes() + runs.bytesBound() + keys.bytes() + keys.count() / 4);
+    List<StoredIndex.Section> sections = metrics.write(pages);
+
     StoredIndex.Runs runTable = runs.finish(pages);
     StoredIndex.Keys keyTables = keys.write(pages);
     pages.endPage();
     Bytes.putInt(out.array(), 0, out.size());
     Slice index =
-        new StoredIndex(pages.lengths(), pages.checksums(), metrics, runTable, keyTables)
-            .encode(hasCutChunks);
+        new StoredIndex(
+                pages.lengths(),
+                pages.checksums(),
+                metrics.inIndex(),
+                runTable,
+                keyTables,
+                sections)
+            .encode();
     out.write(index);
     return new FileImage(
         out.slice(),
         index.length(),
         FileIndex.checksumOf(index),
         runs.points(),
-        columns.stream().mapToLong(ColumnWriter::series).sum(),
+        series,
         runs.medianNanos(),
         runs.spans());
   }

@@ -8,12 +8,13 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.file.StoredIndex.Name;
 import io.skerry.series.LabelKeys;
+import io.skerry.series.LabelSink;
 import io.skerry.series.Matcher;
+import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +31,17 @@ final class KeyIndex {
     long keyCount;
   }
 
-  /** Receives a string that has a label, and the span of the label's value in its bytes. */
+  /**
+   * Receives a string that has a label, and the span of the label's value in its bytes. Returns
+   * false to skip the higher values of that length.
+   */
   @FunctionalInterface
   private interface Visitor {
-    void visit(int number, byte[] bytes, long value, boolean valueIsNew);
+    boolean visit(int number, byte[] bytes, long value, boolean valueIsNew);
   }
+
+  /** So few candidates are not worth narrowing by metric. */
+  private static final int FEW_KEYS = 64;
 
   private final List<Name> names;
   private final StringCursor keys;
@@ -57,11 +64,11 @@ final class KeyIndex {
   }
 
   /**
-   * The keys that all label matchers accept, ascending. The narrowest matcher that lists its values
-   * gives the candidates, or else one that needs its label present, and the rest are tested on
-   * each.
+   * The keys that all label matchers accept, ascending, or null for all the file's keys. The
+   * candidates come from the narrowest matcher that lists its values, or from the selected metrics,
+   * or else from a matcher that needs its label present. The rest are tested on each.
    */
-  int[] select(Selection selection, ScanGuard guard) {
+  int @Nullable [] select(Selection selection, MetricKeys metricKeys, ScanGuard guard) {
     Hits narrowest = null;
     Matcher needsLabel = null;
     int labelMatchers = 0;
@@ -79,13 +86,20 @@ final class KeyIndex {
         labelMatchers += hits != null && hits.keyCount == keys.count() ? 0 : 1;
       }
     }
+    long bound = narrowest == null ? keys.count() : narrowest.keyCount;
+    int[] ofMetrics = narrowest == null || bound > FEW_KEYS ? metricKeys.ifFewerThan(bound) : null;
+    if (ofMetrics != null) {
+      return labelMatchers == 0 ? ofMetrics : filter(ofMetrics, selection, guard);
+    }
     if (needsLabel != null && (narrowest == null || narrowest.keyCount > keys.count() / 2)) {
       narrowest = test(needsLabel, guard);
       labelMatchers -= narrowest.keyCount == keys.count() ? 1 : 0;
     }
-    int[] candidates = list(narrowest);
-    boolean settled = labelMatchers == (candidates.length < keys.count() ? 1 : 0);
-    return settled ? candidates : filter(candidates, selection, guard);
+    if (narrowest == null || narrowest.keyCount == keys.count()) {
+      return labelMatchers == 0 ? null : filter(all(guard), selection, guard);
+    }
+    int[] candidates = list(narrowest, guard);
+    return labelMatchers == 1 ? candidates : filter(candidates, selection, guard);
   }
 
   private Hits lookUp(Matcher matcher, List<String> values) {
@@ -115,6 +129,7 @@ final class KeyIndex {
     Hits hits = new Hits();
     Name name = name(matcher.nameBytes());
     if (name != null) {
+      Reservation memory = new Reservation(guard);
       boolean[] accepted = {false};
       for (StringCursor table : tablesOf(name)) {
         forEach(
@@ -126,30 +141,29 @@ final class KeyIndex {
               if (valueIsNew) {
                 accepted[0] = matcher.matches(bytes, start, LabelKeys.end(value) - start);
               }
+              memory.growTo(IntList.heapBytesToHold(hits.ranges.size() + hits.terms.size() + 2L));
               if (accepted[0] && table == keys) {
                 addRange(hits, number, number + 1);
               } else if (accepted[0]) {
                 addTerm(hits, number);
               }
+              return true;
             });
       }
     }
     return hits;
   }
 
-  void values(byte[] nameBytes, Consumer<String> values) {
+  void values(byte[] nameBytes, ScanGuard guard, LabelSink values) {
     Name name = name(nameBytes);
     if (name != null) {
       for (StringCursor table : tablesOf(name)) {
         forEach(
             table,
             name,
-            ScanGuard.NONE,
-            (_, bytes, value, valueIsNew) -> {
-              if (valueIsNew) {
-                values.accept(LabelKeys.text(bytes, value));
-              }
-            });
+            guard,
+            (_, bytes, value, valueIsNew) ->
+                !valueIsNew || values.accept(bytes, LabelKeys.start(value), LabelKeys.end(value)));
       }
     }
   }
@@ -160,13 +174,13 @@ final class KeyIndex {
         : List.of(name.leading() ? keys : terms);
   }
 
-  /** Visits the table's strings that start with this name. */
+  /** Visits the table's strings that start with this name. Values of one length are together. */
   private static void forEach(StringCursor table, Name name, ScanGuard guard, Visitor visitor) {
     ByteWriter sized = new ByteWriter();
     sized.writeSized(name.text());
     Slice prefix = sized.slice();
     ByteWriter previous = new ByteWriter();
-    for (int number = table.firstFrom(prefix); table.startsWith(number, prefix); number++) {
+    for (int number = table.firstFrom(prefix); table.startsWith(number, prefix); ) {
       table.checkLabels();
       long value = LabelKeys.spanAt(table.bytes(), prefix.length());
       int end = LabelKeys.end(value);
@@ -176,7 +190,12 @@ final class KeyIndex {
         previous.reset();
         previous.write(table.bytes(), 0, end);
       }
-      visitor.visit(number, table.bytes(), value, valueIsNew);
+      if (visitor.visit(number, table.bytes(), value, valueIsNew)) {
+        number++;
+      } else {
+        Slice sameLength = new Slice(previous.array(), 0, LabelKeys.start(value));
+        number = Math.max(number + 1, table.firstAfter(sameLength));
+      }
       if ((number & 1023) == 1023) {
         guard.check();
       }
@@ -194,8 +213,13 @@ final class KeyIndex {
   }
 
   private static void addRange(Hits hits, int first, int end) {
-    hits.ranges.add(first);
-    hits.ranges.add(end);
+    int last = hits.ranges.size() - 1;
+    if (last > 0 && hits.ranges.get(last) == first) {
+      hits.ranges.set(last, end);
+    } else {
+      hits.ranges.add(first);
+      hits.ranges.add(end);
+    }
     hits.keyCount += Math.max(0, end - first);
   }
 
@@ -204,15 +228,21 @@ final class KeyIndex {
     hits.keyCount += postings.count(term);
   }
 
-  /** The keys of the hits, ascending. Null stands for all keys. */
-  private int[] list(@Nullable Hits hits) {
-    if (hits == null || hits.keyCount == keys.count()) {
-      int[] all = new int[keys.count()];
-      Arrays.setAll(all, key -> key);
-      return all;
-    } else if (hits.keyCount > keys.count()) {
+  private int[] all(ScanGuard guard) {
+    guard.reserve((long) Integer.BYTES * keys.count());
+    int[] all = new int[keys.count()];
+    Arrays.setAll(all, key -> key);
+    return all;
+  }
+
+  /** The keys of the hits, ascending. */
+  private int[] list(Hits hits, ScanGuard guard) {
+    if (hits.keyCount > keys.count()) {
       throw new MalformedException("a label has more keys than the file");
     }
+    long listBytes = IntList.heapBytesToHold(hits.keyCount);
+    guard.reserve(listBytes + Integer.BYTES * hits.keyCount);
+
     IntList found = new IntList();
     for (int at = 0; at < hits.ranges.size(); at += 2) {
       for (int key = hits.ranges.get(at); key < hits.ranges.get(at + 1); key++) {
@@ -224,6 +254,7 @@ final class KeyIndex {
     }
     int[] sorted = found.toArray();
     Arrays.sort(sorted);
+    guard.release(listBytes);
     return sorted;
   }
 
@@ -238,6 +269,9 @@ final class KeyIndex {
         guard.check();
       }
     }
-    return Arrays.copyOf(candidates, kept);
+    guard.reserve((long) Integer.BYTES * kept);
+    int[] accepted = Arrays.copyOf(candidates, kept);
+    guard.release((long) Integer.BYTES * candidates.length);
+    return accepted;
   }
 }

@@ -1,11 +1,13 @@
 package io.skerry.lsm.file;
 
 import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One open file of a merge. For each range of keys it first gives up its keys, and is then read
@@ -17,6 +19,7 @@ final class MergeInput {
   /** Of two values for one point, that of the input with the higher order wins. */
   final int order;
 
+  private final PageSource pages;
   private final ChunkReader chunks;
   private final KeyIndex keys;
   private final long retainFromNanos;
@@ -33,6 +36,11 @@ final class MergeInput {
 
   private byte[] nextKeyBytes = new byte[0];
   private int nextKeyLength;
+
+  /** At the first metric that the range has not started, if {@link #hasMetric}. */
+  private MetricCursor metrics;
+
+  private boolean hasMetric;
   private ChunkCursor cursor;
   private int rank = ChunkCursor.END;
 
@@ -40,6 +48,8 @@ final class MergeInput {
     this.order = order;
     this.retainFromNanos = retainFromNanos;
     index = file.index();
+    pages = file.pages();
+    metrics = MetricCursor.of(index, pages);
     chunks = new ChunkReader(index, file.pages(), ScanGuard.NONE);
     keys = new KeyIndex(index, file.pages());
     cursor = chunks.cursor(Blocks.NONE);
@@ -55,8 +65,8 @@ final class MergeInput {
       return;
     }
     boolean noneExpired = index.runs().earliestEndNanos() >= retainFromNanos;
-    for (Blocks blocks : index.metrics().values()) {
-      ChunkCursor all = chunks.cursor(blocks);
+    while (metrics.next()) {
+      ChunkCursor all = chunks.cursor(metrics.blocks());
       for (all.next(); all.key() != ChunkCursor.END; all.next()) {
         if (noneExpired || all.times().maxNanos() >= retainFromNanos) {
           liveKeys.set(all.key());
@@ -115,9 +125,25 @@ final class MergeInput {
     return ranks.heapBytes();
   }
 
-  /** Moves to the metric's first chunk in the range. */
-  void start(String metric) {
-    cursor = chunks.cursor(index.metrics().getOrDefault(metric, Blocks.NONE));
+  void rewindMetrics() {
+    metrics = MetricCursor.of(index, pages);
+    hasMetric = metrics.next();
+  }
+
+  /** The lowest metric that was not started since the rewind, or null. */
+  @Nullable Slice nextMetric() {
+    return hasMetric ? metrics.name() : null;
+  }
+
+  /** Moves to the metric's first chunk in the range. Metrics come in ascending order. */
+  void start(Slice metric) {
+    Blocks blocks = Blocks.NONE;
+    if (metric.equals(nextMetric())) {
+      blocks = metrics.blocks();
+      hasMetric = metrics.next();
+    }
+    cursor = chunks.cursor(blocks);
+
     cursor.seek(firstKey, Long.MIN_VALUE);
     if (cursor.key() != ChunkCursor.END) {
       // The first seek may have stopped short of the block of a later key.

@@ -1,8 +1,9 @@
 package io.skerry.lsm.file;
 
-import io.skerry.lsm.coding.IntList;
 import io.skerry.series.ByteKeyTable;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 
 /**
  * Distinct byte strings, end to end.
@@ -12,6 +13,12 @@ import java.util.Arrays;
 public record PackedKeys(byte[] bytes, int[] starts) {
   /** Says how many of a digit's bytes the string has, so that a shorter one sorts first. */
   private static final int LENGTH_BITS = 3;
+
+  /** The most that {@link #sort} allocates for each string. */
+  public static final int SORT_HEAP_PER_STRING = 32;
+
+  /** Strings at these places of an order, which agree in their first {@code depth} bytes. */
+  private record Tie(int from, int to, int depth) {}
 
   static PackedKeys of(ByteKeyTable table) {
     int[] starts = new int[table.size() + 1];
@@ -23,22 +30,30 @@ public record PackedKeys(byte[] bytes, int[] starts) {
     return starts.length - 1;
   }
 
-  /**
-   * The strings' numbers in bytewise order. Comparing strings would miss the cache at each step, so
-   * it packs a few bytes of each with its number into a long, sorts those, and repeats on the ties.
-   */
+  /** The strings' numbers in bytewise order. */
   public int[] sortedOrder() {
-    int numberBits = Integer.SIZE - Integer.numberOfLeadingZeros(size());
-    int digitBytes = (Long.SIZE - 1 - LENGTH_BITS - numberBits) / Byte.SIZE;
     int[] order = new int[size()];
     Arrays.setAll(order, number -> number);
-    long[] words = new long[size()];
-    IntList ties = new IntList();
-    addTie(ties, 0, size(), 0);
-    for (int tie = 0; tie < ties.size(); tie += 3) {
-      int from = ties.get(tie);
-      int to = ties.get(tie + 1);
-      int depth = sharedLength(order, from, to, ties.get(tie + 2));
+    sort(order);
+    return order;
+  }
+
+  /**
+   * Puts some strings' numbers in bytewise order. Comparing strings would miss the cache at each
+   * step, so it packs a few bytes of each with its number into a long, sorts those, and repeats on
+   * the ties.
+   */
+  public void sort(int[] order) {
+    int numberBits = Integer.SIZE - Integer.numberOfLeadingZeros(size());
+    int digitBytes = (Long.SIZE - 1 - LENGTH_BITS - numberBits) / Byte.SIZE;
+    long[] words = new long[order.length];
+    Deque<Tie> ties = new ArrayDeque<>();
+    addTie(ties, 0, order.length, 0);
+    while (!ties.isEmpty()) {
+      Tie tie = ties.pop();
+      int from = tie.from;
+      int to = tie.to;
+      int depth = sharedLength(order, from, to, tie.depth);
       for (int at = from; at < to; at++) {
         words[at] = digit(order[at], depth, digitBytes) << numberBits | order[at];
       }
@@ -51,7 +66,6 @@ public record PackedKeys(byte[] bytes, int[] starts) {
         }
       }
     }
-    return order;
   }
 
   /** A copy with the strings in the given order. */
@@ -72,11 +86,9 @@ public record PackedKeys(byte[] bytes, int[] starts) {
     return new PackedKeys(newBytes, newStarts);
   }
 
-  private static void addTie(IntList ties, int from, int to, int depth) {
+  private static void addTie(Deque<Tie> ties, int from, int to, int depth) {
     if (to - from > 1) {
-      ties.add(from);
-      ties.add(to);
-      ties.add(depth);
+      ties.push(new Tie(from, to, depth));
     }
   }
 

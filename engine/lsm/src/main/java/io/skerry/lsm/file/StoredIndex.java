@@ -12,37 +12,35 @@ import java.util.List;
  * </pre>
  *
  * <p>The leading offset lets a tool read a file that no manifest describes.
+ *
+ * @param metrics those of a file that has few
+ * @param sections where the metrics of a file that has many are listed: see {@link MetricCursor}
  */
-record StoredIndex(
-    int[] pageLengths, int[] pageChecksums, List<Metric> metrics, Runs runs, Keys keys) {
+public record StoredIndex(
+    int[] pageLengths,
+    int[] pageChecksums,
+    List<Metric> metrics,
+    Runs runs,
+    Keys keys,
+    List<Section> sections) {
   static final int FIRST_PAGE_OFFSET = Integer.BYTES;
 
   private static final StoredFormat<StoredIndex> FORMAT =
-      StoredFormat.of("skerry-series-file", 4, StoredIndex.class);
+      StoredFormat.of("skerry-series-file", 5, StoredIndex.class);
 
-  /** Only a series' last chunk is short, which merges of that release rely on. */
-  private static final StoredFormat<StoredIndex> FORMAT_3 = format(3);
-
-  /** It also lacks two forms of values. */
-  private static final StoredFormat<StoredIndex> FORMAT_2 = format(2);
-
-  private static StoredFormat<StoredIndex> format(int version) {
-    return new StoredFormat<>(FORMAT.name(), version, FORMAT.codec());
+  public static StoredIndex decode(Slice bytes) {
+    return FORMAT.decode(bytes);
   }
 
-  /** Each version only allows more than the one before, so one reader serves all. */
-  static StoredIndex decode(Slice bytes) {
-    return (FORMAT_3.isNamedBy(bytes) ? FORMAT_3 : FORMAT_2.isNamedBy(bytes) ? FORMAT_2 : FORMAT)
-        .decode(bytes);
-  }
-
-  /** Names version 3 where that is enough, which keeps a way back to the release before. */
-  Slice encode(boolean hasCutChunks) {
-    return (hasCutChunks ? FORMAT : FORMAT_3).encode(this);
+  Slice encode() {
+    return FORMAT.encode(this);
   }
 
   /** A metric's name and its {@link Blocks}. The metrics' blocks come first, in this order. */
-  record Metric(String name, Slice blocks) {}
+  public record Metric(Slice name, Slice blocks) {}
+
+  /** A part of the list of metrics, within one page. The sections follow the metrics' blocks. */
+  public record Section(Slice firstName, int offset, int length) {}
 
   /**
    * See {@link TimeRuns}.
@@ -51,7 +49,7 @@ record StoredIndex(
    * @param base the earliest first time, in that unit
    * @param earliestEndNanos the earliest last time
    */
-  record Runs(
+  public record Runs(
       int count,
       int offset,
       int unit,
@@ -62,13 +60,13 @@ record StoredIndex(
       long earliestEndNanos) {}
 
   /** See {@link KeyIndex}. */
-  record Keys(List<Name> names, Table keys, Table terms, Table postings) {}
+  public record Keys(List<Name> names, Table keys, Table terms, Table postings) {}
 
   /** A label name, and whether it is ever a key's first label, and ever a later one. */
-  record Name(Slice text, boolean leading, boolean inner) {}
+  public record Name(Slice text, boolean leading, boolean inner) {}
 
   /** Entries in blocks of {@link #BLOCK_ENTRIES}, and where each block starts in the file. */
-  record Table(int count, int[] offsets) {
+  public record Table(int count, int[] offsets) {
     static final int BLOCK_ENTRIES = 32;
 
     boolean isWhole() {

@@ -2,26 +2,25 @@ package io.skerry.lsm.scan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.Values;
-import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Yields each series of several sources once, a metric at a time. The sources' keys are matched up
- * once, at the start, and from then on a series is a number.
+ * Yields each series of several sources once: a batch of keys at a time, and within it a metric at
+ * a time. The keys of a batch are matched up once, and from then on a series is a number.
  */
 public final class MergingCursor implements SeriesCursor {
   private static final SeriesCursor EMPTY =
@@ -46,12 +45,11 @@ public final class MergingCursor implements SeriesCursor {
 
   private final Selection.Need need;
   private final ScanGuard guard;
-  private final Iterator<String> metrics;
+  private final KeyBatches batches;
 
-  /** The keys of all scans. Unused when there is one scan, whose own numbers then serve. */
-  private final ByteKeyTable keys = new ByteKeyTable();
+  /** Each source's next metric in the batch, or null if it has no more. */
+  private final @Nullable Slice[] nextMetrics;
 
-  private final int[][] seriesOfKey;
   private final Pieces pieces;
   private final IntList chain = new IntList();
   private final Column column = new Column();
@@ -80,65 +78,63 @@ public final class MergingCursor implements SeriesCursor {
     this.scans = scans;
     this.need = need;
     this.guard = guard;
-    TreeSet<String> names = new TreeSet<>();
-    seriesOfKey = new int[scans.size()][];
-    for (int source = 0; source < scans.size(); source++) {
-      names.addAll(scans.get(source).metrics());
-      if (scans.size() > 1) {
-        seriesOfKey[source] = numberKeys(scans.get(source));
-      }
-    }
-    metrics = names.iterator();
-    pieces = new Pieces(scans.size() == 1 ? scans.getFirst().keyCount() : keys.size());
-  }
-
-  private int[] numberKeys(SourceScan scan) {
-    guard.check();
-    int[] numbers = new int[scan.keyCount()];
-    for (int index = 0; index < numbers.length; index++) {
-      scan.key(index, metric, key);
-      numbers[index] = keys.intern(key.bytes(), key.offset(), key.offset() + key.length());
-    }
-    return numbers;
+    batches = new KeyBatches(scans, guard);
+    nextMetrics = new Slice[scans.size()];
+    pieces = new Pieces(guard);
   }
 
   @Override
   public boolean next() {
-    while (true) {
+    do {
       while (nextSeries < pieces.series().size()) {
         int series = pieces.series().get(nextSeries++);
         if (load(series)) {
-          if (scans.size() == 1) {
-            scans.getFirst().key(series, metric, key);
-          } else {
-            key.set(
-                metric, keys.arena(), keys.start(series), keys.end(series) - keys.start(series));
-          }
+          batches.key(series, metric, key);
           return true;
         }
       }
-      if (!metrics.hasNext()) {
-        return false;
-      }
-      startMetric(metrics.next());
-    }
+    } while (startMetric() || startBatch());
+    return false;
   }
 
-  private void startMetric(String name) {
-    metric = name;
-    nextSeries = 0;
-    pieces.clear();
-    for (int index = 0; index < scans.size(); index++) {
-      guard.check();
-      int source = index;
-      int[] numbers = seriesOfKey[source];
-      scans
-          .get(source)
-          .listPieces(
-              name,
-              (number, handle, maxNanos) ->
-                  pieces.add(numbers == null ? number : numbers[number], source, handle, maxNanos));
+  private boolean startBatch() {
+    if (!batches.next()) {
+      return false;
     }
+    Arrays.setAll(nextMetrics, source -> scans.get(source).nextMetric());
+    return true;
+  }
+
+  /** Lists the pieces of the batch's next metric, or returns false if it has none. */
+  private boolean startMetric() {
+    Slice lowest = null;
+    for (Slice name : nextMetrics) {
+      if (name != null && (lowest == null || Slice.compare(name, lowest) < 0)) {
+        lowest = name;
+      }
+    }
+    if (lowest == null) {
+      return false;
+    }
+    Slice name = Slice.of(lowest.toArray());
+    metric = new String(name.array(), UTF_8);
+    nextSeries = 0;
+    pieces.clear(batches.size());
+    for (int source = 0; source < scans.size(); source++) {
+      if (name.equals(nextMetrics[source])) {
+        listPieces(source);
+      }
+    }
+    return true;
+  }
+
+  private void listPieces(int source) {
+    guard.check();
+    SourceScan scan = scans.get(source);
+    scan.listPieces(
+        (key, handle, maxNanos) ->
+            pieces.add(batches.number(source, key), source, handle, maxNanos));
+    nextMetrics[source] = scan.nextMetric();
   }
 
   /** Fills in the points, and says whether the series is to be yielded. */

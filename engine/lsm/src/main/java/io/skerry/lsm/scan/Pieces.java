@@ -1,6 +1,8 @@
 package io.skerry.lsm.scan;
 
 import io.skerry.lsm.coding.IntList;
+import io.skerry.series.Reservation;
+import io.skerry.series.ScanGuard;
 import java.util.Arrays;
 
 /** The pieces of one metric from all sources, grouped by series and kept in order of arrival. */
@@ -11,28 +13,39 @@ final class Pieces {
   private static final int STRIDE = 3;
 
   private final IntList series = new IntList();
-  private final int[] newestOfSeries;
+  private final Reservation seriesMemory;
+  private final Reservation recordMemory;
+  private int[] newestOfSeries = new int[0];
 
   /** For each piece: its handle, its latest time, and its source above the piece before it. */
   private long[] records = new long[8 * STRIDE];
 
   private int count;
 
-  Pieces(int seriesCount) {
-    newestOfSeries = new int[seriesCount];
+  Pieces(ScanGuard guard) {
+    seriesMemory = new Reservation(guard);
+    recordMemory = new Reservation(guard);
   }
 
-  void clear() {
+  /** Forgets all pieces, and makes room for series numbered below this count. */
+  void clear(int seriesCount) {
+
     for (int index = 0; index < series.size(); index++) {
       newestOfSeries[series.get(index)] = NONE;
     }
     series.clear();
     count = 0;
+    if (seriesCount > newestOfSeries.length) {
+      seriesMemory.growTo(
+          (long) Integer.BYTES * seriesCount + IntList.heapBytesToHold(seriesCount));
+      newestOfSeries = new int[seriesCount];
+    }
   }
 
   void add(int seriesNumber, int source, long handle, long maxNanos) {
     int at = ++count * STRIDE;
     if (at == records.length) {
+      recordMemory.growTo(3L * Long.BYTES * at);
       records = Arrays.copyOf(records, 2 * at);
     }
     int earlier = newestOfSeries[seriesNumber];

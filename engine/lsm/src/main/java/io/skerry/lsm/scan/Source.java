@@ -1,9 +1,9 @@
 package io.skerry.lsm.scan;
 
+import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /** A buffer or a file, as scans see it. Immutable and safe to share between threads. */
 public interface Source {
@@ -11,11 +11,11 @@ public interface Source {
   Optional<SourceScan> scan(Selection selection, ScanGuard guard);
 
   /** Reports every metric name, maybe repeatedly. */
-  void metrics(Consumer<String> names);
+  void metrics(ScanGuard guard, LabelSink names);
 
   /** Reports every label name in the keys, maybe repeatedly. */
-  void labelNames(Consumer<String> names);
+  void labelNames(ScanGuard guard, LabelSink names);
 
   /** Reports every value that a label has in the keys, maybe repeatedly. */
-  void labelValues(byte[] name, Consumer<String> values);
+  void labelValues(byte[] name, ScanGuard guard, LabelSink values);
 }

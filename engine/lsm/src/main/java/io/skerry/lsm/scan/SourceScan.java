@@ -1,13 +1,14 @@
 package io.skerry.lsm.scan;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.series.SeriesKey;
-import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One source's share of a scan. Its selected keys are numbered from 0. A <em>piece</em> is some of
- * one series' points, named by a handle that only this scan understands.
+ * One source's share of a scan. Its selected keys are numbered from 0, and are read in batches. A
+ * <em>piece</em> is some of one series' points, named by a handle that only this scan understands.
  */
 public interface SourceScan {
   int keyCount();
@@ -15,14 +16,26 @@ public interface SourceScan {
   /** Points {@code into} at a selected key. The bytes are valid until the next call. */
   void key(int number, String metric, SeriesKey into);
 
-  /** The selected metrics that may have points here. */
-  Collection<String> metrics();
+  /** Renumbers the keys in ascending order of their bytes, before the first batch. */
+  void sortKeys();
 
   /**
-   * Reports every piece of a metric that may overlap the time range. The pieces of one series come
-   * in the order in which they were written, if they can share a timestamp.
+   * Moves on to the keys numbered from {@code from} up to {@code to}, before their first metric.
    */
-  void listPieces(String metric, PieceSink sink);
+  void startBatch(int from, int to);
+
+  /**
+   * Moves to the next selected metric that the batch may have, in ascending order of bytes. Returns
+   * its name, which is valid until the next call, or null at the end.
+   */
+  @Nullable Slice nextMetric();
+
+  /**
+   * Reports the batch's every piece of the current metric that may overlap the time range. The
+   * pieces of one series come in the order in which they were written, if they can share a
+   * timestamp. Their handles are valid until the next call.
+   */
+  void listPieces(PieceSink sink);
 
   /**
    * Appends a piece's points in the time range, so that of equal times the last write is last.

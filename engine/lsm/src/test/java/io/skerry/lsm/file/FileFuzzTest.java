@@ -8,6 +8,7 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.buffer.Inbox;
 import io.skerry.lsm.coding.ChunkEncoder;
+import io.skerry.lsm.migration.OldFileIndexes;
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
@@ -101,7 +102,11 @@ final class FileFuzzTest {
     Bytes.putInt(file, end, checksum);
     try {
       FileIndex index =
-          FileIndex.decode(new Slice(file, start, file.length - start), checksum, start);
+          FileIndex.decode(
+              new Slice(file, start, file.length - start),
+              OldFileIndexes::decodeAnyVersion,
+              checksum,
+              start);
       PageSource pages = page -> new Slice(file, index.pageOffset(page), index.pageLength(page));
       for (Selection selection : SELECTIONS) {
         var sources = List.of(index.source(pages), index.source(pages));

@@ -1,21 +1,21 @@
 package io.skerry.query.node;
 
 import io.skerry.base.bytes.ByteWriter;
-import io.skerry.promql.model.QueryBudget;
+import io.skerry.base.bytes.Slice;
 import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.SeriesStreamWriter;
+import io.skerry.series.ByteKeyTable;
+import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the series that one worker scans into the entries of chunks. */
@@ -31,7 +31,8 @@ sealed interface Collector {
       case ReadTask.StreamPoints _ ->
           new Streaming(
               job.decoded().selections(), new SeriesStreamWriter(out, job.settings.pageBytes()));
-      case ReadTask.ListLabels list -> new Listing(list.label(), new HashSet<>(), job.budget, out);
+      case ReadTask.ListLabels list ->
+          new Listing(list.label(), new ByteKeyTable(), new Reservation(job.budget), out);
     };
   }
 
@@ -129,7 +130,7 @@ sealed interface Collector {
     }
   }
 
-  record Listing(Optional<String> label, Set<String> found, QueryBudget budget, ByteWriter out)
+  record Listing(Optional<String> label, ByteKeyTable found, Reservation memory, ByteWriter out)
       implements Collector {
     @Override
     public @Nullable SeriesCursor open(
@@ -142,11 +143,13 @@ sealed interface Collector {
       return null;
     }
 
-    private void add(String text) {
-      if (found.add(text)) {
-        budget.reserve(96 + text.length());
-        out.writeString(text);
+    private boolean add(byte[] bytes, int from, int to) {
+      int known = found.size();
+      memory.growTo(found.heapBytesToAdd(to - from));
+      if (found.intern(bytes, from, to) == known) {
+        out.writeSized(new Slice(bytes, from, to - from));
       }
+      return true;
     }
   }
 }

@@ -1,0 +1,130 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.lsm.coding.IntList;
+import io.skerry.series.ByteKeyTable;
+import io.skerry.series.Reservation;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.SeriesKey;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through the keys of a scan's sources one range at a time, and gives each distinct key of the
+ * batch a number. So the scan's tables follow the size of a batch, and not that of the region.
+ */
+final class KeyBatches {
+  
+
+private static final int BYTES_PER_KEY = 64;
+  
+
+  private final List<SourceScan> scans;
+  private final ScanGuard guard;
+  private final Reservation keyMemory;
+  private final Reservation numberMemory;
+  private final SeriesKey key = new SeriesKey();
+
+  /** Unused when there is one source, whose own order then gives the numbers. */
+  private final ByteKeyTable keys = new ByteKeyTable();
+
+  /** The number of each key that a source has in the batch, source after source. */
+  private final IntList numbers = new IntList();
+
+  /** For each source: its range of keys in the batch, and where they start in {@link #numbers}. */
+  private final int[] from;
+
+  private final int[] to;
+  private final int[] firstNumber;
+  private final int keysPerSource;
+
+  KeyBatches(List<SourceScan> scans, ScanGuard guard) {
+    this.scans = scans;
+    this.guard = guard;
+    keyMemory = new Reservation(guard);
+    numberMemory = new Reservation(guard);
+    from = new int[scans.size()];
+    to = new int[scans.size()];
+    firstNumber = new int[scans.size()];
+    int keyBytes = BYTES_PER_KEY + keyOf(0, 0).length();
+    keysPerSource = Math.max(1, guard.batchBytes() / keyBytes / scans.size());
+    if (scans.size() > 1 && scans.stream().anyMatch(scan -> scan.keyCount() > keysPerSource)) {
+      scans.forEach(SourceScan::sortKeys);
+    }
+  }
+
+  /** Starts the next batch in every source, or returns false at the end. */
+  boolean next() {
+    System.arraycopy(to, 0, from, 0, to.length);
+    if (scans.size() == 1) {
+      to[0] = Math.min(scans.getFirst().keyCount(), from[0] + keysPerSource);
+    } else {
+      keys.clear();
+      numbers.clear();
+      byte[] last = lastKey();
+      for (int source = 0; source < scans.size(); source++) {
+        numberKeys(source, last);
+      }
+    }
+    for (int source = 0; source < scans.size(); source++) {
+      scans.get(source).startBatch(from[source], to[source]);
+    }
+    return size() > 0;
+  }
+
+  /** The highest key up to which no source has more than its share, or null if the rest fits. */
+  private byte @Nullable [] lastKey() {
+    byte[] last = null;
+    for (int source = 0; source < scans.size(); source++) {
+      if (scans.get(source).keyCount() - from[source] > keysPerSource) {
+        keyOf(source, from[source] + keysPerSource - 1);
+        if (!isAfter(key, last)) {
+          last = Arrays.copyOfRange(key.bytes(), key.offset(), key.offset() + key.length());
+        }
+      }
+    }
+    return last;
+  }
+
+  private void numberKeys(int source, byte @Nullable [] last) {
+    guard.check();
+    int end = Math.min(scans.get(source).keyCount(), from[source] + keysPerSource);
+    numberMemory.growTo(IntList.heapBytesToHold(numbers.size() + end - from[source]));
+    firstNumber[source] = numbers.size();
+    for (; to[source] < end && !isAfter(keyOf(source, to[source]), last); to[source]++) {
+      keyMemory.growTo(keys.heapBytesToAdd(key.length()));
+      numbers.add(keys.intern(key.bytes(), key.offset(), key.offset() + key.length()));
+    }
+  }
+
+  private SeriesKey keyOf(int source, int number) {
+    scans.get(source).key(number, "", key);
+    return key;
+  }
+
+  private static boolean isAfter(SeriesKey key, byte @Nullable [] last) {
+    int end = key.offset() + key.length();
+    return last != null
+        && Arrays.compareUnsigned(key.bytes(), key.offset(), end, last, 0, last.length) > 0;
+  }
+
+  /** The count of distinct keys in the batch. */
+  int size() {
+    return scans.size() == 1 ? to[0] - from[0] : keys.size();
+  }
+
+  /** The batch's number for one of a source's keys. */
+  int number(int source, int keyNumber) {
+    int place = keyNumber - from[source];
+    return scans.size() == 1 ? place : numbers.get(firstNumber[source] + place);
+  }
+
+  /** Points {@code into} at a key of the batch, until the next call of any method. */
+  void key(int number, String metric, SeriesKey into) {
+    if (scans.size() == 1) {
+      scans.getFirst().key(from[0] + number, metric, into);
+    } else {
+      into.set(metric, keys.arena(), keys.start(number), keys.end(number) - keys.start(number));
+    }
+  }
+}
