@@ -35,7 +35,7 @@ public interface ScanGuard {
     return Integer.MAX_VALUE;
   }
 
-/** About how much heap the keys and pieces that a scan works on at once should take. */
+  /** About how much heap the keys and pieces that a scan works on at once should take. */
   default int batchBytes() {
     return 2 << 20;
   }

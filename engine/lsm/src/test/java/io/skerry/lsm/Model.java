@@ -122,7 +122,9 @@ final class Model {
   static Map<Labels, NavigableMap<Long, Object>> read(
       SeriesSnapshot snapshot, Selection selection, int partPoints) {
     Map<Labels, NavigableMap<Long, Object>> found = new TreeMap<>();
-    try (SeriesCursor cursor = snapshot.open(selection, new PartGuard(partPoints))) {
+    boolean plain =
+        selection.need() == Selection.Need.ALL_POINTS && partPoints == Integer.MAX_VALUE;
+    try (SeriesCursor cursor = snapshot.open(selection, new PartGuard(partPoints, !plain))) {
       while (cursor.next()) {
         NavigableMap<Long, Object> values = readParts(cursor, partPoints);
         if (partPoints < Integer.MAX_VALUE) {
@@ -137,9 +139,15 @@ final class Model {
     return found;
   }
 
-  private record PartGuard(int partPoints) implements ScanGuard {
+  private record PartGuard(int partPoints, boolean smallBatches) implements ScanGuard {
     @Override
     public void check() {}
+
+    /** Batches of a few keys, except for plain reads of all points. */
+    @Override
+    public int batchBytes() {
+      return smallBatches ? 1000 : ScanGuard.super.batchBytes();
+    }
   }
 
   private static NavigableMap<Long, Object> readParts(SeriesCursor cursor, int partPoints) {

@@ -14,10 +14,8 @@ import org.jspecify.annotations.Nullable;
  * batch a number. So the scan's tables follow the size of a batch, and not that of the region.
  */
 final class KeyBatches {
-  
 
-private static final int BYTES_PER_KEY = 64;
-  
+  private static final int BYTES_PER_KEY = 64;
 
   private final List<SourceScan> scans;
   private final ScanGuard guard;
