@@ -18,5 +18,9 @@
       <groupId>io.skerry</groupId>
       <artifactId>skerry-base</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.skerry</groupId>
+      <artifactId>skerry-series</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -5,6 +5,7 @@ import io.skerry.bench.BenchCommand;
 import io.skerry.cli.admin.DrainCommand;
 import io.skerry.cli.admin.ForceRecoveryCommand;
 import io.skerry.cli.admin.MoveCommand;
+import io.skerry.cli.admin.RetentionCommand;
 import io.skerry.cli.admin.StatusCommand;
 import io.skerry.cli.admin.UpgradeCommand;
 import io.skerry.cli.local.DemoCommand;
@@ -51,6 +52,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       MoveCommand.class,
       DrainCommand.class,
+      RetentionCommand.class,
       UpgradeCommand.class,
       ForceRecoveryCommand.class,
       BenchCommand.class

@@ -44,7 +44,7 @@ class ArchitectureTest {
           entry("logclient", ""),
           entry("rows", ""),
           entry("series", ""),
-          entry("control", ""),
+          entry("control", "series"),
           entry("runtime", ""),
           entry("bench", ""),
           entry("write", "rows"),
@@ -53,13 +53,14 @@ class ArchitectureTest {
           entry("lsm", "rows series"),
           entry("query", "control promql rows series"),
           entry("log", "control logclient"),
-          entry("controller", "control logclient"),
+          entry("controller", "control logclient series"),
           entry("gateway", "control rows write"),
           entry("storage", "control logclient lsm query rows series write"),
           entry("api", "control gateway ingest promql query rows runtime series"),
           entry(
               "cli",
-              "api bench control controller gateway log logclient lsm query runtime storage"));
+              "api bench control controller gateway log logclient lsm query runtime series"
+                  + " storage"));
 
   private static final List<String> EDGE = List.of("runtime", "api", "cli", "bench");
 

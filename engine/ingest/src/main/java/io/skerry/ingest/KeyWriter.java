@@ -79,6 +79,11 @@ final class KeyWriter {
     return length;
   }
 
+  /** Holds the key from its start, once it is finished. */
+  byte[] array() {
+    return key;
+  }
+
   /** Returns the offset after the copy. */
   int copyTo(byte[] out, int at) {
     System.arraycopy(key, 0, out, at, length);

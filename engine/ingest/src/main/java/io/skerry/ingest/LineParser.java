@@ -8,6 +8,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import io.skerry.rows.ValueReader;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -195,14 +196,45 @@ final class LineParser {
       Token measurement, Token last, int count, byte[] out, int from, int to) {
     Schema schema = last.schema == null ? makeSchema(measurement, last, count) : last.schema;
     if (last.replaced != null) {
-      to = dropReplaced(last.replaced, out, from);
+      to = dropFields(last.replaced, out, from);
       count = schema.size();
     }
     int body = output.end();
     Rows.putHeader(out, body, from - Rows.keyOffset(body), to - from, fields.timestamp);
     String flaw = last.ambiguous == null ? null : spellings.addRow(last.ambiguous, out, body);
+    if (flaw != null) {
+      return flaw;
+    } else if (output.mayHaveExpired(fields.timestamp)) {
+      return addUnexpired(schema, out, body);
+    }
+    output.addRow(schema, count);
+    return null;
+  }
+
+  /** Adds a row's fields that are within retention. Returns why any was left out, or null. */
+  private @Nullable String addUnexpired(Schema schema, byte[] out, int body) {
+    List<String> names = schema.names();
+    List<String> kept = new ArrayList<>();
+    boolean[] expired = new boolean[names.size()];
+    int keyLength = Rows.keyLength(out, body);
+    String flaw = null;
+    for (int field = 0; field < expired.length; field++) {
+      String why =
+          output.whyExpired(
+              names.get(field), out, Rows.keyOffset(body), keyLength, fields.timestamp);
+      expired[field] = why != null;
+      if (why == null) {
+        kept.add(names.get(field));
+      } else if (flaw == null) {
+        flaw = why;
+      }
+    }
     if (flaw == null) {
-      output.addRow(schema, count);
+      output.addRow(schema, names.size());
+    } else if (!kept.isEmpty()) {
+      int from = Rows.valuesOffset(out, body);
+      Rows.putHeader(out, body, keyLength, dropFields(expired, out, from) - from, fields.timestamp);
+      output.addRow(Schema.of("", kept), kept.size());
     }
     return flaw;
   }
@@ -364,9 +396,9 @@ final class LineParser {
   }
 
   /** Keeps the last value of a field that is given twice, and returns the new end. */
-  private int dropReplaced(boolean[] replaced, byte[] out, int at) {
+  private int dropFields(boolean[] dropped, byte[] out, int at) {
     values.reset(out, at);
-    for (boolean drop : replaced) {
+    for (boolean drop : dropped) {
       int from = values.position();
       values.next();
       if (!drop) {

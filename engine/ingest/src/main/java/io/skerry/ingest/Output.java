@@ -5,8 +5,10 @@ import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a parser has made of a request so far: its rows and its rejections. */
 final class Output {
@@ -28,6 +30,8 @@ final class Output {
   private final Runnable onLarge;
   private final List<String> causes = new ArrayList<>();
   private int rejected;
+  private Expiry expiry = Expiry.NONE;
+  private long latestCutoff = Long.MIN_VALUE;
 
   Output(Partitioner partitioner, Runnable onLarge) {
     this.partitioner = partitioner;
@@ -53,6 +57,29 @@ final class Output {
       throw BodyException.overLimit(
           "the request, with each row's labels and names spelled out,", Limits.ROWS_BYTES, "bytes");
     }
+  }
+
+  void setExpiry(Expiry next) {
+    expiry = next;
+    latestCutoff = next.latestCutoff();
+  }
+
+  /** Whether a point at this time needs {@link #whyExpired}. Nearly none does. */
+  boolean mayHaveExpired(long nanos) {
+    return nanos < latestCutoff;
+  }
+
+  /** Says so if a point is past its series' retention, and is otherwise null. */
+  @Nullable String whyExpired(String metric, byte[] key, int offset, int length, long nanos) {
+    long cutoff = expiry.cutoff(metric, key, offset, length);
+    if (nanos >= cutoff) {
+      return null;
+    }
+    // Only the first causes are shown, and a body may hold millions of such points.
+    return rejected >= CAUSES_KEPT
+        ? "past retention"
+        : "%s at %s is past retention, which keeps it from %s"
+            .formatted(metric, Instant.EPOCH.plusNanos(nanos), Instant.EPOCH.plusNanos(cutoff));
   }
 
   /** Counts a rejection, and says whether {@link #explain} should follow. */

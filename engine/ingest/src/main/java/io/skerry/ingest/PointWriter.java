@@ -77,6 +77,13 @@ final class PointWriter {
 
   /** Adds a point whose value is in the form of {@link io.skerry.rows.Values}. */
   void add(Schema schema, Slice key, long nanos, byte[] value, int from, int to) throws Flaw {
+    if (output.mayHaveExpired(nanos)) {
+      String metric = schema.names().getFirst();
+      String why = output.whyExpired(metric, key.array(), key.offset(), key.length(), nanos);
+      if (why != null) {
+        throw new Flaw(why);
+      }
+    }
     byte[] out = output.reserveRow();
     int body = output.end();
     System.arraycopy(key.array(), key.offset(), out, Rows.keyOffset(body), key.length());

@@ -117,6 +117,14 @@ final class SeriesWriter {
       flaw = Output.TIME_OUT_OF_RANGE;
       return;
     }
+    if (output.mayHaveExpired(timestamp)) {
+      String metric = new String(text, metricOffset, metricLength, UTF_8);
+      String why = output.whyExpired(metric, key.array(), 0, key.length(), timestamp);
+      if (why != null) {
+        flaw = why;
+        return;
+      }
+    }
     Token name = open != null && joinsOpenRow(timestamp) ? nameAfter(open) : null;
     if (name == null) {
       closeRow();

@@ -39,6 +39,7 @@ final class ActiveController implements ControllerNode.Duty {
   private final Identities identities;
   private final Views views;
   private final SettingsKeeper settings;
+  private final RetentionKeeper retention;
   private final Admin admin;
   private final Metrics.Counter messages;
   private final Metrics.Counter regionVisits;
@@ -67,7 +68,8 @@ final class ActiveController implements ControllerNode.Duty {
     identities = new Identities(around.context(), writer);
     views = new Views(around, roster, regions);
     settings = new SettingsKeeper(around, roster);
-    admin = new Admin(around, roster, regions, moves, surveys, views, settings);
+    retention = new RetentionKeeper(around, roster, settings);
+    admin = new Admin(around, roster, regions, moves, surveys, views, settings, retention);
     Metrics metrics = around.metrics();
     messages = metrics.counter("skerry_controller_messages_total", "Messages taken while active");
     regionVisits =
@@ -117,6 +119,7 @@ final class ActiveController implements ControllerNode.Duty {
     moves.tick();
     surveys.finishRounds();
     settings.tick();
+    retention.tick();
     admin.tick();
     if (ticks.every(Ticks.PER_SECOND)) {
       if (founding.placed() && !regionKeeper.gathering() && !drainer.working()) {
@@ -145,12 +148,14 @@ final class ActiveController implements ControllerNode.Duty {
     stopped = true;
     writer.close();
     settings.stop();
+    retention.stop();
     admin.stop();
     views.publishMetrics(views.topics(), false);
   }
 
   private void onHeartbeat(Heartbeat heartbeat) {
     settings.onHeartbeat(heartbeat);
+    retention.onHeartbeat(heartbeat);
     Member node = roster.onHeartbeat(heartbeat);
     Member.Incarnation process = node == null ? null : node.process;
     if (node == null || process == null) {

@@ -30,6 +30,7 @@ final class Admin {
   private final Surveys surveys;
   private final Views views;
   private final SettingsKeeper settings;
+  private final RetentionKeeper retention;
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private final SequencedMap<Long, AdminReply> answered = new LinkedHashMap<>();
   private final Map<Long, Member> drains = new LinkedHashMap<>();
@@ -44,13 +45,15 @@ final class Admin {
       Moves moves,
       Surveys surveys,
       Views views,
-      SettingsKeeper settings) {
+      SettingsKeeper settings,
+      RetentionKeeper retention) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;
     this.moves = moves;
     this.surveys = surveys;
     this.views = views;
+    this.retention = retention;
     this.settings = settings;
   }
 
@@ -112,6 +115,12 @@ final class Admin {
       case AdminRequest.Forget(String node) -> forget(id, node);
       case AdminRequest.Configure(String name, byte[] value) ->
           settings.storeAndSpread(old -> old.withCoded(name, value), reply -> answer(id, reply));
+      case AdminRequest.ChangeRetention change -> {
+        if (!retention.change(change, reply -> answer(id, reply))) {
+          // This controller has only just taken over. The gateway will ask again.
+          waiting.remove(id);
+        }
+      }
       case AdminRequest.FlushAll() -> {
         if (flushes.size() >= MAX_FLUSHES) {
           answer(id, busy(MAX_FLUSHES + " flushes"));

@@ -6,6 +6,7 @@ import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Merge;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -54,19 +55,37 @@ final class Compactor {
 
   private void rewrite(Checkpointer region) {
     List<FileInfo> files = region.data().manifest().files();
-    long retainFromNanos = services.retainFromNanos();
+    long retainFromNanos = services.removals().purgeable().earliestNanos();
     List<FileInfo> expired = CompactionPlanner.expired(files, retainFromNanos);
     if (!expired.isEmpty()) {
+      logExpiry(region, expired, retainFromNanos);
       region.finishRewrite(
           current -> current.stream().filter(file -> !expired.contains(file)).toList(), List.of());
       return;
     }
-    CompactionPlanner.plan(files, retainFromNanos, services.settings().lsm())
+    CompactionPlanner.plan(
+            files, retainFromNanos, services.removals().adjust(services.settings().lsm()))
         .ifPresentOrElse(compaction -> start(region, compaction), region::cancelRewrite);
+  }
+
+  private static void logExpiry(Checkpointer region, List<FileInfo> files, long cutoffNanos) {
+    List<String> names =
+        files.stream()
+            .filter(file -> file.spans().stream().anyMatch(span -> span.minNanos() < cutoffNanos))
+            .map(FileInfo::name)
+            .toList();
+    if (!names.isEmpty()) {
+      LOG.info(
+          "region {}: retention drops the points before {} from {}",
+          region.region(),
+          Instant.EPOCH.plusNanos(cutoffNanos),
+          names);
+    }
   }
 
   private void start(Checkpointer region, Compaction compaction) {
     running++;
+    logExpiry(region, compaction.inputs(), compaction.retainFromNanos());
     writeNext(region, compaction, services.files().merge(compaction));
   }
 

@@ -20,18 +20,9 @@ record Services(
     MemoryBudget memory,
     StorageMetrics metrics,
     PartEntry scratchEntry,
-    BatchUnpacker unpacker) {
+    BatchUnpacker unpacker,
+    Removals removals) {
   Loop loop() {
     return context.loop();
-  }
-
-  /** Points before this time have expired. */
-  long retainFromNanos() {
-    return settings
-        .retention()
-        .map(period -> loop().wallMillis() - period.toMillis())
-        .filter(millis -> millis > Long.MIN_VALUE / 1_000_000)
-        .map(millis -> millis * 1_000_000)
-        .orElse(Long.MIN_VALUE);
   }
 }

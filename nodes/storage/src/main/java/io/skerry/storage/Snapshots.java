@@ -32,7 +32,7 @@ final class Snapshots {
             .view(
                 data.manifest().files(),
                 buffers.stream().map(Buffer::snapshot).toList(),
-                services.retainFromNanos(),
+                services.removals().visible().earliestNanos(),
                 () -> {});
     long id = nextId++;
     RevocableSnapshot snapshot = new RevocableSnapshot(view, () -> release(id));

@@ -48,9 +48,11 @@ public final class StorageNode implements Node {
             new MemoryBudget(settings.writeBufferBytes(), this::reviewSoon),
             new StorageMetrics(context.metrics()),
             new PartEntry(),
-            new BatchUnpacker());
+            new BatchUnpacker(),
+            new Removals());
     snapshots = new Snapshots(services);
     link = new StorageLink(context, new Orders());
+    link.watchSettings(services.removals()::update);
     workers =
         new Workers(
             new WriteService(services, regions, this::tickNow),

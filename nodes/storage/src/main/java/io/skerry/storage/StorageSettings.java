@@ -3,7 +3,6 @@ package io.skerry.storage;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.query.ReadSettings;
 import java.time.Duration;
-import java.util.Optional;
 
 /**
  * What an operator may set on a storage node.
@@ -11,7 +10,6 @@ import java.util.Optional;
  * @param writeBufferBytes the budget for live and frozen buffers, replay and parts in flight
  * @param lsm caches, file layout and compaction
  * @param reads the limits of queries
- * @param retention how long points are kept; empty keeps them all
  * @param flushAge the longest that an entry stays only in the log
  * @param deletionDelay how long readers have to finish with a file that is no longer listed
  */
@@ -19,7 +17,6 @@ public record StorageSettings(
     long writeBufferBytes,
     LsmSettings lsm,
     ReadSettings reads,
-    Optional<Duration> retention,
     Duration flushAge,
     Duration deletionDelay) {
   public static StorageSettings defaults() {
@@ -27,7 +24,6 @@ public record StorageSettings(
         256L << 20,
         LsmSettings.defaults(),
         ReadSettings.defaults(),
-        Optional.empty(),
         Duration.ofMinutes(30),
         Duration.ofMinutes(5));
   }
@@ -38,33 +34,27 @@ public record StorageSettings(
         256 << 10,
         LsmSettings.tiny(),
         ReadSettings.tiny(),
-        Optional.empty(),
         Duration.ofSeconds(4),
         Duration.ofSeconds(2));
   }
 
   public StorageSettings withLsm(LsmSettings newLsm) {
-    return new StorageSettings(writeBufferBytes, newLsm, reads, retention, flushAge, deletionDelay);
+    return new StorageSettings(writeBufferBytes, newLsm, reads, flushAge, deletionDelay);
   }
 
   public StorageSettings withWriteBufferBytes(long bytes) {
-    return new StorageSettings(bytes, lsm, reads, retention, flushAge, deletionDelay);
+    return new StorageSettings(bytes, lsm, reads, flushAge, deletionDelay);
   }
 
   public StorageSettings withReads(ReadSettings newReads) {
-    return new StorageSettings(writeBufferBytes, lsm, newReads, retention, flushAge, deletionDelay);
-  }
-
-  public StorageSettings withRetention(Duration period) {
-    return new StorageSettings(
-        writeBufferBytes, lsm, reads, Optional.of(period), flushAge, deletionDelay);
+    return new StorageSettings(writeBufferBytes, lsm, newReads, flushAge, deletionDelay);
   }
 
   public StorageSettings withFlushAge(Duration age) {
-    return new StorageSettings(writeBufferBytes, lsm, reads, retention, age, deletionDelay);
+    return new StorageSettings(writeBufferBytes, lsm, reads, age, deletionDelay);
   }
 
   public StorageSettings withDeletionDelay(Duration delay) {
-    return new StorageSettings(writeBufferBytes, lsm, reads, retention, flushAge, delay);
+    return new StorageSettings(writeBufferBytes, lsm, reads, flushAge, delay);
   }
 }

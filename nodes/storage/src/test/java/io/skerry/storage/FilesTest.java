@@ -3,10 +3,13 @@ package io.skerry.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.logclient.LogMessage;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RetentionChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -204,13 +207,28 @@ class FilesTest {
   }
 
   @Test
-  void retentionDropsExpiredFiles() {
-    Rig rig = new Rig(5, 1, StorageSettings.tiny().withRetention(Duration.ofDays(1)));
+  void retentionHidesPointsAtOnceAndDropsTheirFilesAfterTheGracePeriod() {
+    Rig rig = new Rig(5, 1);
     rig.write(0, 5, 0);
+    long now = 1_800_000_000_000L;
+    long day = Duration.ofDays(1).toMillis();
+    Retention shortened = RetentionChange.period(day).applyTo(Retention.KEEP_ALL, now);
+    setRetention(rig, shortened.advance(day - 1, now + day - 1));
     assertThat(rig.read("s1", 0, false)).as("points from 1970").contains(0L);
     rig.flush(0);
+    rig.runMillis(15_000);
+    setRetention(rig, Retention.KEEP_ALL);
+    rig.assertWhole(0);
+
+    setRetention(rig, shortened.advance(day, now + day));
     rig.await("the file to go", () -> rig.manifest(0).files().isEmpty());
     awaitClean(rig);
     assertThat(rig.storedObjects(0)).hasSize(1);
+  }
+
+  private static void setRetention(Rig rig, Retention retention) {
+    ClusterSettings settings = ClusterSettings.NONE.with(Retention.SETTING, retention);
+    rig.host("s1").post(() -> rig.node("s1").services().removals().update(settings));
+    rig.runMillis(10);
   }
 }

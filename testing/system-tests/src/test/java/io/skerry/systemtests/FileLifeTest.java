@@ -30,6 +30,7 @@ class FileLifeTest {
     String options =
         "--small --storage 1 --controllers 1 --regions 1 --retention 1h --deletion-delay 1s";
     try (LocalCluster cluster = LocalCluster.start(dir, options)) {
+      cluster.client().post("/admin/retention?grace=1s&confirm=true");
       long start = System.currentTimeMillis();
       write(cluster, "voltage", start - HOUR_MILLIS + 2000, 1);
       cluster.client().post("/admin/flush");

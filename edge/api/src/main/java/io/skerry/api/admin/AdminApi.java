@@ -46,6 +46,8 @@ public final class AdminApi {
             "/admin/nodes/{id}/undrain", http -> new AdminRequest.Undrain(http.pathVariable("id"))),
         action(
             "/admin/nodes/{id}/forget", http -> new AdminRequest.Forget(http.pathVariable("id"))),
+        listing(RetentionApi.PATH, RetentionApi.SHOW),
+        action(RetentionApi.PATH, RetentionApi::change),
         action("/admin/flush", _ -> new AdminRequest.FlushAll()));
   }
 
@@ -89,7 +91,7 @@ public final class AdminApi {
               if (request instanceof AdminRequest.Forget(String node) && isGone(reply)) {
                 new LevelStore(context.store()).forget(node);
               }
-              answer(exchange, reply);
+              answer(request, exchange, reply);
               return reply;
             },
             _ -> {},
@@ -103,7 +105,7 @@ public final class AdminApi {
             && failed.kind() == AdminReply.Failed.Kind.UNKNOWN);
   }
 
-  private static void answer(HttpExchange exchange, AdminReply reply) {
+  private static void answer(AdminRequest request, HttpExchange exchange, AdminReply reply) {
     switch (reply) {
       case AdminReply.Done() -> respond(exchange, Map.of("status", "done"));
       case AdminReply.Moved(long epoch, long pauseMicros) ->
@@ -112,6 +114,8 @@ public final class AdminApi {
       case AdminReply.Nodes(var nodes) -> respond(exchange, nodes);
       case AdminReply.Topics(var topics) -> respond(exchange, topics);
       case AdminReply.Moves(var moves) -> respond(exchange, moves);
+      case AdminReply.RetentionState state ->
+          RetentionApi.answer((AdminRequest.ChangeRetention) request, state, exchange);
       case AdminReply.Failed(var kind, String cause) -> exchange.fail(status(kind), cause);
     }
   }

@@ -36,13 +36,18 @@ abstract class AdminCommand implements Callable<Integer> {
 
   abstract Result run(ClusterClient client, String admin) throws IOException;
 
-  @Override
-  public Integer call() throws IOException {
+  /** The gateway's URL, with no slash at its end. */
+  String gateway() {
     String gateway = (url.contains("://") ? url : "http://" + url).replaceAll("/+$", "");
     if (!gateway.matches("https?://.+")) {
       throw new StartupException("--url must start with http:// or https://");
     }
-    Result result = run(new ClusterClient(token, authority), gateway + "/admin");
+    return gateway;
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Result result = run(new ClusterClient(token, authority), gateway() + "/admin");
     System.out.println(json ? result.json().toString() : result.text());
     return 0;
   }

@@ -4,6 +4,8 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
+import io.skerry.cli.options.RetentionFlag;
+import io.skerry.cli.options.TimeSpan;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.ConditionalPutCheck;
 import java.io.IOException;
@@ -16,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** What is fixed when a cluster is formatted. Left out later, each keeps its stored value. */
+/** What is set when a cluster is formatted. Left out later, each keeps its stored value. */
 final class FormatOptions {
   private static final int DEFAULT_REGIONS = 24;
   private static final int MAX_REGIONS = 1_000_000;
@@ -37,12 +39,19 @@ final class FormatOptions {
       description = "The labels that choose a series' region (default: all but the metric name).")
   @Nullable String partitionBy;
 
+  @Option(
+      names = "--retention",
+      paramLabel = "TIME",
+      description = "Keep points for this long, as in 90d (default: forever). Never shortens it.")
+  @Nullable TimeSpan retention;
+
   /** Formats the store unless it holds a cluster, which must then agree with these options. */
   ClusterSpec loadOrFormat(ObjectStore store, Map<String, String> logZones) throws IOException {
     Optional<ClusterSpec> stored = ClusterSpec.load(store);
     if (stored.isEmpty()) {
       ClusterSpec planned = plan(logZones);
       ConditionalPutCheck.run(store);
+      RetentionFlag.found(store, retention);
       if (planned.format(store)) {
         new LevelStore(store).format(Levels.OF_THIS_RELEASE);
       }
@@ -52,6 +61,9 @@ final class FormatOptions {
     checkSame("--regions", regions, cluster.regions());
     checkSame("--topics", topics, cluster.topics());
     checkSame("--partition-by", partitionBy == null ? null : labels(), cluster.partitionBy());
+    if (retention != null) {
+      new RetentionFlag(retention).lengthen(store);
+    }
     return cluster;
   }
 

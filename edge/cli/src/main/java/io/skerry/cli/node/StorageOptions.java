@@ -29,12 +29,6 @@ public final class StorageOptions implements RoleOptions {
   ByteSize cache = new ByteSize(DEFAULTS.lsm().diskCacheBytes());
 
   @Option(
-      names = "--retention",
-      paramLabel = "TIME",
-      description = "Drop points older than this, as in 90d (default: keep everything).")
-  @Nullable TimeSpan retention;
-
-  @Option(
       names = "--flush-age",
       paramLabel = "TIME",
       description = "The longest that a write stays only in the log (default: ${DEFAULT-VALUE}).")
@@ -109,24 +103,16 @@ public final class StorageOptions implements RoleOptions {
     // Slow readers may keep as much again as the write buffer alive.
     long spareBytes = Math.max(heapBytes - 2 * writeBuffer.bytes(), heapBytes / 4);
     long scanBytes = scanMemory != null ? scanMemory.bytes() : spareBytes / 4;
-    StorageSettings settings =
-        DEFAULTS
-            .withWriteBufferBytes(writeBuffer.bytes())
-            .withLsm(
-                DEFAULTS
-                    .lsm()
-                    .withDiskCacheBytes(cache.bytes())
-                    .withMemoryCacheBytes(spareBytes / 4)
-                    .withMergeHeapBytes(spareBytes / 6))
-            .withReads(DEFAULTS.reads().withMemoryBytes(scanBytes).withParallelism(scansAmong(1)))
-            .withFlushAge(flushAge.duration())
-            .withDeletionDelay(deletionDelay.duration());
-    if (retention != null) {
-      settings =
-          settings
-              .withRetention(retention.duration())
-              .withLsm(settings.lsm().forRetention(retention.duration()));
-    }
-    return settings;
+    return DEFAULTS
+        .withWriteBufferBytes(writeBuffer.bytes())
+        .withLsm(
+            DEFAULTS
+                .lsm()
+                .withDiskCacheBytes(cache.bytes())
+                .withMemoryCacheBytes(spareBytes / 4)
+                .withMergeHeapBytes(spareBytes / 6))
+        .withReads(DEFAULTS.reads().withMemoryBytes(scanBytes).withParallelism(scansAmong(1)))
+        .withFlushAge(flushAge.duration())
+        .withDeletionDelay(deletionDelay.duration());
   }
 }

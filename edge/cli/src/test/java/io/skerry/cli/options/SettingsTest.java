@@ -34,12 +34,12 @@ class SettingsTest {
   void flagsWinOverTheEnvironmentAndThatOverTheFile() throws Exception {
     assertThat(
             resolve(
-                "\uFEFFwrite-buffer = 1MiB\r\ncache = 1MiB\r\n# note\r\nretention = 36h \r\n",
+                "\uFEFFwrite-buffer = 1MiB\r\ncache = 1MiB\r\n# note\r\nflush-age = 36h \r\n",
                 Map.of("SKERRY_WRITE_BUFFER", "2MiB", "SKERRY_CACHE", "2MiB"),
                 "--write-buffer=3MiB"))
         .containsSequence("--write-buffer", "3MiB")
         .containsSequence("--cache", "2MiB")
-        .containsSequence("--retention", "36h");
+        .containsSequence("--flush-age", "36h");
   }
 
   @Test

@@ -35,6 +35,19 @@ public final class Durations {
     return text.isEmpty() ? -1 : total;
   }
 
+  /** Writes a positive duration as {@link #parseMillis} reads it, with days in place of weeks. */
+  public static String format(long millis) {
+    StringBuilder text = new StringBuilder();
+    long rest = millis;
+    for (int unit = 0; unit < UNITS.size(); unit++) {
+      if (rest >= UNIT_MILLIS[unit] && !UNITS.get(unit).equals("w")) {
+        text.append(rest / UNIT_MILLIS[unit]).append(UNITS.get(unit));
+        rest %= UNIT_MILLIS[unit];
+      }
+    }
+    return text.toString();
+  }
+
   private static int skip(String text, int from, boolean digits) {
     int position = from;
     while (position < text.length() && Lexer.isDigit(text.charAt(position)) == digits) {

@@ -1,6 +1,7 @@
 package io.skerry.control.admin;
 
 import io.skerry.base.codec.Tag;
+import io.skerry.series.retention.Retention;
 import java.util.List;
 
 /** How an {@link AdminRequest} ended. An empty node id stands for no node. */
@@ -44,6 +45,16 @@ public sealed interface AdminReply {
   /** The moves under way, then the latest finished ones, newest first. */
   @Tag(7)
   record Moves(List<MoveView> moves) implements AdminReply {}
+
+  /**
+   * Retention before and after a change.
+   *
+   * @param wallMillis the median of the nodes' clocks
+   * @param applied false for a dry run, and for a change that was not confirmed
+   */
+  @Tag(31)
+  record RetentionState(Retention before, Retention after, long wallMillis, boolean applied)
+      implements AdminReply {}
 
   /**
    * One region.

@@ -2,6 +2,7 @@ package io.skerry.control.admin;
 
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.codec.Tag;
+import io.skerry.series.retention.RetentionChange;
 
 /** Something an operator asks for. Asking twice does no harm. */
 public sealed interface AdminRequest {
@@ -48,4 +49,13 @@ public sealed interface AdminRequest {
       return new Configure(setting.name(), setting.codec().encode(value));
     }
   }
+
+  /**
+   * Gets {@link AdminReply.RetentionState}.
+   *
+   * @param confirmed whether the change may remove points
+   */
+  @Tag(31)
+  record ChangeRetention(RetentionChange change, boolean confirmed, boolean dryRun)
+      implements AdminRequest {}
 }

@@ -1,0 +1,71 @@
+package io.skerry.series.retention;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * How long points are kept.
+ *
+ * @param periodMillis for series that match no rule
+ * @param rules for the others. Where several match, the longest counts
+ */
+public record Policy(long periodMillis, List<Rule> rules) {
+  /** The period that never ends. */
+  public static final long FOREVER = Long.MAX_VALUE;
+
+  public static final Policy KEEP_ALL = new Policy(FOREVER, List.of());
+
+  /** The period of some series. */
+  public record Rule(Selector selector, long periodMillis) {}
+
+  public Policy withPeriod(long millis) {
+    return new Policy(millis, rules);
+  }
+
+  public Policy withRule(Selector selector, long millis) {
+    Stream<Rule> others = withoutRule(selector).rules.stream();
+    return periodOf(selector).equals(OptionalLong.of(millis))
+        ? this
+        : new Policy(
+            periodMillis, Stream.concat(others, Stream.of(new Rule(selector, millis))).toList());
+  }
+
+  public Policy withoutRule(Selector selector) {
+    return new Policy(
+        periodMillis, rules.stream().filter(rule -> !rule.selector.equals(selector)).toList());
+  }
+
+  /** The period of the rule with exactly this selector. */
+  public OptionalLong periodOf(Selector selector) {
+    return rules.stream()
+        .filter(rule -> rule.selector.equals(selector))
+        .mapToLong(Rule::periodMillis)
+        .findFirst();
+  }
+
+  public long shortestMillis() {
+    return periods().min().orElseThrow();
+  }
+
+  public boolean keepsAll() {
+    return shortestMillis() == FOREVER;
+  }
+
+  /** Whether there can be a series that this policy keeps for less time than {@code old} does. */
+  public boolean shortens(Policy old) {
+    return periodMillis < old.periodMillis
+        || old.rules.stream()
+            .anyMatch(rule -> periodOf(rule.selector).orElse(shortestMillis()) < rule.periodMillis)
+        || rules.stream()
+            .anyMatch(
+                rule -> rule.periodMillis < old.periodOf(rule.selector).orElse(old.periodMillis));
+  }
+
+  /** The default period and each rule's. */
+  LongStream periods() {
+    return LongStream.concat(
+        LongStream.of(periodMillis), rules.stream().mapToLong(Rule::periodMillis));
+  }
+}

@@ -1,0 +1,117 @@
+package io.skerry.cli.admin;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code skerry retention}. */
+@Command(name = "retention", description = "Show or change how long the cluster keeps points.")
+public final class RetentionCommand extends AdminCommand {
+  @Parameters(
+      paramLabel = "PERIOD",
+      arity = "0..1",
+      description = "A time such as 90d or 7y (m is minutes), or forever.")
+  @Nullable String period;
+
+  @Option(
+      names = "--match",
+      paramLabel = "SELECTOR",
+      description = "Set a rule for these series. Of the rules that match, the longest counts.")
+  @Nullable String match;
+
+  @Option(names = "--remove", description = "Remove the rule of --match.")
+  boolean remove;
+
+  @Option(
+      names = "--grace",
+      paramLabel = "TIME",
+      description = "How long a longer period can still bring expired points back (at first 1d).")
+  @Nullable String grace;
+
+  @Option(
+      names = "--accept-clock",
+      description = "Count from the nodes' clocks again, as after a long stop.")
+  boolean acceptClock;
+
+  @Mixin Confirmation confirmation = new Confirmation();
+
+  @Override
+  Result run(ClusterClient client, String admin) throws IOException {
+    StringJoiner query = new StringJoiner("&");
+    add(query, "period", period);
+    add(query, "match", match);
+    add(query, "grace", grace);
+    add(query, "remove", remove ? "true" : null);
+    add(query, "accept_clock", acceptClock ? "true" : null);
+    String url = admin + "/retention";
+    if (query.length() == 0) {
+      JsonNode view = client.get(url);
+      return new Result(view, describe(view));
+    }
+    JsonNode preview = client.post(url + "?" + query + "&dry_run=true");
+    boolean removes = preview.path("needs_confirming").asBoolean();
+    if (removes) {
+      confirmation.ask(effect(preview, client));
+    }
+    JsonNode view = client.post(url + "?" + query + "&confirm=" + removes);
+    return new Result(view, describe(view));
+  }
+
+  private static void add(StringJoiner query, String name, @Nullable String value) {
+    if (value != null) {
+      query.add(name + "=" + ClusterClient.escape(value));
+    }
+  }
+
+  private String effect(JsonNode preview, ClusterClient client) {
+    List<String> lines = new ArrayList<>();
+    for (JsonNode drop : preview.path("drops")) {
+      StringJoiner selection = new StringJoiner("&");
+      add(selection, "match%5B%5D", drop.path("match").stringValue(null));
+      add(selection, "start", drop.path("from").stringValue(null));
+      add(selection, "end", drop.path("before").asString());
+      lines.add(
+          "This drops %s; %s."
+              .formatted(
+                  drop.path("text").asString(),
+                  Confirmation.metrics(client, gateway(), selection.toString())));
+    }
+    lines.add("Expired points can be brought back for " + preview.path("grace").asString() + ".");
+    return String.join("\n", lines);
+  }
+
+  private static String describe(JsonNode view) {
+    List<String> lines = new ArrayList<>();
+    view.path("rules").forEach(rule -> lines.add(line(rule.path("match").asString(), rule)));
+    lines.add(line(lines.isEmpty() ? "all series" : "all other series", view));
+    if (view.hasNonNull("clock")) {
+      lines.add(
+          "for %s after points expire, a longer period brings them back: now %s"
+              .formatted(
+                  view.path("grace").asString(),
+                  view.hasNonNull("recoverable_from")
+                      ? "all from " + view.path("recoverable_from").asString()
+                      : "all that are still stored"));
+    }
+    if (view.hasNonNull("held_back")) {
+      lines.add(
+          "retention counts from %s, %s behind the nodes' clocks; if they are right, --accept-clock"
+              .formatted(view.path("clock").asString(), view.path("held_back").asString()));
+    }
+    return String.join("\n", lines);
+  }
+
+  private static String line(String series, JsonNode kept) {
+    return series
+        + ": "
+        + kept.path("period").asString()
+        + (kept.hasNonNull("cutoff") ? ", from " + kept.path("cutoff").asString() : "");
+  }
+}

@@ -1,0 +1,80 @@
+package io.skerry.cli.options;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.runtime.StartupException;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.Retention;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code --retention} does at a start. It sets a new cluster's retention, and can never
+ * shorten that of an existing one.
+ */
+public record RetentionFlag(TimeSpan period) {
+  /** For a store that is about to be formatted. With no flag, it records that all is to be kept. */
+  public static void found(ObjectStore store, @Nullable TimeSpan period) throws IOException {
+    long millis = period == null ? Policy.FOREVER : period.duration().toMillis();
+    // Another command may have formatted the store first, and then its retention stands.
+    SettingsStore.update(store, old -> old.has(Retention.SETTING) ? old : withPeriod(old, millis));
+  }
+
+  /** For {@code init} and {@code up}, which speak for the whole cluster. */
+  public void lengthen(ObjectStore store) throws IOException {
+    if (isLonger(SettingsStore.load(store))) {
+      SettingsStore.update(store, old -> isLonger(old) ? withPeriod(old, millis()) : old);
+      System.err.println("retention is lengthened to " + period);
+    }
+  }
+
+  /** For a single node, which changes nothing. */
+  public void check(ObjectStore store) throws IOException {
+    ClusterSettings settings = SettingsStore.load(store);
+    if (isLonger(settings)) {
+      System.err.printf(
+          "--retention %s has no effect: the cluster keeps points for %s; see 'skerry retention'%n",
+          period, describe(periodOf(settings)));
+    }
+  }
+
+  /** Refuses a period that is shorter than the cluster's. */
+  private boolean isLonger(ClusterSettings settings) {
+    if (!settings.has(Retention.SETTING)) {
+      System.err.printf(
+          "--retention %1$s has no effect: this cluster is older than 0.4.0, and keeps everything"
+              + " until you run 'skerry retention %1$s'%n",
+          period);
+      return false;
+    }
+    long stored = periodOf(settings);
+    if (millis() < stored) {
+      throw new StartupException(
+          "--retention %1$s would shorten the cluster's retention, which is %2$s. Start without it;"
+                  .formatted(period, describe(stored))
+              + " then 'skerry retention %s' says what that would drop".formatted(period));
+    }
+    return millis() > stored;
+  }
+
+  private long millis() {
+    return period.duration().toMillis();
+  }
+
+  private static long periodOf(ClusterSettings settings) {
+    return settings.get(Retention.SETTING).policy().periodMillis();
+  }
+
+  private static ClusterSettings withPeriod(ClusterSettings settings, long millis) {
+    Retention old = settings.get(Retention.SETTING);
+    return settings.with(Retention.SETTING, old.withPolicy(old.policy().withPeriod(millis)));
+  }
+
+  private static String describe(long millis) {
+    return millis == Policy.FOREVER
+        ? "forever"
+        : new TimeSpan(Duration.ofMillis(millis)).toString();
+  }
+}

@@ -1,0 +1,40 @@
+package io.skerry.storage;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.lsm.LsmSettings;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.Retention;
+import java.time.Duration;
+
+/**
+ * What the cluster's settings tell this node to hide and drop. Its own clock and flags have no say,
+ * and until it has the settings it keeps everything.
+ */
+final class Removals {
+  private Policy policy = Policy.KEEP_ALL;
+  private Cutoffs visible = Cutoffs.NONE;
+  private Cutoffs purgeable = Cutoffs.NONE;
+
+  void update(ClusterSettings settings) {
+    Retention retention = settings.get(Retention.SETTING);
+    policy = retention.policy();
+    visible = retention.visible();
+    purgeable = retention.purgeable();
+  }
+
+  /** For reads. */
+  Cutoffs visible() {
+    return visible;
+  }
+
+  /** For compaction. */
+  Cutoffs purgeable() {
+    return purgeable;
+  }
+
+  /** Fits compaction's windows to the retention period. */
+  LsmSettings adjust(LsmSettings settings) {
+    return settings.forRetention(Duration.ofMillis(policy.periodMillis()));
+  }
+}
