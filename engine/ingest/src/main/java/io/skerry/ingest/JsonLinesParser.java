@@ -24,9 +24,9 @@ import tools.jackson.core.json.JsonReadFeature;
  * The JSON lines that Skerry and VictoriaMetrics export: {@code {"metric":{…},"values":[…],
  * "timestamps":[…]}}. A malformed line is left out whole.
  */
-public final class JsonLinesParser {
+final class JsonLinesParser {
   /** The dialect: VictoriaMetrics has written NaN and infinities without quotes. */
-  public static final JsonFactory JSON =
+  static final JsonFactory JSON =
       JsonFactory.builder()
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)

@@ -12,6 +12,10 @@ public final class WriteParser {
   /** A body or its rows past this size make a request large. */
   public static final int LARGE_BYTES = 4 << 20;
 
+  /** Decoded into objects, an OTLP body of this size may already take tens of megabytes. */
+  private static final int LARGE_OTLP_BYTES = 512 << 10;
+
+  private final Runnable onLarge;
   private final Input input;
   private final Output output;
   private final LineParser lines;
@@ -28,6 +32,7 @@ public final class WriteParser {
    *     It may throw to break the request off
    */
   public WriteParser(Partitioner partitioner, Runnable onLarge) {
+    this.onLarge = onLarge;
     input = new Input(onLarge);
     output = new Output(partitioner, onLarge);
     lines = new LineParser(input, output);
@@ -39,13 +44,7 @@ public final class WriteParser {
       Slice body, boolean gzip, Precision precision, RequestLabels labels, long nowNanos) {
     // Parsing unescapes in place, so a second pass needs a fresh copy.
     do {
-      output.reset();
-      if (gzip) {
-        input.gunzip(body);
-      } else {
-        input.copy(body);
-      }
-      input.seal(labels);
+      load(body, gzip, labels);
     } while (!lines.parse(precision, nowNanos));
     return output.build();
   }
@@ -57,5 +56,34 @@ public final class WriteParser {
     input.seal(labels);
     remoteWrite.parse(version2);
     return output.build();
+  }
+
+  /** Parses the JSON lines of an export. */
+  public Parsed jsonLines(Slice body, boolean gzip, Precision precision, RequestLabels labels) {
+    load(body, gzip, labels);
+    new JsonLinesParser(new PointWriter(output, labels), precision).parse(input);
+    return output.build();
+  }
+
+  /** Parses OpenTelemetry's metrics. What the result counts as rejected are data points. */
+  public Parsed otlp(Slice body, boolean gzip, OtlpEncoding encoding, RequestLabels labels) {
+    load(body, gzip, labels);
+    if (input.end() > Limits.OTLP_BODY_BYTES) {
+      throw BodyException.overLimit("the decompressed body", Limits.OTLP_BODY_BYTES, "bytes");
+    } else if (input.end() > LARGE_OTLP_BYTES) {
+      onLarge.run();
+    }
+    new OtlpParser(new PointWriter(output, labels)).parse(encoding.decode(input));
+    return output.build();
+  }
+
+  private void load(Slice body, boolean gzip, RequestLabels labels) {
+    output.reset();
+    if (gzip) {
+      input.gunzip(body);
+    } else {
+      input.copy(body);
+    }
+    input.seal(labels);
   }
 }

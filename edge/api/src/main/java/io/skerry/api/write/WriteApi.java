@@ -1,5 +1,6 @@
 package io.skerry.api.write;
 
+import io.skerry.ingest.OtlpEncoding;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
@@ -63,6 +64,9 @@ public final class WriteApi {
     routes.add(route("/api/v2/write", lines));
     routes.add(route("/api/v3/write_lp", lines(Precision.AUTO)));
     routes.add(route("/api/v1/write", this::remoteWrite));
+    routes.add(route("/api/v1/import", this::jsonLines));
+    routes.add(route("/v1/metrics", this::otlp));
+    routes.add(route("/api/v1/otlp/v1/metrics", this::otlp));
     return routes;
   }
 
@@ -79,7 +83,7 @@ public final class WriteApi {
                 parameters.precision(byDefault),
                 parameters.labels(),
                 TimeUnit.MILLISECONDS.toNanos(loop.wallMillis()));
-    return exchange -> write(InfluxHandshake.announce(exchange), decoder, Answer.Style.PLAIN);
+    return exchange -> write(InfluxHandshake.announce(exchange), decoder, Style.PLAIN);
   }
 
   private void remoteWrite(HttpExchange exchange) {
@@ -87,10 +91,24 @@ public final class WriteApi {
         (parser, parameters, body) ->
             parser.remoteWrite(body, parameters.isRemoteWrite2(), parameters.labels());
     boolean version2 = new WriteParameters(exchange).namesRemoteWrite2();
-    write(exchange, decoder, version2 ? Answer.Style.REMOTE_WRITE_2 : Answer.Style.PLAIN);
+    write(exchange, decoder, version2 ? Style.REMOTE_WRITE_2 : Style.PLAIN);
   }
 
-  private void write(HttpExchange exchange, Decoder decoder, Answer.Style style) {
+  private void jsonLines(HttpExchange exchange) {
+    Decoder decoder =
+        (parser, parameters, body) ->
+            parser.jsonLines(body, parameters.isGzip(), parameters.precision(Precision.MILLISECONDS), parameters.labels());
+    write(exchange, decoder, Style.PLAIN);
+  }
+
+  private void otlp(HttpExchange exchange) {
+    OtlpEncoding encoding = new WriteParameters(exchange).otlpEncoding();
+    Decoder decoder =
+        (parser, parameters, body) -> parser.otlp(body, parameters.isGzip(), encoding, parameters.labels());
+    write(exchange, decoder, new Style.Otlp(encoding));
+  }
+
+  private void write(HttpExchange exchange, Decoder decoder, Style style) {
     Request request = new Request(exchange, decoder, style);
     Slice body = body(exchange);
     if (mailbox.isFull()) {
@@ -116,10 +134,10 @@ public final class WriteApi {
   private final class Request implements Parsers.Job {
     private final HttpExchange exchange;
     private final Decoder decoder;
-    private final Answer.Style style;
+    private final Style style;
     private final long arrivedNanos;
 
-    Request(HttpExchange exchange, Decoder decoder, Answer.Style style) {
+    Request(HttpExchange exchange, Decoder decoder, Style style) {
       this.exchange = exchange;
       this.decoder = decoder;
       this.style = style;
@@ -164,7 +182,7 @@ public final class WriteApi {
 
     private void reject(int status, Exception cause) {
       rejectedBodies.increment();
-      Answer.fail(exchange, style, status, "unable to parse the request: " + cause.getMessage());
+      style.failed(exchange, status, "unable to parse the request: " + cause.getMessage());
     }
   }
 

@@ -1,5 +1,7 @@
 package io.skerry.api.write;
 
+import java.util.stream.Stream;
+import io.skerry.ingest.OtlpEncoding;
 import io.skerry.api.params.ExtraLabel;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.RequestLabels;
@@ -62,6 +64,14 @@ record WriteParameters(HttpExchange exchange) {
       case "", "identity" -> false;
       default -> throw unsupported("Content-Encoding " + encoding, "gzip or none");
     };
+  }
+
+  OtlpEncoding otlpEncoding() {
+    String type = header("content-type");
+    return Stream.of(OtlpEncoding.values())
+        .filter(encoding -> type.startsWith(encoding.contentType()))
+        .findAny()
+        .orElseThrow(() -> unsupported("Content-Type '" + type + "'", "application/x-protobuf or application/json"));
   }
 
   /** Whether a remote write is of version 2.0 rather than 1.0. */

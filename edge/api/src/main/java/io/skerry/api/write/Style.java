@@ -1,0 +1,90 @@
+package io.skerry.api.write;
+
+import io.skerry.ingest.OtlpEncoding;
+import io.skerry.runtime.http.HttpExchange;
+import tools.jackson.databind.json.JsonMapper;
+
+/** How a protocol words the outcome of a write. */
+sealed interface Style {
+  Style PLAIN = new Plain();
+  Style REMOTE_WRITE_2 = new RemoteWrite2();
+
+  /** The good points are durable, and {@code rejected} lines, series or points were bad. */
+  void stored(HttpExchange exchange, int points, int rejected, String causes);
+
+  /** Nothing was stored or, with status 504, nobody knows. */
+  void failed(HttpExchange exchange, int status, String cause);
+
+  record Plain() implements Style {
+    /** InfluxDB's clients read {@code error} (version 1), or {@code code} and {@code message}. */
+    private record Problem(String error, int stored, String code, String message) {}
+
+    @Override
+    public void stored(HttpExchange exchange, int points, int rejected, String causes) {
+      if (rejected == 0) {
+        exchange.respond(204);
+      } else {
+        // These opening words tell Telegraf that sending the batch again is pointless.
+        respond(exchange, 400, "partial write: " + causes, points);
+      }
+    }
+
+    @Override
+    public void failed(HttpExchange exchange, int status, String cause) {
+      if (status == 504) {
+        exchange.fail(status, cause);
+      } else {
+        respond(exchange, status, cause, 0);
+      }
+    }
+
+    private static void respond(HttpExchange exchange, int status, String cause, int stored) {
+      String code =
+          switch (status) {
+            case 413 -> "request too large";
+            case 415 -> "unsupported media type";
+            case 503 -> "unavailable";
+            default -> "invalid";
+          };
+      byte[] body = JsonMapper.shared().writeValueAsBytes(new Problem(cause, stored, code, cause));
+      exchange.respond(status, HttpExchange.JSON, body);
+    }
+  }
+
+  /** Headers count what was written, in every answer whose outcome is known. */
+  record RemoteWrite2() implements Style {
+    @Override
+    public void stored(HttpExchange exchange, int points, int rejected, String causes) {
+      PLAIN.stored(counted(exchange, points), points, rejected, causes);
+    }
+
+    @Override
+    public void failed(HttpExchange exchange, int status, String cause) {
+      PLAIN.failed(status == 504 ? exchange : counted(exchange, 0), status, cause);
+    }
+
+    private static HttpExchange counted(HttpExchange exchange, int samples) {
+      return exchange
+          .setHeader("X-Prometheus-Remote-Write-Samples-Written", Integer.toString(samples))
+          .setHeader("X-Prometheus-Remote-Write-Histograms-Written", "0")
+          .setHeader("X-Prometheus-Remote-Write-Exemplars-Written", "0");
+    }
+  }
+
+  record Otlp(OtlpEncoding encoding) implements Style {
+    @Override
+    public void stored(HttpExchange exchange, int points, int rejected, String causes) {
+      // A 200 for a request of which nothing was stored would be easy to miss.
+      if (points == 0 && rejected > 0) {
+        failed(exchange, 400, causes);
+      } else {
+        exchange.respond(200, encoding.contentType(), encoding.success(rejected, causes));
+      }
+    }
+
+    @Override
+    public void failed(HttpExchange exchange, int status, String cause) {
+      exchange.respond(status, encoding.contentType(), encoding.failure(cause));
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.skerry.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonLinesTest {
+  private static final String GOOD = "{'metric':{'__name__':'m'},'values':[1],'timestamps':[1]}";
+
+  private final WriteParser parser = new WriteParser(Point.PARTITIONER);
+
+  @Test
+  void readsEveryKindOfValue() {
+    List<Point> points =
+        Point.all(
+            parse(
+                "{'timestamps':[-1,2,3,4,5,6,7,8,9,10],'metric':{'k':'é','__name__':'m','e':''},"
+                    + "'values':[2,-0,0.1,9007199254740993,18446744073709551615,"
+                    + "100000000000000000000,'-Infinity',NaN,'a\\n',null]}",
+                RequestLabels.NONE));
+    assertThat(points.getFirst()).isEqualTo(new Point("m", Map.of("k", "é"), -1_000_000, 2.0));
+    assertThat(points)
+        .extracting(Point::value)
+        .containsExactly(2.0, -0.0, 0.1, 9007199254740993L, new BigInteger("18446744073709551615"), 1e20, Double.NEGATIVE_INFINITY, Double.NaN, "a\n", Double.NaN);
+    assertThat(Double.doubleToRawLongBits((Double) points.getLast().value())).isEqualTo(0x7FF0000000000002L);
+  }
+
+  @Test
+  void takesWindowsFilesAndTheRequestsLabels() {
+    String line = GOOD.replace("'m'", "'m','db':'own'");
+    Parsed parsed = parse("\uFEFF" + line + "\r\n\r\n  " + line, RequestLabels.of(Map.of("db", "grid")));
+    assertThat(parsed.causes()).isEmpty();
+    assertThat(Point.all(parsed)).hasSize(2).allMatch(point -> point.labels().equals(Map.of("db", "grid", "exported_db", "own")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          [1]               | [1,2]                  | 2 values and 1 timestamps
+          [1]               | [[1]]                  | not a number
+          [1]               | [1e999]                | too large
+          [1]               | ['\\ud800']            | UTF-8
+          [1]}              | [1.5]}                 | whole number
+          [1]}              | [1800000000000000000]} | precision
+          [1]}              | [1                     | JSON
+          'm'               | 'm','k':1              | not a string
+          'm'               | 'm','k':'a','k':'b'    | Duplicate
+          '__name__'        | 'name'                 | no metric name
+          'values'          | 'value'                | 'value' is none of
+          ,'timestamps':[1] | ` `                    | needs each
+          """)
+  void aBadLineIsNamedAndCostsNoOther(String part, String replacement, String cause) {
+    String bad = GOOD.replaceFirst(Pattern.quote(part), Matcher.quoteReplacement(replacement));
+    Parsed parsed = parse(GOOD + "\n" + bad + "\n" + GOOD, RequestLabels.NONE);
+    assertThat(parsed.causes()).singleElement().asString().startsWith("line 2: ").contains(cause);
+    assertThat(Point.all(parsed)).hasSize(2);
+  }
+
+  private Parsed parse(String body, RequestLabels labels) {
+    Slice bytes = Slice.of(body.replace('\'', '"').getBytes(UTF_8));
+    return parser.jsonLines(bytes, false, Precision.MILLISECONDS, labels);
+  }
+}
