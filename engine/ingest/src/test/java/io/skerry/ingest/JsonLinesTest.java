@@ -30,16 +30,30 @@ class JsonLinesTest {
     assertThat(points.getFirst()).isEqualTo(new Point("m", Map.of("k", "é"), -1_000_000, 2.0));
     assertThat(points)
         .extracting(Point::value)
-        .containsExactly(2.0, -0.0, 0.1, 9007199254740993L, new BigInteger("18446744073709551615"), 1e20, Double.NEGATIVE_INFINITY, Double.NaN, "a\n", Double.NaN);
-    assertThat(Double.doubleToRawLongBits((Double) points.getLast().value())).isEqualTo(0x7FF0000000000002L);
+        .containsExactly(
+            2.0,
+            -0.0,
+            0.1,
+            9007199254740993L,
+            new BigInteger("18446744073709551615"),
+            1e20,
+            Double.NEGATIVE_INFINITY,
+            Double.NaN,
+            "a\n",
+            Double.NaN);
+    assertThat(Double.doubleToRawLongBits((Double) points.getLast().value()))
+        .isEqualTo(0x7FF0000000000002L);
   }
 
   @Test
   void takesWindowsFilesAndTheRequestsLabels() {
     String line = GOOD.replace("'m'", "'m','db':'own'");
-    Parsed parsed = parse("\uFEFF" + line + "\r\n\r\n  " + line, RequestLabels.of(Map.of("db", "grid")));
+    Parsed parsed =
+        parse("\uFEFF" + line + "\r\n\r\n  " + line, RequestLabels.of(Map.of("db", "grid")));
     assertThat(parsed.causes()).isEmpty();
-    assertThat(Point.all(parsed)).hasSize(2).allMatch(point -> point.labels().equals(Map.of("db", "grid", "exported_db", "own")));
+    assertThat(Point.all(parsed))
+        .hasSize(2)
+        .allMatch(point -> point.labels().equals(Map.of("db", "grid", "exported_db", "own")));
   }
 
   @ParameterizedTest

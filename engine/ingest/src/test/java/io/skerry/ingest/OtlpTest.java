@@ -25,21 +25,56 @@ class OtlpTest {
     "sent.bytes, By, COUNTER, sent_bytes_total",
     "3phase--load, kW.h, GAUGE, _3phase_load_kW_h"
   })
-  void namesMetricsAsPrometheusDoes(String name, String unit, OtlpNames.Kind kind, String expected) {
+  void namesMetricsAsPrometheusDoes(
+      String name, String unit, OtlpNames.Kind kind, String expected) {
     assertThat(OtlpNames.metric(name, unit, kind)).isEqualTo(expected);
   }
 
   @Test
   void aResourceBecomesJobInstanceAndTargetInfo() {
     String resource =
-        attribute("service.name", "scada") + "," + attribute("service.namespace", "grid") + "," + attribute("service.instance.id", "i1") + "," + attribute("host.name", "h");
+        attribute("service.name", "scada")
+            + ","
+            + attribute("service.namespace", "grid")
+            + ","
+            + attribute("service.instance.id", "i1")
+            + ","
+            + attribute("host.name", "h");
     String own =
-        attribute("a_b", "2") + "," + attribute("a.b", "1") + "," + attribute("job", "own") + ",{'key':'1st','value':{'arrayValue':{'values':[{'intValue':'1'},{'stringValue':'x'}]}}}";
-    Parsed parsed = parse(resource, "{'name':'g','gauge':{'dataPoints':[{'timeUnixNano':'7','asInt':'9007199254740993','attributes':[" + own + "]}]}}");
+        attribute("a_b", "2")
+            + ","
+            + attribute("a.b", "1")
+            + ","
+            + attribute("job", "own")
+            + ",{'key':'1st','value':{'arrayValue':{'values':[{'intValue':'1'},{'stringValue':'x'}]}}}";
+    Parsed parsed =
+        parse(
+            resource,
+            "{'name':'g','gauge':{'dataPoints':[{'timeUnixNano':'7','asInt':'9007199254740993','attributes':["
+                + own
+                + "]}]}}");
     assertThat(Point.all(parsed))
         .containsExactly(
-            new Point("g", Map.of("job", "grid/scada", "instance", "i1", "exported_job", "own", "a_b", "1;2", "key_1st", "[1,\"x\"]"), 7, 9007199254740993L),
-            new Point("target_info", Map.of("job", "grid/scada", "instance", "i1", "host_name", "h"), 7, 1.0));
+            new Point(
+                "g",
+                Map.of(
+                    "job",
+                    "grid/scada",
+                    "instance",
+                    "i1",
+                    "exported_job",
+                    "own",
+                    "a_b",
+                    "1;2",
+                    "key_1st",
+                    "[1,\"x\"]"),
+                7,
+                9007199254740993L),
+            new Point(
+                "target_info",
+                Map.of("job", "grid/scada", "instance", "i1", "host_name", "h"),
+                7,
+                1.0));
   }
 
   @Test
@@ -55,7 +90,15 @@ class OtlpTest {
             """);
     assertThat(Point.all(parsed))
         .extracting(point -> point.metric() + point.labels() + point.value())
-        .containsExactly("h_count{}6", "h_sum{}2.5", "h_bucket{le=0.005}1", "h_bucket{le=10}3", "h_bucket{le=+Inf}6", "s_count{}2", "s_sum{}3.0", "s{quantile=0.5}1.5");
+        .containsExactly(
+            "h_count{}6",
+            "h_sum{}2.5",
+            "h_bucket{le=0.005}1",
+            "h_bucket{le=10}3",
+            "h_bucket{le=+Inf}6",
+            "s_count{}2",
+            "s_sum{}3.0",
+            "s{quantile=0.5}1.5");
   }
 
   @Test
@@ -69,7 +112,8 @@ class OtlpTest {
             {'name':'g','gauge':{'dataPoints':[{'asInt':1},{'timeUnixNano':1},{'timeUnixNano':1,'flags':1}]}}
             """);
     assertThat(parsed.rejected()).isEqualTo(5);
-    assertThat(String.join(";", parsed.causes())).contains("metric d: only cumulative", "exponential", "no timestamp", "no value");
+    assertThat(String.join(";", parsed.causes()))
+        .contains("metric d: only cumulative", "exponential", "no timestamp", "no value");
     assertThat(Point.all(parsed))
         .extracting(point -> Double.doubleToRawLongBits((Double) point.value()))
         .containsExactly(0x7FF0000000000002L);
@@ -88,7 +132,9 @@ class OtlpTest {
   }
 
   private Parsed parse(String attributes, String metrics) {
-    return parse("{'resourceMetrics':[{'resource':{'attributes':[%s]},'scopeMetrics':[{'metrics':[%s]}]}]}".formatted(attributes, metrics));
+    return parse(
+        "{'resourceMetrics':[{'resource':{'attributes':[%s]},'scopeMetrics':[{'metrics':[%s]}]}]}"
+            .formatted(attributes, metrics));
   }
 
   private Parsed parse(String body) {

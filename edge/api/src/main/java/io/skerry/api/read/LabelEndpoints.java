@@ -56,10 +56,15 @@ final class LabelEndpoints {
   private static void list(Request request, Optional<String> label, JsonResponse out)
       throws IOException {
     int limit = request.parameters().limit();
-    var task = new ReadTask.ListLabels(filters(request.parameters(), true), label);
-    SortedSet<String> texts = Chunks.readTexts(request.fetch(task), request.budget());
+    SortedSet<String> texts = find(request, label);
     out.beginData().strings(texts.stream().limit(limit).toList());
     out.endData(new Notes(), texts.size() > limit);
+  }
+
+  /** The values of a label, or else the labels' names. */
+  static SortedSet<String> find(Request request, Optional<String> label) throws IOException {
+    var task = new ReadTask.ListLabels(filters(request.parameters(), true), label);
+    return Chunks.readTexts(request.fetch(task), request.budget());
   }
 
   private static List<ReadTask.Filter> filters(Parameters parameters, boolean optional) {

@@ -1,5 +1,6 @@
 package io.skerry.api.read;
 
+import io.skerry.api.write.InfluxHandshake;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.RouteTable;
@@ -57,6 +58,7 @@ public final class ReadApi {
   }
 
   public List<Route> routes() {
+    HttpHandler influxQuery = handler("influxql", InfluxQueryEndpoint::serve);
     return List.of(
         route("export", ExportEndpoint::serve),
         route("query", QueryEndpoints::instant),
@@ -68,6 +70,13 @@ public final class ReadApi {
             "/admin/locate",
             Access.ADMIN,
             handler("locate", new LocateEndpoint(context.cluster())::serve)),
+        route("format_query", SyntaxEndpoints::format),
+        route("parse_query", SyntaxEndpoints::tree),
+        // Agents ask these with the token that they write with.
+        Route.getOrForm(
+            "/query",
+            Access.ANY,
+            exchange -> influxQuery.handle(InfluxHandshake.announce(exchange))),
         // Grafana reads the version to learn which parameters it may use.
         fixed("status/buildinfo", "{\"application\":\"Skerry\",\"version\":\"3.0.0\"}"),
         // Skerry keeps none of these, so the true answers are empty.

@@ -5,7 +5,6 @@ import io.skerry.gateway.WriteResult;
 import io.skerry.ingest.Parsed;
 import io.skerry.runtime.http.HttpExchange;
 import java.util.List;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Turns a write's result into its status. A refusal or doubt outranks bad lines, since the sender
@@ -34,7 +33,8 @@ record Answer(HttpExchange exchange, int points, int rejected, List<String> caus
       case WriteResult.Stored _ -> style.stored(exchange, points, rejected, listCauses());
       case WriteResult.Refused refused -> refuse(exchange, style, refused.cause());
       case WriteResult.InDoubt doubt ->
-          style.failed(exchange, 504, "the outcome is unknown, and it is safe to resend: " + doubt.cause());
+          style.failed(
+              exchange, 504, "the outcome is unknown, and it is safe to resend: " + doubt.cause());
     }
   }
 

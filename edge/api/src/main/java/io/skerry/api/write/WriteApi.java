@@ -1,6 +1,5 @@
 package io.skerry.api.write;
 
-import io.skerry.ingest.OtlpEncoding;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
@@ -10,6 +9,7 @@ import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.Pauses;
 import io.skerry.ingest.BodyException;
 import io.skerry.ingest.Limits;
+import io.skerry.ingest.OtlpEncoding;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.WriteParser;
@@ -97,14 +97,19 @@ public final class WriteApi {
   private void jsonLines(HttpExchange exchange) {
     Decoder decoder =
         (parser, parameters, body) ->
-            parser.jsonLines(body, parameters.isGzip(), parameters.precision(Precision.MILLISECONDS), parameters.labels());
+            parser.jsonLines(
+                body,
+                parameters.isGzip(),
+                parameters.precision(Precision.MILLISECONDS),
+                parameters.labels());
     write(exchange, decoder, Style.PLAIN);
   }
 
   private void otlp(HttpExchange exchange) {
     OtlpEncoding encoding = new WriteParameters(exchange).otlpEncoding();
     Decoder decoder =
-        (parser, parameters, body) -> parser.otlp(body, parameters.isGzip(), encoding, parameters.labels());
+        (parser, parameters, body) ->
+            parser.otlp(body, parameters.isGzip(), encoding, parameters.labels());
     write(exchange, decoder, new Style.Otlp(encoding));
   }
 

@@ -1,8 +1,7 @@
 package io.skerry.api.write;
 
-import java.util.stream.Stream;
-import io.skerry.ingest.OtlpEncoding;
 import io.skerry.api.params.ExtraLabel;
+import io.skerry.ingest.OtlpEncoding;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.RequestLabels;
 import io.skerry.runtime.http.HttpException;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Reads the parameters and headers that decide what a write stores. */
 record WriteParameters(HttpExchange exchange) {
@@ -71,7 +71,10 @@ record WriteParameters(HttpExchange exchange) {
     return Stream.of(OtlpEncoding.values())
         .filter(encoding -> type.startsWith(encoding.contentType()))
         .findAny()
-        .orElseThrow(() -> unsupported("Content-Type '" + type + "'", "application/x-protobuf or application/json"));
+        .orElseThrow(
+            () ->
+                unsupported(
+                    "Content-Type '" + type + "'", "application/x-protobuf or application/json"));
   }
 
   /** Whether a remote write is of version 2.0 rather than 1.0. */

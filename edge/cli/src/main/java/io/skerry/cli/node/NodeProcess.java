@@ -73,7 +73,14 @@ public final class NodeProcess {
     }
     Node node = built.node();
     List<Route> routes = new ArrayList<>(built.routes());
-    routes.add(Route.get("/ready", Access.OPEN, call -> loop.post(() -> answerReady(node, call))));
+    for (String path : List.of("/ready", "/-/ready")) {
+      routes.add(Route.get(path, Access.OPEN, call -> loop.post(() -> answerReady(node, call))));
+    }
+    routes.add(
+        Route.get(
+            "/-/healthy",
+            Access.OPEN,
+            call -> loop.post(() -> call.respond(200, "text/plain", "healthy\n"))));
     routes.add(
         Route.get(
             "/metrics",

@@ -148,9 +148,15 @@ public final class HttpExchange {
     }
     responseHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
     responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
-    return connection.stream(
-        new DefaultHttpResponse(
-            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), responseHeaders));
+    boolean gzip = negotiateGzip(contentType);
+    ResponseStream stream =
+        connection.stream(
+            new DefaultHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), responseHeaders));
+    if (gzip) {
+      stream.compress();
+    }
+    return stream;
   }
 
   public boolean answered() {
@@ -174,6 +180,9 @@ public final class HttpExchange {
     if (contentType != null) {
       responseHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
       responseHeaders.set("x-content-type-options", "nosniff");
+      if (status == 200 && content.length >= GzipAnswers.BYTES_MIN && negotiateGzip(contentType)) {
+        content = GzipAnswers.compress(content);
+      }
     }
     if (status == 503 && !responseHeaders.contains(HttpHeaderNames.RETRY_AFTER)) {
       responseHeaders.setInt(HttpHeaderNames.RETRY_AFTER, 1);
@@ -186,6 +195,16 @@ public final class HttpExchange {
             Unpooled.wrappedBuffer(content),
             responseHeaders,
             EmptyHttpHeaders.INSTANCE));
+  }
+
+  /** Says whether the answer is to be compressed, and sets its headers to match. */
+  private boolean negotiateGzip(String contentType) {
+    responseHeaders.set(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING);
+    boolean gzip = GzipAnswers.applies(header("accept-encoding"), contentType);
+    if (gzip) {
+      responseHeaders.set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+    }
+    return gzip;
   }
 
   /** Splits the target. Netty reads it as Latin-1, while clients that skip escaping send UTF-8. */

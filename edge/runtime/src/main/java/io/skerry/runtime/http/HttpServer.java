@@ -192,7 +192,7 @@ public final class HttpServer implements AutoCloseable {
         && route.access() != Access.READ) {
       throw new HttpException(403, "a page of another site may not change anything");
     }
-    switch (options.tokens().check(exchange.header("authorization"), route.access())) {
+    switch (options.tokens().check(authorization(exchange, route), route.access())) {
       case ALLOWED -> {}
       case UNKNOWN -> {
         exchange.setHeader("www-authenticate", "Basic realm=\"skerry\", charset=\"UTF-8\"");
@@ -224,5 +224,16 @@ public final class HttpServer implements AutoCloseable {
 
   void requestEnded() {
     requests.decrementAndGet();
+  }
+
+  /**
+   * InfluxDB 1's agents may log in with {@code u=} and {@code p=}, where the token is the password.
+   */
+  private static @Nullable String authorization(HttpExchange exchange, Route route) {
+    boolean forAgents = route.access() == Access.WRITE || route.access() == Access.ANY;
+    String password = forAgents ? exchange.parameter("p") : null;
+    return password == null || password.isEmpty()
+        ? exchange.header("authorization")
+        : "Bearer " + password;
   }
 }

@@ -11,6 +11,8 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A chunked answer with back pressure, for one thread that is not an I/O thread. Writes block while
@@ -29,12 +31,35 @@ public final class ResponseStream extends OutputStream {
   private final Runnable end;
   private final ArrayDeque<ChannelFuture> inFlight = new ArrayDeque<>();
   private final ByteWriter held = new ByteWriter();
+  private @Nullable GZIPOutputStream gzip;
   private boolean over;
 
   ResponseStream(Channel channel, Duration patience, Runnable end) {
     this.channel = channel;
     this.patience = patience;
     this.end = end;
+  }
+
+  /** Compresses all that is written. Call it before the first write. */
+  void compress() {
+    try {
+      gzip =
+          GzipAnswers.open(
+              new OutputStream() {
+                @Override
+                public void write(int value) throws IOException {
+                  write(new byte[] {(byte) value}, 0, 1);
+                }
+
+                @Override
+                public void write(byte[] bytes, int offset, int count) throws IOException {
+                  sendChunk(bytes, offset, count);
+                }
+              });
+    } catch (IOException clientLeft) {
+      // The first write will say so.
+      close();
+    }
   }
 
   @Override
@@ -73,8 +98,16 @@ public final class ResponseStream extends OutputStream {
     }
   }
 
-  /** Copies straight into a buffer that the socket can send, which spares its thread a copy. */
   private void send(byte[] bytes, int offset, int count) throws IOException {
+    if (gzip == null) {
+      sendChunk(bytes, offset, count);
+    } else {
+      gzip.write(bytes, offset, count);
+    }
+  }
+
+  /** Copies straight into a buffer that the socket can send, which spares its thread a copy. */
+  private void sendChunk(byte[] bytes, int offset, int count) throws IOException {
     if (over || !channel.isActive()) {
       throw new IOException("the connection is closed");
     }
@@ -88,6 +121,9 @@ public final class ResponseStream extends OutputStream {
   /** Ends the answer as complete. */
   public void finish() throws IOException {
     flush();
+    if (gzip != null) {
+      gzip.close();
+    }
     if (!over) {
       over = true;
       end.run();

@@ -4,6 +4,8 @@ package io.skerry.runtime.security;
 public enum Access {
   /** No token: liveness probes, and static pages that hold no data. */
   OPEN,
+  /** Any listed token. */
+  ANY,
   WRITE,
   READ,
   ADMIN

@@ -78,11 +78,14 @@ public final class Tokens {
     if (needed == Access.OPEN || !required()) {
       return Verdict.ALLOWED;
     }
-    byte[] presented = presented(authorization == null ? "" : authorization).getBytes(UTF_8);
+    List<byte[]> presented =
+        presented(authorization == null ? "" : authorization).stream()
+            .map(text -> text.getBytes(UTF_8))
+            .toList();
     Verdict verdict = Verdict.UNKNOWN;
     for (Grant grant : grants) {
-      if (MessageDigest.isEqual(presented, grant.token())) {
-        if (grant.access() == needed || grant.access() == Access.ADMIN) {
+      if (presented.stream().anyMatch(token -> MessageDigest.isEqual(token, grant.token()))) {
+        if (grant.access() == needed || needed == Access.ANY || grant.access() == Access.ADMIN) {
           return Verdict.ALLOWED;
         }
         verdict = Verdict.FORBIDDEN;
@@ -91,13 +94,15 @@ public final class Tokens {
     return verdict;
   }
 
-  private static String presented(String authorization) {
+  /** What may be the token. InfluxDB 1 sends {@code Token user:password}. */
+  private static List<String> presented(String authorization) {
     int space = authorization.indexOf(' ');
     String value = authorization.substring(space + 1).strip();
     return switch (authorization.substring(0, Math.max(space, 0)).toLowerCase(Locale.ROOT)) {
-      case "bearer", "token" -> value;
-      case "basic" -> password(value);
-      default -> "";
+      case "bearer" -> List.of(value);
+      case "token" -> List.of(value, value.substring(value.indexOf(':') + 1));
+      case "basic" -> List.of(password(value));
+      default -> List.of();
     };
   }
 

@@ -7,13 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Tokens;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -238,14 +244,41 @@ class HttpServerTest {
   }
 
   @Test
+  void compressesLongAnswersForClientsThatAcceptIt() throws Exception {
+    String name = "n".repeat(2000);
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      for (String accepted : List.of("gzip", "br, GZIP;q=0.5", "gzip;q=0", "identity")) {
+        for (String path : List.of("/label/" + name, "/stream?kib=1000")) {
+          var request =
+              HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + path))
+                  .header("Accept-Encoding", accepted);
+          var answer = client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+          boolean gzip = answer.headers().firstValue("content-encoding").isPresent();
+          assertThat(gzip).as(accepted).isEqualTo(!accepted.matches("gzip;q=0|identity"));
+          try (InputStream body = gzip ? new GZIPInputStream(answer.body()) : answer.body()) {
+            assertThat(body.readAllBytes())
+                .isEqualTo(
+                    path.contains("label") ? (name + "[]").getBytes(UTF_8) : new byte[1000 << 10]);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
   void checksTokensInEveryForm() throws IOException {
     String write = "w".repeat(16);
     String admin = "a".repeat(16);
     String basic = Base64.getEncoder().encodeToString(("me:" + write).getBytes(UTF_8));
-    Tokens tokens = Tokens.parse("test", "write " + write + "\r\n# note\nadmin " + admin);
+    Tokens tokens = Tokens.parse("test", "write " + write + " # agents\r\n# note\nadmin " + admin);
     try (HttpServer guarded = start(tokens, Duration.ofSeconds(30))) {
       for (String form :
-          List.of("Bearer " + write, "token " + write, "Basic " + basic, "Bearer " + admin)) {
+          List.of(
+              "Bearer " + write,
+              "token " + write,
+              "Token me:" + write,
+              "Basic " + basic,
+              "Bearer " + admin)) {
         assertThat(ask(guarded, post("/echo", 0) + "Authorization: " + form + "\r\n" + CLOSE))
             .startsWith("HTTP/1.1 200");
       }
@@ -256,6 +289,8 @@ class HttpServerTest {
       assertThat(
               ask(guarded, post("/label/a", 0) + "Authorization: Token " + write + "\r\n" + CLOSE))
           .startsWith("HTTP/1.1 403");
+      assertThat(ask(guarded, post("/echo?u=me&p=" + write, 0) + CLOSE)).startsWith("HTTP/1.1 200");
+      assertThat(ask(guarded, post("/echo?u=me&p=wrong", 0) + CLOSE)).startsWith("HTTP/1.1 401");
       assertThat(ask(guarded, "GET /later HTTP/1.1\r\n" + CLOSE)).startsWith("HTTP/1.1 204");
     }
   }

@@ -14,7 +14,21 @@ public sealed interface Expr {
 
   record StringLiteral(String value) implements Expr {}
 
-  record Selector(List<Matcher> matchers, Shift shift) implements Expr {}
+  record Selector(List<Matcher> matchers, Shift shift) implements Expr {
+    /** The metric name if it can stand before the braces, or else the empty string. */
+    public String plainMetric() {
+      List<Matcher> named = matchers.stream().filter(Matcher::onMetricName).toList();
+      boolean plain =
+          named.size() == 1
+              && named.getFirst().type() == Matcher.Type.EQUAL
+              && named
+                  .getFirst()
+                  .value()
+                  .matches(
+                      "(?i)(?!(inf|nan|bool|on|ignoring|group_left|group_right)$)[a-z_:][a-z0-9_:]*");
+      return plain ? named.getFirst().value() : "";
+    }
+  }
 
   record RangeSelector(Selector selector, long rangeMillis) implements Expr {}
 
@@ -26,14 +40,21 @@ public sealed interface Expr {
   record Aggregate(Aggregator aggregator, Grouping grouping, @Nullable Expr parameter, Expr operand)
       implements Expr {}
 
+  /** Only {@link Parser#parseAsWritten} keeps these. */
+  record Parentheses(Expr inner) implements Expr {}
+
   record Negation(Expr operand) implements Expr {}
 
   record Binary(Operator operator, boolean returnBool, Matching matching, Expr left, Expr right)
       implements Expr {}
 
-  /** The {@code offset} and {@code @} modifiers. */
-  record Shift(long offsetMillis, @Nullable Long atMillis) {
-    static final Shift NONE = new Shift(0, null);
+  /**
+   * The {@code offset} and {@code @} modifiers.
+   *
+   * @param atFunction {@code start} or {@code end}, if the time was written as one of those
+   */
+  record Shift(long offsetMillis, @Nullable Long atMillis, @Nullable String atFunction) {
+    static final Shift NONE = new Shift(0, null, null);
 
     /** The times at which data is read when evaluating at the given ones. */
     public Grid apply(Grid times) {

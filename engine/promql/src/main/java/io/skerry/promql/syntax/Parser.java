@@ -37,6 +37,7 @@ public final class Parser {
   private final Lexer lexer;
   private final TimeParser timeParser;
   private int regexCount;
+  private boolean keepsParentheses;
 
   /** The height of the tallest tree finished within the expression being parsed. */
   private int tallest;
@@ -58,6 +59,18 @@ public final class Parser {
     var parser = new Parser(text, times);
     Expr expr = parser.expression(0);
     parser.expectEnd("an operator");
+    return expr;
+  }
+
+  /** Parses a query to be shown rather than run, so its parentheses stay in the tree. */
+  public static Expr parseAsWritten(String text) {
+    var parser = new Parser(text, QueryTimes.instant(0));
+    parser.keepsParentheses = true;
+    Expr expr = parser.expression(0);
+    parser.expectEnd("an operator");
+    if (parser.timeParser.durationUsesTimes()) {
+      throw QueryException.badRequest("a duration with step() or range() cannot be shown");
+    }
     return expr;
   }
 
@@ -200,15 +213,17 @@ public final class Parser {
   private Expr.Shift shift() {
     Long offset = null;
     Long at = null;
+    String atFunction = null;
     while (true) {
       if (offset == null && lexer.accept("offset")) {
         offset = timeParser.offsetMillis();
       } else if (at == null && lexer.accept("@")) {
+        atFunction = lexer.at("start") ? "start" : lexer.at("end") ? "end" : null;
         at = timeParser.atMillis();
       } else if (lexer.at("anchored") || lexer.at("smoothed")) {
         throw lexer.error("experimental modifier " + lexer.peek().text() + " is not supported");
       } else {
-        return new Expr.Shift(offset == null ? 0 : offset, at);
+        return new Expr.Shift(offset == null ? 0 : offset, at, atFunction);
       }
     }
   }
@@ -232,7 +247,7 @@ public final class Parser {
     }
     Expr inner = expression(0);
     lexer.expect(")");
-    return inner;
+    return keepsParentheses ? new Expr.Parentheses(inner) : inner;
   }
 
   private Expr named(Lexer.Token word) {

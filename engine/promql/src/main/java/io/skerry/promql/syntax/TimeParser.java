@@ -7,10 +7,16 @@ import io.skerry.promql.model.Operator;
 final class TimeParser {
   private final Lexer lexer;
   private final QueryTimes times;
+  private boolean durationUsesTimes;
 
   TimeParser(Lexer lexer, QueryTimes times) {
     this.lexer = lexer;
     this.times = times;
+  }
+
+  /** Whether a duration so far had {@code step()} or {@code range()} in it. */
+  boolean durationUsesTimes() {
+    return durationUsesTimes;
   }
 
   /** A range or a step. */
@@ -96,6 +102,7 @@ final class TimeParser {
     if (lexer.at("step") || lexer.at("range")) {
       long millis = lexer.at("step") ? times.stepMillis() : times.endMillis() - times.startMillis();
       callWithoutArguments();
+      durationUsesTimes = true;
       return millis / 1e3;
     }
     boolean smaller = lexer.at("min_of");

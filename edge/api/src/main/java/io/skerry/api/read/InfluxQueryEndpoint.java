@@ -1,0 +1,77 @@
+package io.skerry.api.read;
+
+import io.skerry.promql.model.QueryException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The little InfluxQL that agents send to {@code /query}. A database is only the label {@code db},
+ * so there is nothing to create. Every other statement, and every clause, is refused.
+ */
+final class InfluxQueryEndpoint {
+  private enum Statement {
+    CREATE_DATABASE,
+    SHOW_DATABASES
+  }
+
+  private static final int STATEMENTS_MAX = 100;
+  private static final int EXCERPT_LENGTH = 80;
+  private static final Pattern STATEMENT =
+      Pattern.compile(
+          "[\\s;]*+(?:(?<show>show\\s++databases)"
+              + "|create\\s++database\\s++(?:\"(?:[^\"\\\\]|\\\\.)++\"|[^\\s;\"]++))"
+              + "\\s*+(?:;[\\s;]*+|\\z)",
+          Pattern.CASE_INSENSITIVE);
+
+  private InfluxQueryEndpoint() {}
+
+  static void serve(Request request, JsonResponse out) throws IOException {
+    List<Statement> statements =
+        parse(request.parameters().text("q").orElseThrow(() -> Parameters.missing("q")));
+    Set<String> databases =
+        statements.contains(Statement.SHOW_DATABASES)
+            ? LabelEndpoints.find(request, Optional.of("db"))
+            : Set.of();
+    out.raw("{\"results\":[");
+    for (int index = 0; index < statements.size(); index++) {
+      out.comma(index).raw("{\"statement_id\":").integer(index);
+      if (statements.get(index) == Statement.SHOW_DATABASES) {
+        out.raw(",\"series\":[{\"name\":\"databases\",\"columns\":[\"name\"],\"values\":[");
+        int count = 0;
+        for (String database : databases) {
+          out.comma(count++).strings(List.of(database));
+          out.sendIfFull();
+        }
+        out.raw("]}]");
+      }
+      out.raw('}');
+    }
+    out.raw("]}");
+  }
+
+  private static List<Statement> parse(String query) {
+    List<Statement> statements = new ArrayList<>();
+    Matcher next = STATEMENT.matcher(query);
+    for (int position = 0; position < query.length(); position = next.end()) {
+      if (!next.region(position, query.length()).lookingAt()) {
+        String excerpt =
+            query.substring(position, Math.min(query.length(), position + EXCERPT_LENGTH));
+        throw QueryException.badRequest(
+            "of InfluxQL only SHOW DATABASES and CREATE DATABASE without WITH are supported, unlike"
+                + " '"
+                + excerpt
+                + "'. Nothing was run. Queries go to /api/v1/query, in PromQL");
+      } else if (statements.size() == STATEMENTS_MAX) {
+        throw Parameters.invalid("q", "the limit is " + STATEMENTS_MAX + " statements");
+      }
+      statements.add(
+          next.group("show") == null ? Statement.CREATE_DATABASE : Statement.SHOW_DATABASES);
+    }
+    return statements;
+  }
+}
