@@ -77,7 +77,7 @@ final class OpenFiles {
     objects.forget(name);
   }
 
-  private static FileIndex index(FileInfo file, Slice bytes) {
+  static FileIndex index(FileInfo file, Slice bytes) {
     return FileIndex.decode(
         bytes,
         OldFileIndexes::decodeAnyVersion,

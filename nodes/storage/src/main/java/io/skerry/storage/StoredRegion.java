@@ -9,12 +9,9 @@ import io.skerry.logclient.migration.OldManifests;
 import io.skerry.lsm.FileInfo;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,27 +29,40 @@ public final class StoredRegion {
   private static final long EPOCH_JUMP = 1_000_000;
 
   private final ClusterSpec cluster;
-  private final int region;
-  private final List<ManifestKey> listed = new ArrayList<>();
+  private final int topic;
+  private final int id;
 
-  private StoredRegion(ClusterSpec cluster, int region) {
+  private StoredRegion(ClusterSpec cluster, int topic, int id) {
     this.cluster = cluster;
-    this.region = region;
+    this.topic = topic;
+    this.id = id;
   }
 
-  /** A topic's regions, by id: those that it began with, and any other that has a manifest. */
-  static SortedMap<Integer, StoredRegion> ofTopic(ObjectStore store, ClusterSpec cluster, int topic)
-      throws IOException {
-    SortedMap<Integer, StoredRegion> regions = new TreeMap<>();
-    for (int id = 0; id <= cluster.controlRegion(); id++) {
-      if (cluster.topicOf(id) == topic) {
-        regions.put(id, new StoredRegion(cluster, id));
-      }
+  public static StoredRegion of(ClusterSpec cluster, ManifestKey manifest) {
+    return new StoredRegion(cluster, manifest.topic(), manifest.region());
+  }
+
+  /** Every region that holds points. */
+  public static List<StoredRegion> all(ObjectStore store, ClusterSpec cluster) throws IOException {
+    List<StoredRegion> regions = new ArrayList<>();
+    for (int topic = 0; topic < cluster.topics(); topic++) {
+      regions.addAll(ofTopic(store, cluster, topic));
     }
-    for (ManifestKey key : ManifestKey.among(store.list(ManifestKey.topicPrefix(topic)))) {
-      regions.computeIfAbsent(key.region(), id -> new StoredRegion(cluster, id)).listed.add(key);
-    }
+    regions.removeIf(region -> region.id == cluster.controlRegion());
     return regions;
+  }
+
+  /** The regions that a topic began with, and any other that has a manifest there. */
+  private static List<StoredRegion> ofTopic(ObjectStore store, ClusterSpec cluster, int topic)
+      throws IOException {
+    List<ManifestKey> listed = ManifestKey.among(store.list(ManifestKey.topicPrefix(topic)));
+    return IntStream.concat(
+            IntStream.rangeClosed(0, cluster.controlRegion())
+                .filter(id -> cluster.topicOf(id) == topic),
+            listed.stream().mapToInt(ManifestKey::region))
+        .distinct()
+        .mapToObj(id -> new StoredRegion(cluster, topic, id))
+        .toList();
   }
 
   /** Where a topic goes on from if its log has lost what the store holds. */
@@ -60,68 +70,70 @@ public final class StoredRegion {
       throws IOException {
     long epoch = Baseline.load(store, topic).epoch();
     List<ManifestKey> chosen = new ArrayList<>();
-    for (StoredRegion region : ofTopic(store, cluster, topic).values()) {
-      List<ManifestKey> keys = region.newestFirst(store);
-      if (!keys.isEmpty()) {
-        epoch = Math.max(epoch, keys.getFirst().epoch());
-        region.best(store, keys).ifPresent(chosen::add);
-      }
+    for (StoredRegion region : ofTopic(store, cluster, topic)) {
+      epoch = Math.max(epoch, region.newest(store).map(ManifestKey::epoch).orElse(0L));
+      region.best(store).ifPresent(chosen::add);
     }
     return new Baseline(epoch + EPOCH_JUMP, chosen);
   }
 
-  /** Its manifests. Any with a name of this release is newer than those without. */
-  List<ManifestKey> newestFirst(ObjectStore store) throws IOException {
-    List<ManifestKey> keys = new ArrayList<>(listed);
-    if (keys.stream().map(ManifestKey::version).distinct().count() < 2) {
-      keys.addAll(OldManifests.ofRegion(store, cluster, region));
+  public int id() {
+    return id;
+  }
+
+  /** Empty if the region has never flushed. */
+  public Optional<ManifestKey> newest(ObjectStore store) throws IOException {
+    List<ManifestKey> keys = listed(store);
+    if (keys.isEmpty()) {
+      keys = OldManifests.ofRegion(store, cluster, id);
     }
-    keys.sort(ManifestKey.OLDEST_FIRST.reversed());
-    return keys;
+    if (keys.isEmpty()) {
+      // An old manifest may have been replaced and deleted between the two listings.
+      keys = listed(store);
+    }
+    return keys.stream().max(ManifestKey.OLDEST_FIRST);
   }
 
   /**
-   * The newest manifest, unless it lacks a file while the one that it was to follow lacks none.
-   * That is how a manifest looks whose upload landed long after its writer had given up on it.
+   * For those who accept a loss: the newest manifest, unless it lacks a file while the one that it
+   * was to follow lacks none. That is also how a manifest looks whose upload landed long after its
+   * writer had given up on it and deleted its files, and then nothing committed is lost.
    */
-  Optional<ManifestKey> best(ObjectStore store, List<ManifestKey> newestFirst) throws IOException {
-    ManifestKey newest = newestFirst.getFirst();
-    for (ManifestKey key : newestFirst) {
-      if ((key.version() == 0 || key.version() >= newest.version() - 1) && isWhole(store, key)) {
+  public Optional<ManifestKey> best(ObjectStore store) throws IOException {
+    Optional<ManifestKey> newest = newest(store);
+    if (newest.isEmpty() || id == cluster.controlRegion() || isWhole(store, newest.get())) {
+      return newest;
+    }
+    long version = newest.get().version();
+    List<ManifestKey> older = new ArrayList<>(listed(store));
+    older.removeIf(key -> key.version() < version - 1);
+    if (older.stream().allMatch(key -> key.version() == version)) {
+      older.addAll(OldManifests.ofRegion(store, cluster, id));
+    }
+    older.remove(newest.get());
+    older.sort(ManifestKey.OLDEST_FIRST.reversed());
+    for (ManifestKey key : older) {
+      if (isWhole(store, key)) {
+        LOG.warn("region {} goes back to {}", id, key.key());
         return Optional.of(key);
       }
     }
-    return newest.version() == 1 ? Optional.empty() : Optional.of(newest);
+    return version == 1 ? Optional.empty() : newest;
   }
 
-  private boolean isWhole(ObjectStore store, ManifestKey key) throws IOException {
-    if (region == cluster.controlRegion()) {
-      return true;
-    }
+  private List<ManifestKey> listed(ObjectStore store) throws IOException {
+    return ManifestKey.among(store.list(ManifestKey.regionPrefix(topic, id)));
+  }
+
+  private static boolean isWhole(ObjectStore store, ManifestKey key) throws IOException {
     try {
-      List<String> missing = missingFiles(store, Manifest.load(store, region, key.checkpoint()));
-      missing.forEach(file -> LOG.warn("the store lacks {}, which {} lists", file, key.key()));
+      List<FileInfo> missing = StoredManifest.load(store, key).missingFrom(store);
+      missing.forEach(
+          file -> LOG.warn("the store lacks {}, which {} lists", file.name(), key.key()));
       return missing.isEmpty();
     } catch (MalformedException damage) {
       LOG.warn("cannot read {}: {}", key.key(), damage.getMessage());
       return false;
     }
-  }
-
-  /** Lists each folder that holds one of the files, whichever region it is named for. */
-  static List<String> missingFiles(ObjectStore store, Manifest manifest) throws IOException {
-    Set<String> folders = new HashSet<>();
-    Set<String> stored = new HashSet<>();
-    List<String> missing = new ArrayList<>();
-    for (FileInfo file : manifest.files()) {
-      String folder = file.name().substring(0, file.name().lastIndexOf('/') + 1);
-      if (folders.add(folder)) {
-        stored.addAll(store.list(folder));
-      }
-      if (!stored.contains(file.name())) {
-        missing.add(file.name());
-      }
-    }
-    return missing;
   }
 }

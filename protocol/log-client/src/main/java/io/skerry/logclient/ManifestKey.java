@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
  * @param version that of the checkpoint it was written for; 0 for a manifest of 0.3.0 or earlier
  */
 public record ManifestKey(
-    String key, int region, long epoch, long counter, long version, long sequence) {
+    String key, int topic, int region, long epoch, long counter, long version, long sequence) {
   /** The order of writing. A later manifest holds all that was committed before it. */
   public static final Comparator<ManifestKey> OLDEST_FIRST =
       Comparator.comparingLong(ManifestKey::epoch).thenComparingLong(ManifestKey::counter);
@@ -27,13 +27,19 @@ public record ManifestKey(
 
   private static final Pattern KEY =
       Pattern.compile(
-          PREFIX + "\\d+/(\\d{1,9})/(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})\\.manifest");
+          PREFIX
+              + "(\\d{1,9})/(\\d{1,9})/(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})\\.manifest");
 
   public static ManifestKey of(
       ClusterSpec cluster, int region, long epoch, long counter, long version, long sequence) {
+    return named(cluster.topicOf(region), region, epoch, counter, version, sequence);
+  }
+
+  private static ManifestKey named(
+      int topic, int region, long epoch, long counter, long version, long sequence) {
     String name = epoch + "-" + counter + "-" + version + "-" + sequence + ".manifest";
     return new ManifestKey(
-        regionPrefix(cluster, region) + name, region, epoch, counter, version, sequence);
+        regionPrefix(topic, region) + name, topic, region, epoch, counter, version, sequence);
   }
 
   public static String topicPrefix(int topic) {
@@ -41,7 +47,11 @@ public record ManifestKey(
   }
 
   public static String regionPrefix(ClusterSpec cluster, int region) {
-    return topicPrefix(cluster.topicOf(region)) + region + "/";
+    return regionPrefix(cluster.topicOf(region), region);
+  }
+
+  public static String regionPrefix(int topic, int region) {
+    return topicPrefix(topic) + region + "/";
   }
 
   /** Empty for the key of any other object. */
@@ -54,15 +64,26 @@ public record ManifestKey(
         new ManifestKey(
             key,
             Integer.parseInt(parts.group(1)),
-            Long.parseLong(parts.group(2)),
+            Integer.parseInt(parts.group(2)),
             Long.parseLong(parts.group(3)),
             Long.parseLong(parts.group(4)),
-            Long.parseLong(parts.group(5))));
+            Long.parseLong(parts.group(5)),
+            Long.parseLong(parts.group(6))));
   }
 
   /** The manifests in a listing. */
   public static List<ManifestKey> among(List<String> keys) {
     return keys.stream().flatMap(key -> parse(key).stream()).toList();
+  }
+
+  /** The same manifest under another key. */
+  public ManifestKey at(String otherKey) {
+    return new ManifestKey(otherKey, topic, region, epoch, counter, version, sequence);
+  }
+
+  /** The key that this manifest gets as its region's first, in a restored cluster. */
+  public ManifestKey asFirst() {
+    return named(topic, region, epoch, counter, 1, sequence);
   }
 
   /** The checkpoint that this manifest was written for. */

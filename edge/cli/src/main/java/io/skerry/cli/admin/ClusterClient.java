@@ -15,6 +15,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -47,6 +48,18 @@ public final class ClusterClient {
 
   public JsonNode get(String url) throws IOException {
     return json(url, call("GET", url, GET_TIME));
+  }
+
+  /** The body as it is, or empty for 404. */
+  Optional<byte[]> download(String url) throws IOException {
+    Answer answer = call("GET", url, GET_TIME);
+    if (answer.status() == 404) {
+      return Optional.empty();
+    }
+    if (answer.status() != 200) {
+      json(url, answer);
+    }
+    return Optional.of(answer.body());
   }
 
   /** Asks for a change, and waits until it is done. */

@@ -2,14 +2,13 @@ package io.skerry.cli.local;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.cli.node.NodeCommand;
+import io.skerry.cli.node.LogNodes;
 import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.StoreLocation;
 import io.skerry.runtime.StartupException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,14 +32,7 @@ public final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Map<String, String> zones = new TreeMap<>();
-    for (String node : logNodes) {
-      String[] parts = node.strip().split("@", 2);
-      NodeCommand.checkId(parts[0]);
-      if (zones.put(parts[0], parts.length == 2 ? parts[1] : "") != null) {
-        throw new StartupException("--log-nodes names " + parts[0] + " twice");
-      }
-    }
+    Map<String, String> zones = LogNodes.zones(logNodes);
     ObjectStore objects = s3.create(store.location);
     boolean existed = ClusterSpec.load(objects).isPresent();
     ClusterSpec cluster = format.loadOrFormat(objects, zones);

@@ -1,6 +1,7 @@
 package io.skerry.cli.node;
 
 import io.skerry.api.admin.AdminApi;
+import io.skerry.api.admin.StoreApi;
 import io.skerry.api.admin.UpgradeApi;
 import io.skerry.api.console.ConsoleApi;
 import io.skerry.api.read.ReadApi;
@@ -80,6 +81,7 @@ public final class GatewayOptions implements RoleOptions {
             context, DEFAULTS.withMemoryBytes(buffer.bytes()).withCoalesce(coalesce.duration()));
     List<Route> routes = new ArrayList<>();
     routes.addAll(new WriteApi(context, gateway).routes());
+    routes.addAll(new StoreApi(context.store()).routes());
     routes.addAll(new AdminApi(context, gateway.controlLink()).routes());
     ReadSettings reads =
         ReadSettings.defaults()

@@ -56,13 +56,15 @@ public final class OldManifests {
   public static List<ManifestKey> ofRegion(ObjectStore store, ClusterSpec cluster, int region)
       throws IOException {
     List<ManifestKey> found = new ArrayList<>();
+    int topic = cluster.topicOf(region);
     if (region == cluster.controlRegion()) {
       for (String key : store.list(CONTROL_PREFIX)) {
         Matcher name = OF_CONTROLLER.matcher(key);
         if (name.matches()) {
           long sequence = Long.parseLong(name.group(2));
           found.add(
-              new ManifestKey(key, region, Long.parseLong(name.group(1)), sequence, 0, sequence));
+              new ManifestKey(
+                  key, topic, region, Long.parseLong(name.group(1)), sequence, 0, sequence));
         }
       }
       return found;
@@ -73,7 +75,8 @@ public final class OldManifests {
       if (content.isPresent()) {
         long epoch = Long.parseLong(name.group(2));
         long counter = Long.parseLong(name.group(3));
-        found.add(new ManifestKey(key, region, epoch, counter, 0, sequenceOf(content.get())));
+        found.add(
+            new ManifestKey(key, topic, region, epoch, counter, 0, sequenceOf(content.get())));
       }
     }
     return found;

@@ -1,0 +1,98 @@
+package io.skerry.cli.admin;
+
+import io.skerry.api.admin.StoreApi;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.ObjectStore;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** A cluster's object store, read through one of its gateways. It cannot be changed. */
+final class GatewayStore implements ObjectStore {
+  /** Long enough for a gateway to restart. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private static final Duration RETRY_AFTER = Duration.ofMillis(100);
+
+  private final ClusterClient client;
+  private final String url;
+
+  GatewayStore(ClusterClient client, String admin) {
+    this.client = client;
+    url = admin + "/store/";
+  }
+
+  @Override
+  public Optional<byte[]> get(String key) throws IOException {
+    return fetch("object?key=" + ClusterClient.escape(key));
+  }
+
+  @Override
+  public byte[] getRange(String key, long offset, int length) throws IOException {
+    byte[] content = new byte[length];
+    for (int done = 0; done < length; ) {
+      int step = Math.min(length - done, StoreApi.MAX_RANGE_BYTES);
+      String range = "&offset=" + (offset + done) + "&length=" + step;
+      byte[] part =
+          fetch("object?key=" + ClusterClient.escape(key) + range)
+              .orElseThrow(() -> new NoSuchFileException(key));
+      if (part.length != step) {
+        throw new IOException(
+            "the gateway sent " + part.length + " of " + step + " bytes of " + key);
+      }
+      System.arraycopy(part, 0, content, done, step);
+      done += step;
+    }
+    return content;
+  }
+
+  @Override
+  public List<String> list(String prefix) throws IOException {
+    byte[] keys =
+        fetch("keys?prefix=" + ClusterClient.escape(prefix))
+            .orElseThrow(() -> new IOException(url + " is not served by this gateway"));
+    return new String(keys, StandardCharsets.UTF_8).lines().toList();
+  }
+
+  private Optional<byte[]> fetch(String request) throws IOException {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      try {
+        return client.download(url + request);
+      } catch (IOException failure) {
+        if (System.nanoTime() - deadline > 0) {
+          throw failure;
+        }
+      }
+      try {
+        Thread.sleep(RETRY_AFTER);
+      } catch (InterruptedException stopped) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("stopped while reading " + request);
+      }
+    }
+  }
+
+  @Override
+  public void put(String key, Slice content) throws IOException {
+    throw readOnly();
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, Slice content) throws IOException {
+    throw readOnly();
+  }
+
+  @Override
+  public void delete(String key) throws IOException {
+    throw readOnly();
+  }
+
+  private IOException readOnly() {
+    return new IOException(url + " can only be read");
+  }
+}

@@ -1,0 +1,142 @@
+package io.skerry.storage.backup;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.lsm.FileInfo;
+import io.skerry.storage.StoredManifest;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Copies what a running cluster has flushed into a store of backups, and holds nothing up. Each
+ * region is taken at its own moment, none earlier than the start. Files never change and keep their
+ * keys, so backups share them.
+ */
+public final class Backup {
+  private static final String OWNER = Catalog.FOLDER + "cluster-id";
+
+  private final Copier copier;
+  private final ObjectStore target;
+  private final ClusterSpec cluster;
+
+  /** Takes the target for this cluster, or says why it cannot be used. */
+  public Backup(Copier copier) throws IOException {
+    this.copier = copier;
+    target = copier.target();
+    cluster =
+        ClusterSpec.load(copier.source())
+            .orElseThrow(() -> new IOException("the source holds no cluster"));
+    if (ClusterSpec.load(target).isPresent()) {
+      throw new IOException("the target is a cluster's own store; back up to another place");
+    }
+    target.putIfAbsent(OWNER, Slice.of(cluster.id().getBytes(StandardCharsets.UTF_8)));
+    String owner = new String(target.get(OWNER).orElseThrow(), StandardCharsets.UTF_8);
+    if (!owner.equals(cluster.id())) {
+      throw new IOException(
+          "the target holds backups of cluster %s, not of %s; back up to another place"
+              .formatted(owner, cluster.id()));
+    }
+  }
+
+  /** Adds a backup. If another one finishes first, it takes in what that has and comes after it. */
+  public Catalog run(long startedMillis) throws IOException {
+    while (true) {
+      List<Long> numbers = Catalog.numbers(target);
+      long last = numbers.isEmpty() ? 0 : numbers.getLast();
+      Map<Integer, ManifestKey> before = new HashMap<>();
+      if (last > 0) {
+        Catalog.load(target, last).manifests().forEach(key -> before.put(key.region(), key));
+      }
+      List<ManifestKey> manifests =
+          copier.forNewestManifests(
+              cluster,
+              key -> Optional.of(copy(key, Optional.ofNullable(before.get(key.region())))));
+      // After the manifests, so that no region has dropped what the settings would still show.
+      ClusterSettings settings = SettingsStore.load(copier.source());
+      Catalog catalog = new Catalog(last + 1, startedMillis, cluster, settings, manifests);
+      if (Catalog.numbers(target).equals(numbers) && catalog.store(target)) {
+        return catalog;
+      }
+    }
+  }
+
+  private ManifestKey copy(ManifestKey key, Optional<ManifestKey> before) throws IOException {
+    StoredManifest manifest = StoredManifest.load(copier.source(), key);
+    Set<FileInfo> trusted = before.isPresent() ? filesOf(before.get()) : Set.of();
+    copier.copyFiles(manifest, trusted, Copier.LossPolicy.FAIL);
+    ManifestKey copy = key.at(Catalog.FOLDER + key.key());
+    if (!before.equals(Optional.of(copy))
+        || trusted.isEmpty()
+        || !trusted.equals(Set.copyOf(manifest.files()))) {
+      manifest.save(target, copy.key());
+    }
+    return copy;
+  }
+
+  /** None if the manifest is lost, so that the next backup mends the damage. */
+  private Set<FileInfo> filesOf(ManifestKey copy) throws IOException {
+    try {
+      return Set.copyOf(StoredManifest.load(target, copy).files());
+    } catch (NoSuchFileException | MalformedException _) {
+      return Set.of();
+    }
+  }
+
+  /**
+   * Deletes all but the latest backups, and returns how many objects only those listed. Objects
+   * that no backup has listed are left, since one that is under way may need them.
+   */
+  public int prune(int keep) throws IOException {
+    List<Long> numbers = Catalog.numbers(target);
+    List<Long> dropped = numbers.subList(0, Math.max(0, numbers.size() - keep));
+    if (dropped.isEmpty()) {
+      return 0;
+    }
+    Set<String> garbage = new TreeSet<>();
+    for (long number : dropped) {
+      garbage.addAll(objectsOf(number, this::filesOf));
+    }
+    for (long number : numbers.subList(dropped.size(), numbers.size())) {
+      garbage.removeAll(
+          objectsOf(number, key -> Set.copyOf(StoredManifest.load(target, key).files())));
+    }
+    for (long number : dropped) {
+      Catalog.delete(target, number);
+    }
+    copier
+        .workforce()
+        .map(
+            new ArrayList<>(garbage),
+            key -> {
+              target.delete(key);
+              return key;
+            });
+    return garbage.size();
+  }
+
+  private Set<String> objectsOf(long number, Workforce.Job<ManifestKey, Set<FileInfo>> files)
+      throws IOException {
+    List<ManifestKey> manifests = Catalog.load(target, number).manifests();
+    Set<String> keys = new HashSet<>();
+    manifests.forEach(manifest -> keys.add(manifest.key()));
+    copier
+        .workforce()
+        .map(manifests, key -> files.run(key).stream().map(FileInfo::name).toList())
+        .forEach(keys::addAll);
+    return keys;
+  }
+}

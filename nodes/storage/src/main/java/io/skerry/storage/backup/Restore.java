@@ -1,0 +1,149 @@
+package io.skerry.storage.backup;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.Baseline;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.lsm.FileInfo;
+import io.skerry.storage.StoredManifest;
+import io.skerry.storage.StoredRegion;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a new cluster in an empty store, from a backup or from a cluster's own store. It takes the
+ * files, the manifests and the settings, and nothing that names a node. Each topic's {@link
+ * Baseline} starts its empty log at those manifests. The spec goes last, so an interrupted restore
+ * is no cluster, and can be run again.
+ */
+public final class Restore {
+  private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
+
+  private final Copier copier;
+  private final ObjectStore source;
+  private final ObjectStore target;
+  private final ClusterSpec original;
+  private final boolean acceptLoss;
+
+  /** Null if the source is a cluster's own store. */
+  private final @Nullable Catalog backup;
+
+  /**
+   * Checks both stores.
+   *
+   * @param number of the backup; the latest by default
+   * @param acceptLoss whether to go on without files that the source has lost
+   */
+  public Restore(Copier copier, OptionalLong number, boolean acceptLoss) throws IOException {
+    this.copier = copier;
+    this.acceptLoss = acceptLoss;
+    source = copier.source();
+    target = copier.target();
+    List<Long> numbers = Catalog.numbers(source);
+    if (number.isPresent() && !numbers.contains(number.getAsLong())) {
+      throw new IOException("the source has no backup " + number.getAsLong() + ", only " + numbers);
+    }
+    if (numbers.isEmpty()) {
+      backup = null;
+      original =
+          ClusterSpec.load(source)
+              .orElseThrow(
+                  () -> new IOException("the source holds no cluster and no finished backup"));
+    } else {
+      backup = Catalog.load(source, number.orElse(numbers.getLast()));
+      original = backup.cluster();
+    }
+    if (ClusterSpec.load(target).isPresent()
+        || !target.list("log/members/").isEmpty()
+        || !target.list(Catalog.FOLDER).isEmpty()) {
+      throw new IOException("the target holds a cluster or its backups; restore to an empty store");
+    }
+  }
+
+  public ClusterSpec original() {
+    return original;
+  }
+
+  public Optional<Catalog> backup() {
+    return Optional.ofNullable(backup);
+  }
+
+  /** Makes the cluster, with these first log nodes for each topic. */
+  public ClusterSpec run(String clusterId, List<List<String>> founders) throws IOException {
+    ClusterSpec cluster =
+        new ClusterSpec(clusterId, original.regions(), original.partitionBy(), founders);
+    for (String leftover : target.list(ManifestKey.PREFIX)) {
+      target.delete(leftover);
+    }
+    List<ManifestKey> manifests;
+    ClusterSettings settings;
+    if (backup == null) {
+      manifests = copier.forNewestManifests(original, key -> copy(usable(key)));
+      settings = SettingsStore.load(source);
+    } else {
+      manifests =
+          copier.forRegions(backup.manifests(), key -> copy(Optional.of(key))).stream()
+              .flatMap(Optional::stream)
+              .toList();
+      settings = backup.settings();
+    }
+    SettingsStore.update(target, _ -> settings);
+    long epoch = manifests.stream().mapToLong(ManifestKey::epoch).max().orElse(0);
+    for (int topic = 0; topic < cluster.topics(); topic++) {
+      int id = topic;
+      new Baseline(epoch, manifests.stream().filter(key -> key.topic() == id).toList())
+          .store(target, topic);
+    }
+    if (!cluster.format(target)) {
+      throw new IOException("another cluster was made in the target meanwhile");
+    }
+    return cluster;
+  }
+
+  private Optional<ManifestKey> usable(ManifestKey newest) throws IOException {
+    return acceptLoss ? StoredRegion.of(original, newest).best(source) : Optional.of(newest);
+  }
+
+  private Optional<ManifestKey> copy(Optional<ManifestKey> wanted) throws IOException {
+    if (wanted.isEmpty()) {
+      return wanted;
+    }
+    ManifestKey key = wanted.get();
+    StoredManifest manifest;
+    try {
+      manifest = StoredManifest.load(source, key);
+    } catch (NoSuchFileException | MalformedException _) {
+      giveUp(key, new DataLossException(key.key() + " is missing or damaged"));
+      return Optional.empty();
+    }
+    Set<FileInfo> lost = new HashSet<>();
+    copier.copyFiles(
+        manifest,
+        Set.of(),
+        (file, loss) -> {
+          giveUp(key, loss);
+          lost.add(file);
+        });
+    ManifestKey copy = key.asFirst();
+    manifest.forNewCluster(lost).save(target, copy.key());
+    return Optional.of(copy);
+  }
+
+  private void giveUp(ManifestKey manifest, DataLossException loss) throws DataLossException {
+    if (!acceptLoss) {
+      throw loss;
+    }
+    LOG.warn("region {} loses points: {}", manifest.region(), loss.getMessage());
+  }
+}

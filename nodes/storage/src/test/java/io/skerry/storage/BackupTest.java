@@ -1,0 +1,223 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.Baseline;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.lsm.FileInfo;
+import io.skerry.storage.backup.Backup;
+import io.skerry.storage.backup.Catalog;
+import io.skerry.storage.backup.Copier;
+import io.skerry.storage.backup.DataLossException;
+import io.skerry.storage.backup.Progress;
+import io.skerry.storage.backup.Restore;
+import io.skerry.storage.backup.Workforce;
+import io.skerry.testkit.SimStore;
+import io.skerry.testkit.SimWorld;
+import io.skerry.testkit.WatchedStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BackupTest {
+  private final Rig rig = new Rig(1, 2);
+  private final SimStore source = rig.world.store();
+  private final SimStore backups = emptyStore();
+  private final SimStore restored = emptyStore();
+
+  private SimStore emptyStore() {
+    return new SimWorld(0, rig.world.cluster()).store();
+  }
+
+  @BeforeEach
+  void flushBothRegions() throws IOException {
+    rig.world.cluster().format(source);
+    flushMore(0);
+    flushMore(1);
+  }
+
+  private void flushMore(int region) {
+    rig.write(region, 2, 0);
+    rig.flush(region);
+  }
+
+  private Progress.Counts backUp(ObjectStore from) throws IOException {
+    Copier copier = new Copier(from, backups, Workforce.SERIAL);
+    new Backup(copier).run(0);
+    return copier.progress().counts();
+  }
+
+  private ClusterSpec restore(ObjectStore from, OptionalLong number, boolean acceptLoss)
+      throws IOException {
+    return new Restore(new Copier(from, restored, Workforce.SERIAL), number, acceptLoss)
+        .run("new", rig.world.cluster().founders());
+  }
+
+  private ClusterSpec restore(ObjectStore from) throws IOException {
+    return restore(from, OptionalLong.empty(), false);
+  }
+
+  /** The manifest that the restored cluster's log starts a region from, if it has all its files. */
+  private Manifest restoredManifest(int region) throws IOException {
+    ManifestKey key =
+        Baseline.load(restored, 0).manifests().stream()
+            .filter(manifest -> manifest.region() == region)
+            .findFirst()
+            .orElseThrow();
+    assertThat(StoredManifest.load(restored, key).missingFrom(restored)).isEmpty();
+    return Manifest.load(restored, region, key.checkpoint());
+  }
+
+  private String newestFile(int region) {
+    return rig.manifest(region).files().getLast().name();
+  }
+
+  @Test
+  void aRepeatCopiesOnlyWhatIsNewAndEachBackupCanBeRestored() throws IOException {
+    List<FileInfo> first = rig.manifest(0).files();
+    assertThat(backUp(source).filesCopied()).isEqualTo(2);
+    assertThat(backUp(source).filesCopied()).isZero();
+    flushMore(0);
+    assertThat(backUp(source))
+        .extracting(Progress.Counts::filesCopied, Progress.Counts::filesKept)
+        .containsExactly(1L, 2L);
+
+    assertThat(restore(backups, OptionalLong.of(1), false).id()).isEqualTo("new");
+    assertThat(restoredManifest(0).files()).isEqualTo(first);
+    assertThat(restoredManifest(0).marks()).isEmpty();
+  }
+
+  @Test
+  void aRestoreKeepsTheSettings() throws IOException {
+    SettingsStore.update(source, settings -> settings.withCoded("any", new byte[] {7}));
+    backUp(source);
+    restore(backups);
+    assertThat(SettingsStore.load(restored).values().get("any")).containsExactly(7);
+  }
+
+  @Test
+  void aBackupGoesOnFromTheNextManifestWhenItsFilesAreMergedAndDeleted() throws IOException {
+    String first = newestFile(0);
+    backUp(
+        new WatchedStore(
+            source,
+            key -> {
+              while (key.equals(first) && source.get(first).isPresent()) {
+                flushMore(0);
+                rig.runMillis(1_000);
+              }
+            }));
+    restore(backups);
+    assertThat(restoredManifest(0).files()).isEqualTo(rig.manifest(0).files());
+    assertThat(backups.get(first)).isEmpty();
+  }
+
+  @Test
+  void anInterruptedBackupLeavesTheOneBeforeAndIsResumed() throws IOException {
+    backUp(source);
+    List<FileInfo> before = rig.manifest(0).files();
+    flushMore(0);
+    flushMore(1);
+    ObjectStore failing =
+        new WatchedStore(
+            source,
+            key -> {
+              if (key.equals(newestFile(1))) {
+                throw new IOException("cut off");
+              }
+            });
+    assertThatThrownBy(() -> backUp(failing)).hasMessage("cut off");
+    restore(backups);
+    assertThat(restoredManifest(0).files()).isEqualTo(before);
+    assertThat(backUp(source).filesCopied()).isEqualTo(1);
+  }
+
+  @Test
+  void aRepeatMendsALostCopy() throws IOException {
+    backUp(source);
+    backups.delete(newestFile(0));
+    backups.list("backup/manifests/").forEach(backups::delete);
+    assertThat(backUp(source).filesCopied()).isEqualTo(1);
+    restore(backups);
+    assertThat(restoredManifest(1).files()).isEqualTo(rig.manifest(1).files());
+  }
+
+  @Test
+  void pruningKeepsExactlyWhatTheLatestBackupsList() throws IOException {
+    backUp(source);
+    String merged = newestFile(0);
+    while (rig.listedObjects(0).contains(merged)) {
+      flushMore(0);
+      rig.runMillis(100);
+    }
+    Backup backup = new Backup(new Copier(source, backups, Workforce.SERIAL));
+    Catalog latest = backup.run(0);
+    assertThat(backup.prune(1)).as("a file and its manifest").isEqualTo(2);
+    assertThat(backups.get(merged)).isEmpty();
+    assertThatThrownBy(() -> restore(backups, OptionalLong.of(1), false))
+        .hasMessage("the source has no backup 1, only [2]");
+    restore(backups, OptionalLong.of(latest.number()), false);
+    assertThat(restoredManifest(0).files()).isEqualTo(rig.manifest(0).files());
+    assertThat(restoredManifest(1).files()).isEqualTo(rig.manifest(1).files());
+  }
+
+  @Test
+  void aFileThatAnotherRegionWroteIsCopiedForARegionThatOnlyAManifestNames() throws IOException {
+    Manifest parent = rig.manifest(0);
+    String key = "manifests/0/7/1-1-1-" + parent.sequence() + ".manifest";
+    new Manifest(7, parent.sequence(), parent.files(), List.of()).save(source, key);
+    source.list("manifests/0/0/").forEach(source::delete);
+    assertThat(backUp(source).filesCopied()).isEqualTo(2);
+    assertThat(backups.get(parent.files().getFirst().name())).isPresent();
+    assertThat(backups.get("backup/" + key)).isPresent();
+  }
+
+  @Test
+  void aDamagedFileFailsTheCopyUnlessTheLossIsAccepted() throws IOException {
+    flushMore(0);
+    String damaged = newestFile(0);
+    byte[] content = source.get(damaged).orElseThrow();
+    content[8] ^= 1;
+    source.put(damaged, Slice.of(content));
+    assertThatThrownBy(() -> backUp(source)).hasMessageContaining(damaged + " is damaged");
+    assertThatThrownBy(() -> restore(source)).isInstanceOf(DataLossException.class);
+    assertThat(ClusterSpec.load(restored)).isEmpty();
+
+    restore(source, OptionalLong.empty(), true);
+    assertThat(restoredManifest(0).files()).isEqualTo(rig.manifest(0).files().subList(0, 1));
+  }
+
+  @Test
+  void aMissingFileIsNeverPassedOverInSilence() throws IOException {
+    List<FileInfo> before = rig.manifest(0).files();
+    flushMore(0);
+    source.delete(newestFile(0));
+    assertThatThrownBy(() -> restore(source)).hasMessageContaining(newestFile(0) + " is missing");
+    restore(source, OptionalLong.empty(), true);
+    assertThat(restoredManifest(0).files()).isEqualTo(before);
+  }
+
+  @Test
+  void anotherFileUnderTheSameNameIsNoticed() throws IOException {
+    backups.put(newestFile(0), Slice.of(new byte[1 << 16]));
+    assertThatThrownBy(() -> backUp(source)).hasMessageContaining("another file under the name");
+  }
+
+  @Test
+  void noClusterAndNoOtherClustersBackupIsOverwritten() throws IOException {
+    backUp(source);
+    restore(backups);
+    assertThatThrownBy(() -> restore(backups)).hasMessageContaining("restore to an empty store");
+    assertThatThrownBy(() -> backUp(restored)).hasMessageContaining("backups of cluster simulated");
+    assertThatThrownBy(() -> new Backup(new Copier(source, source, Workforce.SERIAL)))
+        .hasMessageContaining("a cluster's own store");
+    assertThatThrownBy(() -> restore(emptyStore())).hasMessageContaining("no finished backup");
+  }
+}
