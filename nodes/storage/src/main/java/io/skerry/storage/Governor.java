@@ -196,6 +196,7 @@ final class Governor {
       }
       if ((bytes > closeAbove && grownBytes > memory.slowedGrowthBytes())
           || ((Leader) region.role()).intake().deferredBytes() > memory.limit() / 4
+          || region.data().unreadable()
           || congested(region)) {
         limits.add(new Room.Limit(region.id(), 0));
       } else if (bytes > slowAbove) {

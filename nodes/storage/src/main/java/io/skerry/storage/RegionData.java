@@ -39,6 +39,7 @@ final class RegionData {
   private long frozenBytes;
   private long fileBytes;
   private long applied;
+  private long stalledAt;
   private long liveSinceNanos;
 
   RegionData(int region, Services services) {
@@ -56,6 +57,16 @@ final class RegionData {
 
   Marks marks() {
     return marks;
+  }
+
+  /** Notes that the log has failed to serve an entry. */
+  void stallAt(long sequence) {
+    stalledAt = sequence;
+  }
+
+  /** Whether the replay is stuck at such an entry, so that nothing written now could be read. */
+  boolean unreadable() {
+    return stalledAt > applied;
   }
 
   long applied() {

@@ -1,5 +1,6 @@
 package io.skerry.storage;
 
+import java.util.Objects;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.Checkpoint;
@@ -26,6 +27,9 @@ final class Replayer {
   /** All followers may be answered at once, so a tail asks for a fraction of a page. */
   private static final int TAILS_PER_PAGE = 4;
 
+  /** A page that takes this long is given up, so that other regions get its slot. */
+  private static final Duration PAGE_PATIENCE = Duration.ofSeconds(3);
+
   private final Region region;
   private final RegionData data;
   private final Services services;
@@ -36,7 +40,9 @@ final class Replayer {
   /** Ends the step under way, if it is only a wait. */
   private @Nullable Runnable interrupt;
 
+  /** Abandons the page that is being read. */
   private Log.@Nullable Call page;
+
   private boolean busy;
   private boolean closed;
 
@@ -129,7 +135,8 @@ final class Replayer {
       return;
     }
     long from = data.applied() + 1;
-    page =
+    Loop.Timer patience = services.loop().after(PAGE_PATIENCE, () -> onStalled(from));
+    Log.Call call =
         services
             .log()
             .read(
@@ -138,10 +145,24 @@ final class Replayer {
                 services.memory().pageBytes(),
                 read -> {
                   page = null;
+ patience.cancel();
                   onPage(from, read);
                   slots.release(topic);
                   proceed();
                 });
+    page = () -> { call.cancel(); patience.cancel(); };
+  }
+
+  private void onStalled(long from) {
+    if (!data.unreadable()) {
+      LOG.warn("region {}: the log does not serve entry {}; no writes until it does", region.id(), from);
+    }
+    data.stallAt(from);
+    Objects.requireNonNull(page).cancel();
+    page = null;
+    stepEnded();
+    slots.release(topic);
+    proceed();
   }
 
   private void tail() {

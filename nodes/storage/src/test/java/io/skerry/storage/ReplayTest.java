@@ -1,5 +1,6 @@
 package io.skerry.storage;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
@@ -63,6 +64,24 @@ class ReplayTest {
         });
     rig.assertWhole(0);
     rig.assertWhole(1);
+  }
+
+  @Test
+  void aRegionWhoseLogCannotBeReadTakesNoWritesAndHoldsUpNoOther() {
+    Rig rig = new Rig(4, 5);
+    IntStream.range(0, 5).forEach(region -> rig.write(region, 3, 0));
+    SimNetwork.Filter unreadable = (_, _, m) -> !(m instanceof LogMessage.Read read) || read.region() == 4;
+    rig.world.network().addFilter(unreadable);
+    rig.host("s1").losePower();
+    IntStream.range(0, 5).forEach(region -> rig.lead("s2", region));
+    rig.runMillis(7_000);
+
+    assertThat(rig.sender.offer(0, 0)).isFalse();
+    rig.write(4, 1, 0);
+    rig.assertWhole(4);
+
+    rig.world.network().removeFilter(unreadable);
+    rig.await("writes to be admitted again", () -> rig.sender.offer(0, 0));
   }
 
   @Test

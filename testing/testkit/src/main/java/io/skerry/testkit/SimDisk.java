@@ -95,6 +95,20 @@ public final class SimDisk {
     }
   }
 
+  /** Flips a bit wherever a file holds these bytes, and says in how many places. */
+  public int corruptEvery(byte[] bytes) {
+    int places = 0;
+    for (SimFile file : files.values()) {
+      for (int at = 0; at + bytes.length <= file.size(); at++) {
+        if (Arrays.equals(file.content(), at, at + bytes.length, bytes, 0, bytes.length)) {
+          file.flipBit(at + bytes.length - 1, 0);
+          places++;
+        }
+      }
+    }
+    return places;
+  }
+
   void losePower() {
     files = directories.get(random.nextInt(directories.size()));
     files.values().forEach(file -> file.losePower(random));

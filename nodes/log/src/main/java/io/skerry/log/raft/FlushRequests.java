@@ -48,6 +48,8 @@ final class FlushRequests {
     askedHorizon = horizon;
     if (replica.upToDate()) {
       ask(host.store().pinnedBy(log.topic()));
+      // The owner's buffer may hold the last good copy.
+      ask(host.store().damagedRegions(log.topic()));
     }
   }
 

@@ -67,6 +67,10 @@ final class Catalog {
     return generation;
   }
 
+  long imageGeneration() {
+ return imageGeneration;
+ }
+
   StoredFile nextSegment() {
     generation++;
     StoredFile segment = describe(StoredFile.Kind.JOURNAL);

@@ -43,6 +43,31 @@ final class DiskRead {
           first,
           count);
     }
+
+    /** All of an extent that no checkpoint is known to cover. */
+    static Piece liveOf(Extent extent) {
+      return of(extent, extent.firstLive(), (int) (extent.last() - extent.firstLive() + 1));
+    }
+
+    byte[] loadSlots(Disk disk) throws IOException {
+      int from = skipped * Slots.BYTES;
+      int length = count * Slots.BYTES;
+      if (slots != null) {
+        return Arrays.copyOfRange(slots, from, from + length);
+      }
+      byte[] loaded = new byte[length];
+      try (DiskFile file = disk.open(slotFile.name())) {
+        file.read(slotStart + from, loaded, 0, length);
+      }
+      return loaded;
+    }
+
+    /** Whether a slot points inside the file. */
+    boolean plausible(byte[] loaded, int slot) {
+      int position = Slots.position(loaded, slot);
+      int length = Slots.length(loaded, slot);
+      return position >= 0 && length >= 0 && dataStart + position + length <= dataSize;
+    }
   }
 
   private final Disk disk;
@@ -69,22 +94,14 @@ final class DiskRead {
   }
 
   private byte[] slotsOf(Piece piece) throws IOException {
-    int from = piece.skipped * Slots.BYTES;
-    int length = piece.count * Slots.BYTES;
-    if (piece.slots != null) {
-      return Arrays.copyOfRange(piece.slots, from, from + length);
-    }
-    byte[] slots = new byte[length];
-    try (DiskFile file = disk.open(piece.slotFile.name())) {
-      file.read(piece.slotStart + from, slots, 0, length);
-    }
-    bytesRead += length;
+    byte[] slots = piece.loadSlots(disk);
+    bytesRead += piece.slots == null ? slots.length : 0;
     return slots;
   }
 
   private boolean read(Piece piece, byte[] slots, DiskFile file) throws IOException {
     for (int slot = 0; slot < piece.count; ) {
-      if (!plausible(piece, slots, slot) || !page.fits(Slots.length(slots, slot))) {
+      if (!piece.plausible(slots, slot) || !page.fits(Slots.length(slots, slot))) {
         return false;
       }
       int start = Slots.position(slots, slot);
@@ -110,7 +127,7 @@ final class DiskRead {
     long start = Slots.position(slots, first);
     long end = start + Slots.length(slots, first);
     int slot = first + 1;
-    for (; slot < piece.count && plausible(piece, slots, slot); slot++) {
+    for (; slot < piece.count && piece.plausible(slots, slot); slot++) {
       long next = Slots.position(slots, slot);
       if (next < end || next - end > MAX_GAP_BYTES || next - start > MAX_SPAN_BYTES) {
         break;
@@ -120,9 +137,4 @@ final class DiskRead {
     return slot;
   }
 
-  private static boolean plausible(Piece piece, byte[] slots, int slot) {
-    int position = Slots.position(slots, slot);
-    int length = Slots.length(slots, slot);
-    return position >= 0 && length >= 0 && piece.dataStart + position + length <= piece.dataSize;
-  }
 }

@@ -34,8 +34,12 @@ final class EntryReader {
     this.journal = journal;
     Metrics metrics = context.metrics();
     diskBytes = metrics.counter("skerry_log_disk_read_bytes_total", "Bytes read from log files");
-    damaged = metrics.counter("skerry_log_damaged_total", "Reads that met a damaged entry");
+    damaged = damageCounter(metrics);
   }
+
+ static Metrics.Counter damageCounter(Metrics metrics) {
+ return metrics.counter("skerry_log_damaged_total", "Reads and scrubs that met damage");
+ }
 
   /** See {@link LogStore#read}. */
   void read(RegionIndex region, long from, long until, int maxBytes, Consumer<Slice> onEntries) {

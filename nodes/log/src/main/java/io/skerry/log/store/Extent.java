@@ -1,5 +1,6 @@
 package io.skerry.log.store;
 
+import java.util.BitSet;
 import io.skerry.base.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,10 @@ final class Extent {
   final RegionIndex region;
   final StoredFile data;
   final long first;
+
+  /** The entries that the {@link Scrubber} has found damaged here, counted from the first. */
+  final BitSet damaged = new BitSet(0);
+
   int count;
   long bytes;
 

@@ -106,6 +106,7 @@ final class Journal {
     JournalRecord.CODEC.write(record, chunk.bytes);
     int added = chunk.bytes.size() - before;
     segment.size += added;
+    segment.unsyncedBytes += added;
     segment.charge(record.topic(), added);
     pendingBytes += added;
   }
@@ -192,6 +193,7 @@ final class Journal {
           syncs.recordNanos(nanos);
           writtenBytes.add(batch.bytes.length());
           closed.removeFirst();
+ batch.segment.unsyncedBytes -= batch.bytes.length();
           pendingBytes -= batch.bytes.length();
           durableBatch = batch.number;
           writing = false;

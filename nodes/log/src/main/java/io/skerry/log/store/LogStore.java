@@ -38,6 +38,7 @@ public final class LogStore {
   private final EntryReader reader;
   private final CopyWriter copies;
   private final Trimmer trimmer;
+  private final Scrubber scrubber;
   private final Pacer releases;
   private final Pacer syncs;
   private long uncommittedBytes;
@@ -63,6 +64,7 @@ public final class LogStore {
     copies = new CopyWriter(context, catalog);
     trimmer = new Trimmer(this, catalog, copies, settings, context.metrics());
     images = new ImageWriter(context, catalog, journal, this::onImageWritten);
+    scrubber = new Scrubber(context, catalog, this::holdsUnapplied, () -> roll(false));
     journal.roll(segment, true);
     images.capture(topics.values());
     space.measure();
@@ -154,6 +156,16 @@ public final class LogStore {
     return journal.failing() || images.failing();
   }
 
+  /** Whether every file has been checked since the start, and another start would load them all. */
+  public boolean scrubbed() {
+    return scrubber.satisfied();
+  }
+
+  /** The topic's regions that have a damaged entry here. A peer's copy or a flush cures that. */
+  public List<Integer> damagedRegions(int topic) {
+    return scrubber.damagedRegions(topic);
+  }
+
   /** Whether so much waits for the disk that no more entries should be taken. */
   public boolean backlogged() {
     return journal.pendingBytes() > 2L * settings.tailBytes();
@@ -199,6 +211,7 @@ public final class LogStore {
       }
     }
     trimmer.tick();
+    scrubber.tick();
     countUncommitted();
   }
 
@@ -218,6 +231,12 @@ public final class LogStore {
     for (TopicLog log : topics.values()) {
       uncommittedBytes += log.weightBetween(log.committed(), log.lastIndex());
     }
+  }
+
+  /** Sorts out the applied entries too, so that the segment's extents list them all. */
+  private boolean holdsUnapplied(StoredFile segment) {
+    topics.values().forEach(TopicLog::sortOutIndex);
+    return topics.values().stream().anyMatch(log -> log.awaits(segment));
   }
 
   private long unwrittenBytes() {

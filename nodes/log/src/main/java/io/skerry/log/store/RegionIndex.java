@@ -1,5 +1,6 @@
 package io.skerry.log.store;
 
+import java.util.Objects;
 import io.skerry.base.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * extents may overlap, may come from any peer, and stay right whatever happens to the Raft log.
  */
 public final class RegionIndex {
+  static final long NONE = Long.MAX_VALUE;
+
   private final int topic;
   private final int region;
   private final List<Extent> extents = new ArrayList<>();
@@ -65,8 +68,25 @@ public final class RegionIndex {
 
   /** The first sequence above the floor that is absent or was found damaged. */
   public long firstMissing() {
-    long sequence = firstOutside(floor + 1, _ -> true);
+    long sequence = Math.min(firstOutside(floor + 1, _ -> true), firstDamaged());
     return damaged > floor ? Math.min(sequence, damaged) : sequence;
+  }
+
+  /** The first live entry whose newest copy the {@link Scrubber} found damaged, or {@link #NONE}. */
+  long firstDamaged() {
+    long earliest = NONE;
+    for (Extent extent : extents) {
+      int entry = extent.damaged.nextSetBit((int) (extent.firstLive() - extent.first));
+      while (entry >= 0) {
+        Extent newest = Objects.requireNonNull(find(extent.first + entry));
+        if (newest == extent) {
+          earliest = Math.min(earliest, extent.first + entry);
+          break;
+        }
+        entry = extent.damaged.nextSetBit((int) (newest.last() + 1 - extent.first));
+      }
+    }
+    return earliest;
   }
 
   /** Notes how a read that began at this sequence went. */

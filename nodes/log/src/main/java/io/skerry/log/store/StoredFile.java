@@ -44,6 +44,9 @@ final class StoredFile {
 
   long size;
 
+  /** The part of the size that is still on its way to the disk. */
+  long unsyncedBytes;
+
   /** The name of the dead segment whose file this one takes over, if any. */
   @Nullable String reuses;
 
@@ -82,6 +85,10 @@ final class StoredFile {
         + generation
         + (serial > 0 ? "-" + serial : "");
   }
+
+  long syncedBytes() {
+ return size - unsyncedBytes;
+ }
 
   /** Whether the file holds both entries and their slots. */
   boolean standalone() {

@@ -1,0 +1,153 @@
+package io.skerry.log.store;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Disk;
+import io.skerry.base.env.DiskFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * One job that checks a file against its checksums. It reads the file front to back, however its
+ * regions' entries interleave. Whatever cannot be read counts as damaged.
+ */
+final class FileCheck {
+  private static final int WINDOW_BYTES = 1 << 20;
+
+  /**
+   * What the job found.
+   *
+   * @param framingIntact whether a start could parse the file
+   * @param damaged for each piece, its damaged entries, counted from the piece's first
+   */
+  record Result(boolean framingIntact, List<BitSet> damaged, long bytesRead) {}
+
+  /** How far the check of one piece has come. */
+  private static final class Cursor {
+    final DiskRead.Piece piece;
+    final BitSet damaged = new BitSet();
+    byte[] slots = new byte[0];
+    int next;
+
+    Cursor(DiskRead.Piece piece) {
+      this.piece = piece;
+    }
+
+    void giveUp() {
+      damaged.set(next, piece.count());
+      next = piece.count();
+    }
+  }
+
+  private final Disk disk;
+  private final StoredFile stored;
+  private final long syncedBytes;
+  private final Slots checker = new Slots();
+  private byte[] window = new byte[0];
+  private long windowStart;
+  private int windowLength;
+  private long bytesRead;
+
+  /** Built on the loop. What is not yet synced is left for a later check. */
+  FileCheck(Disk disk, StoredFile stored) {
+    this.disk = disk;
+    this.stored = stored;
+    syncedBytes = stored.syncedBytes();
+  }
+
+  /** Checks the entries of the pieces, and if asked the headers by which a start finds them. */
+  Result run(List<DiskRead.Piece> pieces, boolean withFraming) {
+    List<Cursor> cursors = new ArrayList<>();
+    pieces.forEach(piece -> cursors.add(open(piece)));
+    window = new byte[(int) Math.min(WINDOW_BYTES, syncedBytes)];
+    boolean framingIntact = false;
+    try (DiskFile file = disk.open(stored.name())) {
+      for (long start = 0; start < syncedBytes && !cursors.isEmpty(); start += WINDOW_BYTES) {
+        slideTo(start, file);
+        for (Cursor cursor : cursors) {
+          advance(cursor, file);
+        }
+      }
+      framingIntact = !withFraming || framingIntact(file);
+    } catch (IOException unreadable) {
+      cursors.forEach(Cursor::giveUp);
+    }
+    return new Result(
+        framingIntact, cursors.stream().map(cursor -> cursor.damaged).toList(), bytesRead);
+  }
+
+  private Cursor open(DiskRead.Piece piece) {
+    Cursor cursor = new Cursor(piece);
+    try {
+      cursor.slots = piece.loadSlots(disk);
+      bytesRead += cursor.slots.length;
+    } catch (IOException unreadable) {
+      cursor.giveUp();
+    }
+    return cursor;
+  }
+
+  /** Checks the piece's entries that begin before the window's end. */
+  private void advance(Cursor cursor, DiskFile file) throws IOException {
+    DiskRead.Piece piece = cursor.piece;
+    long windowEnd = windowStart + windowLength;
+    for (; cursor.next < piece.count(); cursor.next++) {
+      if (!piece.plausible(cursor.slots, cursor.next)) {
+        cursor.damaged.set(cursor.next);
+        continue;
+      }
+      long position = piece.dataStart() + Slots.position(cursor.slots, cursor.next);
+      int length = Slots.length(cursor.slots, cursor.next);
+      if (position + length > syncedBytes || (position >= windowEnd && windowEnd < syncedBytes)) {
+        return;
+      }
+      Slice entry = bytesAt(position, length, file);
+      long sequence = piece.first() + cursor.next;
+      if (!checker.matches(cursor.slots, cursor.next, sequence, entry.array(), entry.offset())) {
+        cursor.damaged.set(cursor.next);
+      }
+    }
+  }
+
+  private boolean framingIntact(DiskFile file) throws IOException {
+    if (stored.kind != StoredFile.Kind.JOURNAL) {
+      byte[] header = Framed.read(file).orElse(new byte[0]);
+      bytesRead += header.length;
+      return header.length > 0;
+    }
+    for (long position = 0; position < syncedBytes; ) {
+      if (position < windowStart || position >= windowStart + windowLength) {
+        slideTo(position, file);
+      }
+      Slice head = bytesAt(position, BatchHeader.BYTES, file);
+      BatchHeader header = BatchHeader.at(head.array(), head.offset(), stored.generation);
+      if (header == null) {
+        return false;
+      }
+      Slice batch = bytesAt(position, BatchHeader.BYTES + header.length(), file);
+      if (!header.recordsIntact(batch.array(), batch.offset())) {
+        return false;
+      }
+      position += batch.length();
+    }
+    return true;
+  }
+
+  private void slideTo(long position, DiskFile file) throws IOException {
+    windowStart = position;
+    windowLength = (int) Math.min(window.length, syncedBytes - position);
+    file.read(position, window, 0, windowLength);
+    bytesRead += windowLength;
+  }
+
+  private Slice bytesAt(long position, int length, DiskFile file) throws IOException {
+    if (position >= windowStart && position + length <= windowStart + windowLength) {
+      return new Slice(window, (int) (position - windowStart), length);
+    }
+    byte[] bytes = new byte[length];
+    file.read(position, bytes, 0, length);
+    bytesRead += length;
+    return Slice.of(bytes);
+  }
+}
