@@ -86,5 +86,10 @@
       <artifactId>netty-tcnative-boringssl-static</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.skerry</groupId>
+      <artifactId>skerry-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

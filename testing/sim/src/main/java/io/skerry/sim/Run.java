@@ -1,5 +1,8 @@
 package io.skerry.sim;
 
+import io.skerry.sim.faults.LatentDamage;
+import io.skerry.sim.faults.Doubles;
+import java.util.Collections;
 import io.skerry.base.cluster.Role;
 import io.skerry.log.LogSettings;
 import io.skerry.sim.cluster.Clients;
@@ -73,6 +76,8 @@ public final class Run {
         case DEATH_MID_MOVE -> deathMidMove();
         case STORE_OUTAGE -> storeOutage();
         case CUT_FROM_GATEWAYS -> cutFromGateways();
+ case TWIN_LOG_NODE -> twinLogNode();
+ case LATENT_DAMAGE -> latentDamage();
       }
       converge();
       restartEverything();
@@ -188,6 +193,24 @@ public final class Run {
     }
     world.runFor(Duration.ofSeconds(25));
     world.network().heal();
+  }
+
+  private void twinLogNode() {
+    warmUp();
+    List<SimHost> voters = new ArrayList<>(world.cluster().founders().getFirst().stream().map(world::host).toList());
+    Collections.shuffle(voters, world.random());
+    Doubles.splitMajorities(cluster, voters, PATIENCE);
+  }
+
+  /** Nothing is flushed until the storage nodes have lost their buffers. */
+  private void latentDamage() {
+    warmUp();
+    world.store().failPuts(key -> !key.startsWith("log/"));
+    world.runFor(Duration.ofSeconds(1));
+    LatentDamage.onEachLogNodeInTurn(cluster, PATIENCE);
+    world.hosts(Role.STORAGE).forEach(SimHost::losePower);
+    world.store().failPuts(_ -> false);
+    world.hosts().forEach(cluster::start);
   }
 
   private void converge() {

@@ -13,9 +13,13 @@ public enum Scenario {
   /** The object store fails for longer than any deadline: refusals, but no write in doubt. */
   STORE_OUTAGE,
   /** A leader loses only the gateways, one way or both: writes resume within 10 s. */
-  CUT_FROM_GATEWAYS;
+  CUT_FROM_GATEWAYS,
+  /** A paused log node is started again elsewhere, and wakes beside a peer that is behind. */
+  TWIN_LOG_NODE,
+  /** Unflushed entries are damaged on each log node in turn, and then all of them are needed. */
+  LATENT_DAMAGE;
 
-  /** Fifteen seeds in twenty are chaos. */
+  /** Each other scenario gets one seed in twenty, and the rest are chaos. */
   static Scenario of(long seed) {
     int slot = Math.floorMod(seed, 20);
     return slot < values().length ? values()[slot] : CHAOS;

@@ -54,6 +54,16 @@ final class RunTest {
   }
 
   @Test
+  void aTwinOfALogNodeMakesNoSecondMajority() {
+    assertThat(run(Scenario.TWIN_LOG_NODE, 10).acknowledged()).isPositive();
+  }
+
+  @Test
+  void damageToEachLogNodeInTurnLosesNothing() {
+    assertThat(run(Scenario.LATENT_DAMAGE, 10).acknowledged()).isPositive();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     for (long seed = 0; seed < 10; seed++) {
       assertThat(Run.of(seed)).isEqualTo(Run.of(seed));

@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import io.skerry.testkit.Installed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -52,7 +53,7 @@ class AlertRulesTest {
 
   @Test
   void onlyThePlantedSagFires() throws Exception {
-    assumeTrue(Programs.isInstalled("vmalert"), "vmalert is not installed");
+    Installed.require("vmalert");
     HttpServer alertmanager = startAlertmanager();
     String address = "127.0.0.1:" + Programs.freePort();
     var vmalert = new StoreClient(List.of(URI.create("http://" + address)), null);

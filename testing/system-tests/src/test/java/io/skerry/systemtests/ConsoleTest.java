@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import io.skerry.testkit.Installed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -33,7 +34,7 @@ class ConsoleTest {
 
   @BeforeEach
   void needsChromium() {
-    assumeTrue(Programs.isInstalled("chromium"), "chromium is not installed");
+    Installed.require("chromium", "chromedriver");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import io.skerry.testkit.Installed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -33,7 +34,7 @@ class DeploymentTest {
 
   @Test
   void aSecuredClusterOnS3KeepsPointsWhenItsStorageNodeIsReplaced() throws Exception {
-    assumeTrue(Stream.of("minio", "openssl", "curl").allMatch(Programs::isInstalled));
+    Installed.require("minio", "openssl", "curl");
     writeSettings(startMinio());
     Programs.run(skerry("init", "--log-nodes=l1@a,l2@b,l3@c", "--regions=4"));
     start("log", "l1", "--zone=a");

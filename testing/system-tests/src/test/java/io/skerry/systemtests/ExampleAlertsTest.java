@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import io.skerry.testkit.Installed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -23,7 +24,7 @@ class ExampleAlertsTest {
 
   @Test
   void promtoolAcceptsThem() throws Exception {
-    assumeTrue(Programs.isInstalled("promtool"), "promtool is not installed");
+    Installed.require("promtool");
     assertThat(Programs.run("promtool", "check", "rules", RULES.toString())).contains("SUCCESS");
   }
 

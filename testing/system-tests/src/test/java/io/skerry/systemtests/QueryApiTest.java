@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import io.skerry.testkit.Installed;
 import static io.skerry.bench.store.StoreClient.escape;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,7 +64,7 @@ class QueryApiTest {
 
   @Test
   void promtool() throws Exception {
-    assumeTrue(Programs.isInstalled("promtool"), "promtool is not installed");
+    Installed.require("promtool");
     String url = cluster.url().toString();
     String start = "--start=" + T0;
     String end = "--end=" + (T0 + 540);

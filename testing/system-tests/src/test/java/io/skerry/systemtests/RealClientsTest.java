@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import io.skerry.testkit.Installed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -108,7 +109,7 @@ class RealClientsTest {
 
   @Test
   void vmagent() throws Exception {
-    assumeTrue(Programs.isInstalled("vmagent"), "vmagent is not installed");
+    Installed.require("vmagent");
     String address = "127.0.0.1:" + Programs.freePort();
     List<String> command =
         List.of(
@@ -134,7 +135,7 @@ class RealClientsTest {
 
   @Test
   void prometheus() throws Exception {
-    assumeTrue(Programs.isInstalled("prometheus"), "Prometheus is not installed");
+    Installed.require("prometheus");
     AtomicInteger scrapes = new AtomicInteger();
     HttpServer exporter =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -162,7 +162,9 @@ public final class SimNetwork {
         return;
       }
       messages++;
-      for (int i = 0; i < filters.size() && !process.host().copied(); i++) {
+      Endpoint target = endpoints.get(to);
+      boolean watched = !process.host().copied() && (target == null || !target.process.host().copied());
+      for (int i = 0; watched && i < filters.size(); i++) {
         if (!filters.get(i).allow(id, to.host(), message)) {
           return;
         }

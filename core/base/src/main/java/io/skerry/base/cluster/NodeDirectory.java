@@ -24,6 +24,12 @@ public final class NodeDirectory {
   private static final StoredFormat<Incarnation> FORMAT =
       StoredFormat.of("skerry-incarnation", 1, Incarnation.class);
 
+  /**
+   * How many of a node's incarnations are kept, for {@link #rulesOut}. Keeping more than one also
+   * lets a listing find a node that registers meanwhile.
+   */
+  private static final int KEPT = 16;
+
   private NodeDirectory() {}
 
   /** Takes the node's next incarnation, unless another start takes it at the same moment. */
@@ -39,9 +45,8 @@ public final class NodeDirectory {
     if (!newest(store, node).equals(Optional.of(taken))) {
       return Optional.empty();
     }
-    // The last one stays, so that a listing which misses the new one still finds the node.
     for (String key : earlier) {
-      if (numberIn(key) < number - 1) {
+      if (numberIn(key) <= number - KEPT) {
         store.delete(key);
       }
     }
@@ -51,6 +56,16 @@ public final class NodeDirectory {
   /** The newest incarnation with a node's role and id, if it has ever started. */
   public static Optional<Incarnation> newest(ObjectStore store, NodeInfo node) throws IOException {
     return newestUnder(store, prefix(node.role(), node.id())).stream().findFirst();
+  }
+
+  /** Whether this store is known not to be the one that gave an incarnation out. */
+  public static boolean rulesOut(ObjectStore store, Incarnation start) throws IOException {
+    NodeInfo node = start.node();
+    String key = prefix(node.role(), node.id()) + start.number();
+    Optional<Incarnation> stored = store.get(key).flatMap(bytes -> decode(key, bytes));
+    return stored.isPresent()
+        ? stored.get().token() != start.token()
+        : newest(store, node).map(Incarnation::number).orElse(0L) < start.number();
   }
 
   /** The newest incarnation of each node of one role, sorted by id. */

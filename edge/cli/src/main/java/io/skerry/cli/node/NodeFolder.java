@@ -1,5 +1,12 @@
 package io.skerry.cli.node;
 
+import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.env.ObjectStore;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.List;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -19,6 +26,8 @@ import java.util.Optional;
  */
 public final class NodeFolder implements Closeable {
   private static final String OWNER = "owner.";
+
+  private static final Pattern START = Pattern.compile("start\\.(\\d{1,18})\\.(\\d{1,19})");
 
   private final Path path;
   private final Disk top;
@@ -49,6 +58,31 @@ public final class NodeFolder implements Closeable {
       throw new StartupException(path + " belongs to " + other);
     }
     return new LocalDisk(path.resolve("data"));
+  }
+
+  /**
+   * Refuses a directory that was last used with another copy of the store. The copies share a
+   * cluster id, but hold different data under the same log positions and file names.
+   */
+  void checkUsedWith(ObjectStore store, NodeInfo self) throws IOException {
+    for (String name : top.list()) {
+      Matcher start = START.matcher(name);
+      if (start.matches()
+          && NodeDirectory.rulesOut(store, new Incarnation(self, Long.parseLong(start.group(1)), Long.parseUnsignedLong(start.group(2))))) {
+        throw new StartupException(
+            path + " was last used with another copy of the store, or a later one than --store. Give the store that goes with it, or an empty directory");
+      }
+    }
+  }
+
+  /** Notes a start, before it changes any data. */
+  void recordStart(Incarnation start) throws IOException {
+    List<String> earlier = top.list().stream().filter(START.asMatchPredicate()).toList();
+    top.open("start." + start.number() + "." + start.token()).close();
+    top.syncDirectory();
+    for (String name : earlier) {
+      top.delete(name);
+    }
   }
 
   /** Whether a node has ever run here. */

@@ -1,5 +1,6 @@
 package io.skerry.runtime.store;
 
+import io.skerry.testkit.Installed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -32,10 +33,7 @@ class S3StoreTest extends ObjectStoreContract {
 
   @BeforeAll
   static void startMinio(@TempDir Path directory) throws Exception {
-    assumeTrue(
-        Stream.of(System.getenv("PATH").split(":"))
-            .anyMatch(folder -> Files.isExecutable(Path.of(folder, "minio"))),
-        "minio is not installed");
+    Installed.require("minio");
     endpoint = URI.create("http://127.0.0.1:" + PORTS.take());
     Files.createDirectories(directory.resolve("data/bucket"));
     ProcessBuilder builder =

@@ -84,6 +84,11 @@ public final class SimCluster {
     }
   }
 
+  /** Starts a node of a copy of the cluster, which no client uses. */
+  public void startCopy(SimHost copy) {
+    copy.start(context -> build(copy, context));
+  }
+
   private Node build(SimHost host, NodeContext context) {
     return switch (host.info().role()) {
       case LOG -> new LogNode(context, LogSettings.tiny());

@@ -1,5 +1,6 @@
 package io.skerry.sim.faults;
 
+import java.util.ArrayList;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.Role;
 import io.skerry.sim.cluster.Clients;
@@ -33,6 +34,8 @@ public final class Chaos {
   private final int longestGapMillis;
   private final Set<String> restarting = new HashSet<>();
   private final Set<Node> stopping = new HashSet<>();
+  private final List<SimHost> twins = new ArrayList<>();
+  private boolean copied;
   private boolean active = true;
 
   public Chaos(SimCluster cluster, Clients clients) {
@@ -61,6 +64,7 @@ public final class Chaos {
     world.network().setFaults(SimNetwork.Faults.NONE);
     world.store().setErrorChance(0);
     world.setSlowJobChance(0);
+    twins.forEach(SimHost::resume);
     for (SimHost host : world.hosts()) {
       host.disk().setCapacity(ROOMY_BYTES);
       host.losePowerAtCall(0);
@@ -151,6 +155,19 @@ public final class Chaos {
         afterOutage(() -> world.network().setFaults(SimNetwork.Faults.NONE));
       }
       case EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> disks.apply(fault, host);
+      case TWIN -> {
+        if (disks.mayLose(host)) {
+          SimHost old = Doubles.startTwin(cluster, host);
+          twins.add(old);
+          afterOutage(old::resume);
+        }
+      }
+      case COPIED_CLUSTER -> {
+        if (!copied) {
+          copied = true;
+          Doubles.runCopy(cluster);
+        }
+      }
       case FULL_DISK -> {
         LOG.info("FULL DISK {}", host.id());
         host.disk()

@@ -41,15 +41,23 @@ final class DiskDamage {
     latent &= !host.equals(damagedLogNode);
   }
 
-  /** Damages the disk if the model allows. The host may be left without power. */
-  void apply(Fault fault, SimHost host) {
+  /** Whether the model allows the loss of this disk now. If so, it counts as lost. */
+  boolean mayLose(SimHost host) {
     if (host.info().role() == Role.LOG) {
       if (damagedLogNode != null
           && !host.equals(damagedLogNode)
           && (latent || !cluster.ready(damagedLogNode))) {
-        return;
+        return false;
       }
       damagedLogNode = host;
+    }
+    return true;
+  }
+
+  /** Damages the disk if the model allows. The host may be left without power. */
+  void apply(Fault fault, SimHost host) {
+    if (!mayLose(host)) {
+      return;
     }
     LOG.info("{} on {}", fault, host.id());
     if (fault == Fault.CORRUPT_DISK && world.chance(0.5)) {

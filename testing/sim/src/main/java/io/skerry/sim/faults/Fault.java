@@ -22,6 +22,10 @@ public enum Fault {
   EMPTY_DISK,
   OLD_DISK,
   CORRUPT_DISK,
+  /** A paused node is started again on another machine, and later wakes. */
+  TWIN,
+  /** A copy of the store and the disks runs beside the cluster. */
+  COPIED_CLUSTER,
   FULL_DISK,
   CLOCK_JUMP,
   STORE_ERRORS,
