@@ -39,6 +39,7 @@ public final class LogNode implements Node {
   /** Null until the disk is loaded. */
   private @Nullable Host host;
 
+  private boolean gaugesDue;
   private boolean stopping;
   private long ticks;
 
@@ -76,8 +77,22 @@ public final class LogNode implements Node {
             metrics.counter(
                 "skerry_log_fenced_total", "Appends and checkpoints refused for their epoch"),
             metrics.counter("skerry_log_elections_total", "Elections that this node has won"),
-            link::statusChanged);
+            this::onStatusChanged);
     reconcile();
+  }
+
+  /** A replica gets ready only through such a change, so a ready node's gauges are all there. */
+  private void onStatusChanged() {
+    link.statusChanged();
+    if (!gaugesDue) {
+      gaugesDue = true;
+      context.loop().atTurnEnd(this::updateGauges);
+    }
+  }
+
+  private void updateGauges() {
+    gaugesDue = false;
+    gauges.update(topics());
   }
 
   private void reconcile() {
@@ -88,7 +103,7 @@ public final class LogNode implements Node {
 
   @Override
   public boolean ready() {
-    return host != null && directory.known() && replicas.all().stream().allMatch(Replica::ready);
+    return host != null && directory.known() && host.store().scrubbed() && replicas.all().stream().allMatch(Replica::ready);
   }
 
   /** How each of this node's replicas sees its topic. */
@@ -130,7 +145,7 @@ public final class LogNode implements Node {
     replicas.all().forEach(Replica::tick);
     link.setReady(ready());
     if (++ticks % TICKS_PER_GAUGE_UPDATE == 0) {
-      gauges.update(topics());
+      updateGauges();
     }
     if (stopping && replicas.all().stream().filter(Replica::retire).toList().isEmpty()) {
       onHandedOver.forEach(context.loop()::post);

@@ -81,7 +81,8 @@ class ReplayTest {
     rig.assertWhole(4);
 
     rig.world.network().removeFilter(unreadable);
-    rig.await("writes to be admitted again", () -> rig.sender.offer(0, 0));
+    rig.runMillis(4_000);
+    assertThat(rig.sender.offer(0, 0)).isTrue();
   }
 
   @Test

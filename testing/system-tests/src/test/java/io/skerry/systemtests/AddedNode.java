@@ -15,14 +15,18 @@ final class AddedNode {
     Path dir = cluster.dataDir();
     return Programs.start(
         dir.resolve(id + ".log"),
-        List.of(
+        command(role, id, dir.resolve("store"), dir.resolve(id), "127.0.0.1:" + Programs.freePort()));
+  }
+
+  static List<String> command(String role, String id, Path store, Path dir, String listen) {
+    return List.of(
             Programs.skerry(),
             role,
             "--id=" + id,
-            "--store=" + dir.resolve("store"),
-            "--dir=" + dir.resolve(id),
-            "--listen=127.0.0.1:" + Programs.freePort(),
+            "--store=" + store,
+            "--dir=" + dir,
+            "--listen=" + listen,
             "--peer-listen=127.0.0.1:" + Programs.freePort(),
-            "--small=" + Scale.pick(true, false)));
+            "--small=" + Scale.pick(true, false));
   }
 }

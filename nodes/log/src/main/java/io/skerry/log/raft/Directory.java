@@ -1,5 +1,6 @@
 package io.skerry.log.raft;
 
+import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
@@ -25,7 +26,7 @@ public final class Directory {
 
   private static final int FRESH_TICKS = 20;
 
-  private record Reading(Map<Integer, StoredMembership> memberships, List<NodeInfo> nodes) {}
+  private record Reading(Map<Integer, StoredMembership> memberships, List<Incarnation> nodes) {}
 
   private final NodeContext context;
   private final Runnable onRead;
@@ -134,7 +135,7 @@ public final class Directory {
             Loop.Pool.IO,
             () ->
                 new Reading(
-                    StoredMembership.latest(store, before), NodeDirectory.list(store, Role.LOG)),
+                    StoredMembership.latest(store, before), NodeDirectory.newest(store, Role.LOG)),
             this::finish,
             failure -> {
               reading = false;
@@ -148,9 +149,13 @@ public final class Directory {
     failing = false;
     known = true;
     freshTicks = FRESH_TICKS;
-    logNodes = result.nodes;
+    logNodes = result.nodes.stream().map(Incarnation::node).toList();
     memberships = result.memberships;
-    result.nodes.forEach(node -> learn(node.id(), node.address()));
+    // Read after the memberships, so a twin that recovered without this node is fenced here too.
+    for (Incarnation process : result.nodes) {
+      context.peers().learn(process);
+      learn(process.node().id(), process.node().address());
+    }
     onRead.run();
     proceed();
   }

@@ -246,6 +246,10 @@ public final class Replica {
     if (reason.isEmpty() && (outOfRoom || host.store().failing())) {
       return "its disk refuses writes";
     }
+    List<Integer> damaged = host.store().damagedRegions(log.topic());
+    if (reason.isEmpty() && !damaged.isEmpty()) {
+      return "repairing damaged entries of regions " + damaged;
+    }
     if (reason.isEmpty() && !backfill.complete()) {
       return "fetching missing entries";
     }

@@ -61,11 +61,6 @@ public final class Programs {
     throw new IllegalStateException("bin/skerry not found: run inside a checkout");
   }
 
-  public static boolean isInstalled(String program) {
-    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
-        .anyMatch(dir -> Files.isExecutable(Path.of(dir, program)));
-  }
-
   /** Returns a port that no other test, build or local cluster is given while this JVM lives. */
   public static int freePort() {
     return PORTS.take();
