@@ -103,7 +103,10 @@ public final class LogNode implements Node {
 
   @Override
   public boolean ready() {
-    return host != null && directory.known() && host.store().scrubbed() && replicas.all().stream().allMatch(Replica::ready);
+    return host != null
+        && directory.known()
+        && host.store().scrubbed()
+        && replicas.all().stream().allMatch(Replica::ready);
   }
 
   /** How each of this node's replicas sees its topic. */

@@ -1,12 +1,12 @@
 package io.skerry.storage;
 
-import java.util.Objects;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,17 +145,22 @@ final class Replayer {
                 services.memory().pageBytes(),
                 read -> {
                   page = null;
- patience.cancel();
+                  patience.cancel();
                   onPage(from, read);
                   slots.release(topic);
                   proceed();
                 });
-    page = () -> { call.cancel(); patience.cancel(); };
+    page =
+        () -> {
+          call.cancel();
+          patience.cancel();
+        };
   }
 
   private void onStalled(long from) {
     if (!data.unreadable()) {
-      LOG.warn("region {}: the log does not serve entry {}; no writes until it does", region.id(), from);
+      LOG.warn(
+          "region {}: the log does not serve entry {}; no writes until it does", region.id(), from);
     }
     data.stallAt(from);
     Objects.requireNonNull(page).cancel();

@@ -1,6 +1,5 @@
 package io.skerry.storage;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
@@ -9,6 +8,7 @@ import io.skerry.logclient.LogMessage;
 import io.skerry.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReplayTest {
@@ -70,7 +70,8 @@ class ReplayTest {
   void aRegionWhoseLogCannotBeReadTakesNoWritesAndHoldsUpNoOther() {
     Rig rig = new Rig(4, 5);
     IntStream.range(0, 5).forEach(region -> rig.write(region, 3, 0));
-    SimNetwork.Filter unreadable = (_, _, m) -> !(m instanceof LogMessage.Read read) || read.region() == 4;
+    SimNetwork.Filter unreadable =
+        (_, _, m) -> !(m instanceof LogMessage.Read read) || read.region() == 4;
     rig.world.network().addFilter(unreadable);
     rig.host("s1").losePower();
     IntStream.range(0, 5).forEach(region -> rig.lead("s2", region));

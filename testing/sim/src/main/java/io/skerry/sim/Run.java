@@ -1,8 +1,5 @@
 package io.skerry.sim;
 
-import io.skerry.sim.faults.LatentDamage;
-import io.skerry.sim.faults.Doubles;
-import java.util.Collections;
 import io.skerry.base.cluster.Role;
 import io.skerry.log.LogSettings;
 import io.skerry.sim.cluster.Clients;
@@ -10,6 +7,8 @@ import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.Shape;
 import io.skerry.sim.cluster.SimCluster;
 import io.skerry.sim.faults.Chaos;
+import io.skerry.sim.faults.Doubles;
+import io.skerry.sim.faults.LatentDamage;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Write;
 import io.skerry.sim.promises.MemoryPressureLeavesNoDoubt;
@@ -22,6 +21,7 @@ import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.slf4j.Logger;
@@ -76,8 +76,8 @@ public final class Run {
         case DEATH_MID_MOVE -> deathMidMove();
         case STORE_OUTAGE -> storeOutage();
         case CUT_FROM_GATEWAYS -> cutFromGateways();
- case TWIN_LOG_NODE -> twinLogNode();
- case LATENT_DAMAGE -> latentDamage();
+        case TWIN_LOG_NODE -> twinLogNode();
+        case LATENT_DAMAGE -> latentDamage();
       }
       converge();
       restartEverything();
@@ -197,7 +197,8 @@ public final class Run {
 
   private void twinLogNode() {
     warmUp();
-    List<SimHost> voters = new ArrayList<>(world.cluster().founders().getFirst().stream().map(world::host).toList());
+    List<SimHost> voters =
+        new ArrayList<>(world.cluster().founders().getFirst().stream().map(world::host).toList());
     Collections.shuffle(voters, world.random());
     Doubles.splitMajorities(cluster, voters, PATIENCE);
   }

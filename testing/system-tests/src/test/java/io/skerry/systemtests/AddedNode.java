@@ -15,18 +15,19 @@ final class AddedNode {
     Path dir = cluster.dataDir();
     return Programs.start(
         dir.resolve(id + ".log"),
-        command(role, id, dir.resolve("store"), dir.resolve(id), "127.0.0.1:" + Programs.freePort()));
+        command(
+            role, id, dir.resolve("store"), dir.resolve(id), "127.0.0.1:" + Programs.freePort()));
   }
 
   static List<String> command(String role, String id, Path store, Path dir, String listen) {
     return List.of(
-            Programs.skerry(),
-            role,
-            "--id=" + id,
-            "--store=" + store,
-            "--dir=" + dir,
-            "--listen=" + listen,
-            "--peer-listen=127.0.0.1:" + Programs.freePort(),
-            "--small=" + Scale.pick(true, false));
+        Programs.skerry(),
+        role,
+        "--id=" + id,
+        "--store=" + store,
+        "--dir=" + dir,
+        "--listen=" + listen,
+        "--peer-listen=127.0.0.1:" + Programs.freePort(),
+        "--small=" + Scale.pick(true, false));
   }
 }

@@ -1,9 +1,7 @@
 package io.skerry.systemtests;
 
-import io.skerry.testkit.Installed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import io.skerry.bench.load.Mover;
@@ -15,6 +13,7 @@ import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
 import io.skerry.systemtests.harness.Scale;
+import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,8 +1,6 @@
 package io.skerry.systemtests;
 
-import io.skerry.testkit.Installed;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.skerry.api.console.ConsoleApi;
 import io.skerry.control.admin.AdminReply;
@@ -12,7 +10,7 @@ import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Tokens;
 import io.skerry.systemtests.harness.LocalCluster;
-import io.skerry.systemtests.harness.Programs;
+import io.skerry.testkit.Installed;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,11 +1,10 @@
 package io.skerry.systemtests;
 
-import io.skerry.testkit.Installed;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.Programs;
+import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,8 @@
 package io.skerry.systemtests;
 
-import io.skerry.testkit.Installed;
 import static io.skerry.bench.store.StoreClient.escape;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.skerry.bench.load.Mover;
 import io.skerry.bench.load.Pacer;
@@ -14,6 +12,7 @@ import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
 import io.skerry.systemtests.harness.Scale;
+import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;

@@ -163,7 +163,8 @@ public final class SimNetwork {
       }
       messages++;
       Endpoint target = endpoints.get(to);
-      boolean watched = !process.host().copied() && (target == null || !target.process.host().copied());
+      boolean watched =
+          !process.host().copied() && (target == null || !target.process.host().copied());
       for (int i = 0; watched && i < filters.size(); i++) {
         if (!filters.get(i).allow(id, to.host(), message)) {
           return;

@@ -128,6 +128,7 @@ public abstract class NodeCommand implements Callable<Integer> {
             .orElseThrow(
                 () -> new StartupException(store.location + " holds no cluster; run skerry init"));
     Disk disk = folder.claim(cluster.id(), self.role(), id);
+    folder.checkUsedWith(objects, self);
 
     NettyLoop loop = new NettyLoop(new SecureRandom().nextLong(), NodeProcess::crash);
     TcpNetwork network =
@@ -141,6 +142,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     NodeProcess process = new NodeProcess(loop, metrics, serving);
     Incarnation incarnation = Registration.take(self, objects, loop, tls);
     FormatLevel formats = Registration.joinFormatLevel(incarnation, objects, loop);
+    folder.recordStart(incarnation);
     IdentityCheck check = new IdentityCheck(incarnation, loop, objects, Registration::yieldTo);
     network.start(check);
     process.start(

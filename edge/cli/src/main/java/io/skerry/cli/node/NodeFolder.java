@@ -1,24 +1,24 @@
 package io.skerry.cli.node;
 
-import io.skerry.base.cluster.NodeDirectory;
-import io.skerry.base.cluster.NodeInfo;
-import io.skerry.base.cluster.Incarnation;
-import io.skerry.base.env.ObjectStore;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.List;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Disk;
+import io.skerry.base.env.ObjectStore;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A directory that one process holds. Whose it is stands in the name of an empty file, which no
@@ -68,9 +68,14 @@ public final class NodeFolder implements Closeable {
     for (String name : top.list()) {
       Matcher start = START.matcher(name);
       if (start.matches()
-          && NodeDirectory.rulesOut(store, new Incarnation(self, Long.parseLong(start.group(1)), Long.parseUnsignedLong(start.group(2))))) {
+          && NodeDirectory.rulesOut(
+              store,
+              new Incarnation(
+                  self, Long.parseLong(start.group(1)), Long.parseUnsignedLong(start.group(2))))) {
         throw new StartupException(
-            path + " was last used with another copy of the store, or a later one than --store. Give the store that goes with it, or an empty directory");
+            path
+                + " was last used with another copy of the store, or a later one than --store. Give"
+                + " the store that goes with it, or an empty directory");
       }
     }
   }

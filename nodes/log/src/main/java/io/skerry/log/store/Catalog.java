@@ -68,8 +68,8 @@ final class Catalog {
   }
 
   long imageGeneration() {
- return imageGeneration;
- }
+    return imageGeneration;
+  }
 
   StoredFile nextSegment() {
     generation++;

@@ -136,5 +136,4 @@ final class DiskRead {
     }
     return slot;
   }
-
 }

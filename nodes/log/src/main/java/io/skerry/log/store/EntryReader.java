@@ -37,9 +37,9 @@ final class EntryReader {
     damaged = damageCounter(metrics);
   }
 
- static Metrics.Counter damageCounter(Metrics metrics) {
- return metrics.counter("skerry_log_damaged_total", "Reads and scrubs that met damage");
- }
+  static Metrics.Counter damageCounter(Metrics metrics) {
+    return metrics.counter("skerry_log_damaged_total", "Reads and scrubs that met damage");
+  }
 
   /** See {@link LogStore#read}. */
   void read(RegionIndex region, long from, long until, int maxBytes, Consumer<Slice> onEntries) {

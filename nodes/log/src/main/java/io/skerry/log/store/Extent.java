@@ -1,7 +1,7 @@
 package io.skerry.log.store;
 
-import java.util.BitSet;
 import io.skerry.base.bytes.ByteWriter;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**

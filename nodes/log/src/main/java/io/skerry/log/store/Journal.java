@@ -193,7 +193,7 @@ final class Journal {
           syncs.recordNanos(nanos);
           writtenBytes.add(batch.bytes.length());
           closed.removeFirst();
- batch.segment.unsyncedBytes -= batch.bytes.length();
+          batch.segment.unsyncedBytes -= batch.bytes.length();
           pendingBytes -= batch.bytes.length();
           durableBatch = batch.number;
           writing = false;

@@ -1,9 +1,9 @@
 package io.skerry.log.store;
 
-import java.util.Objects;
 import io.skerry.base.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +72,9 @@ public final class RegionIndex {
     return damaged > floor ? Math.min(sequence, damaged) : sequence;
   }
 
-  /** The first live entry whose newest copy the {@link Scrubber} found damaged, or {@link #NONE}. */
+  /**
+   * The first live entry whose newest copy the {@link Scrubber} found damaged, or {@link #NONE}.
+   */
   long firstDamaged() {
     long earliest = NONE;
     for (Extent extent : extents) {

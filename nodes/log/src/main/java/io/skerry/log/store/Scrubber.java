@@ -1,14 +1,14 @@
 package io.skerry.log.store;
 
-import java.util.function.Predicate;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +55,11 @@ final class Scrubber {
   private boolean firstPassDone;
   private boolean checking;
 
-  Scrubber(NodeContext context, Catalog catalog, Predicate<StoredFile> holdsUnapplied, Runnable beginSegment) {
+  Scrubber(
+      NodeContext context,
+      Catalog catalog,
+      Predicate<StoredFile> holdsUnapplied,
+      Runnable beginSegment) {
     this.context = context;
     this.catalog = catalog;
     this.holdsUnapplied = holdsUnapplied;
@@ -76,7 +80,10 @@ final class Scrubber {
 
   /** The topic's regions with a damaged entry that is neither fetched nor flushed yet. */
   List<Integer> damagedRegions(int topic) {
-    return awaitingRepair.stream().filter(region -> region.topic() == topic).map(RegionIndex::region).toList();
+    return awaitingRepair.stream()
+        .filter(region -> region.topic() == topic)
+        .map(RegionIndex::region)
+        .toList();
   }
 
   void tick() {
@@ -91,7 +98,10 @@ final class Scrubber {
   private void proceed() {
     postponed.removeIf(catalog::dead);
     if (!checking) {
-      postponed.stream().filter(holdsUnapplied.negate()).findFirst().ifPresent(file -> check(file, () -> postponed.remove(file)));
+      postponed.stream()
+          .filter(holdsUnapplied.negate())
+          .findFirst()
+          .ifPresent(file -> check(file, () -> postponed.remove(file)));
     }
     while (!checking && !pass.isEmpty() && (debtBytes < BYTES_PER_TICK || !firstPassDone)) {
       StoredFile file = pass.removeFirst();
@@ -137,8 +147,8 @@ final class Scrubber {
                 news |= mark(extents.get(i), pieces.get(i).skipped(), result.damaged().get(i));
               }
               finish(file, news, result.framingIntact());
- then.run();
- proceed();
+              then.run();
+              proceed();
             },
             failure -> {
               throw new IllegalStateException("cannot scrub " + file.name(), failure);

@@ -87,8 +87,8 @@ final class StoredFile {
   }
 
   long syncedBytes() {
- return size - unsyncedBytes;
- }
+    return size - unsyncedBytes;
+  }
 
   /** Whether the file holds both entries and their slots. */
   boolean standalone() {

@@ -1,6 +1,5 @@
 package io.skerry.sim.faults;
 
-import java.util.ArrayList;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.Role;
 import io.skerry.sim.cluster.Clients;
@@ -9,6 +8,7 @@ import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

@@ -3,11 +3,9 @@ package io.skerry.systemtests.harness;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.runtime.net.Ports;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
