@@ -6,11 +6,12 @@ import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.SeriesStreamReader;
 import io.skerry.series.Selection;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 
-/** Streams raw points as JSON lines, one line a series, in VictoriaMetrics' format. */
+/** Streams raw points as VictoriaMetrics' JSON lines, as CSV or as Parquet. */
 final class ExportEndpoint {
   private static final BigDecimal LONG_MAX = BigDecimal.valueOf(Long.MAX_VALUE);
   private static final BigDecimal LONG_MIN = BigDecimal.valueOf(Long.MIN_VALUE);
@@ -28,7 +29,7 @@ final class ExportEndpoint {
   static void serve(Request request, JsonResponse out) throws IOException {
     Parameters parameters = request.parameters();
     boolean nanos = parameters.choice("precision", "ms", "ns").equals("ns");
-    parameters.choice("format", "json");
+    String format = parameters.choice("format", "json", "csv", "parquet");
     parameters.refuseUnless("limit", "0");
     parameters.refuseUnless("max_rows_per_line", "0");
     long start = bound(parameters, "start").orElse(Long.MIN_VALUE);
@@ -37,9 +38,27 @@ final class ExportEndpoint {
     long last = nanos ? end : Math.max(end, Grid.lastNano(Grid.toMillis(end)));
     List<ReadTask.Filter> filters =
         parameters.filters(start, last, Selection.Need.ALL_POINTS, false);
-    var reader = new SeriesStreamReader(new ExportLines(out, nanos));
+    if (format.equals("json")) {
+      stream(request, new ReadTask.StreamPoints(filters, false), new ExportLines(out, nanos), out);
+      return;
+    }
+    boolean csv = format.equals("csv");
+    out.setContentType(csv ? CsvRows.CONTENT_TYPE : ParquetRows.CONTENT_TYPE);
+    ExportRows rows = csv ? new CsvRows(out, nanos) : new ParquetRows(out, nanos, request.budget());
+    try {
+      stream(request, new ReadTask.StreamPoints(filters, true), rows, out);
+    } catch (UncheckedIOException clientLeft) {
+      throw new IOException(clientLeft);
+    }
+    rows.finish();
+  }
+
+  private static void stream(
+      Request request, ReadTask task, SeriesStreamReader.Listener listener, JsonResponse out)
+      throws IOException {
+    var reader = new SeriesStreamReader(listener);
     request.stream(
-        new ReadTask.StreamPoints(filters),
+        task,
         chunk -> {
           for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
             reader.readEntry(in);

@@ -17,13 +17,18 @@ final class JsonResponse extends JsonWriter implements AutoCloseable {
   private static final int HELD_BYTES_MAX = 128 << 10;
 
   private final HttpExchange exchange;
-  private final String contentType;
+  private String contentType;
   private final ScanGuard guard;
   private @Nullable ResponseStream stream;
 
   JsonResponse(HttpExchange exchange, String contentType, ScanGuard guard) {
     this.guard = guard;
     this.exchange = exchange;
+    this.contentType = contentType;
+  }
+
+  /** For an answer that is not JSON after all. Call it before writing. */
+  void setContentType(String contentType) {
     this.contentType = contentType;
   }
 

@@ -28,9 +28,10 @@ sealed interface Collector {
               new FragmentRunner(evaluate.pipelines(), job.budget),
               (fragment, partial) -> Chunks.writePartial(fragment, partial, out));
       case ReadTask.ListSeries _ -> new ListingSeries(job.decoded().selections(), out);
-      case ReadTask.StreamPoints _ ->
+      case ReadTask.StreamPoints points ->
           new Streaming(
-              job.decoded().selections(), new SeriesStreamWriter(out, job.settings.pageBytes()));
+              job.decoded().selections(),
+              new SeriesStreamWriter(out, job.settings.pageBytes(), points.timestampsFirst()));
       case ReadTask.ListLabels list ->
           new Listing(list.label(), new ByteKeyTable(), new Reservation(job.budget), out);
     };

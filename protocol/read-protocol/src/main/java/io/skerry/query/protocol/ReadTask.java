@@ -38,11 +38,13 @@ public sealed interface ReadTask {
   /**
    * Returns each series that passes any filter, once, as a {@link SeriesStream}. The filters share
    * one time range.
+   *
+   * @param timestampsFirst whether each part's timestamps come just before its values
    */
   @Tag(4)
-  record StreamPoints(List<Filter> filters) implements ReadTask {
+  record StreamPoints(List<Filter> filters, boolean timestampsFirst) implements ReadTask {
     public static StreamPoints of(Selection... selections) {
-      return new StreamPoints(Stream.of(selections).map(Filter::of).toList());
+      return new StreamPoints(Stream.of(selections).map(Filter::of).toList(), false);
     }
   }
 

@@ -4,10 +4,11 @@ import io.skerry.base.bytes.Slice;
 
 /**
  * The chunks that answer {@link ReadTask.StreamPoints}. A series is sent as an export shows it: its
- * labels, all its values, and then all its timestamps. So nobody on the way has to hold it.
+ * labels, all its values, and then all its timestamps. So nobody on the way has to hold it. For
+ * formats with a row for each point it is sent part by part instead, with the timestamps first.
  *
  * <pre>
- * series     = [METRIC name] BEGIN key values+ timestamps+ END
+ * series     = [METRIC name] BEGIN key (values+ timestamps+ | (timestamps values+)+) END
  * values     = NUMBERS kind:u8 count bits:i64* | TEXT string
  * timestamps = MILLI_STEPS count first:i64 step:i32* | TIMESTAMPS count differenceOfDifferences*
  *            | SAME_TIMESTAMPS

@@ -21,6 +21,7 @@ public final class SeriesStreamWriter {
 
   private final ByteWriter out;
   private final int textBytesMax;
+  private final boolean timestampsFirst;
   private Phase phase = Phase.BETWEEN_SERIES;
 
   /** The first value of the cursor's part that is not written yet. */
@@ -31,7 +32,8 @@ public final class SeriesStreamWriter {
   private int lastCount;
 
   /** A step writes one part's numbers or timestamps, and strings up to about this many bytes. */
-  public SeriesStreamWriter(ByteWriter out, int textBytesMax) {
+  public SeriesStreamWriter(ByteWriter out, int textBytesMax, boolean timestampsFirst) {
+    this.timestampsFirst = timestampsFirst;
     this.out = out;
     this.textBytesMax = textBytesMax;
   }
@@ -46,6 +48,15 @@ public final class SeriesStreamWriter {
       begin(series.key());
       phase = Phase.VALUES;
     }
+    if (timestampsFirst) {
+      if (position == 0) {
+        writeTimestamps(series.points());
+      }
+      if (writeValues(series.points())) {
+        endPart(series);
+      }
+      return;
+    }
     if (phase == Phase.VALUES) {
       if (!writeValues(series.points()) || series.nextPart()) {
         return;
@@ -54,6 +65,10 @@ public final class SeriesStreamWriter {
       phase = Phase.TIMESTAMPS;
     }
     writeTimestamps(series.points());
+    endPart(series);
+  }
+
+  private void endPart(SeriesCursor series) {
     if (!series.nextPart()) {
       out.writeByte(SeriesStream.END);
       phase = Phase.BETWEEN_SERIES;

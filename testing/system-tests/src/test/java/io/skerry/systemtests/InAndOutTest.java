@@ -1,0 +1,242 @@
+package io.skerry.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.opentelemetry.api.common.AttributeKey;
+import io.opentelemetry.api.common.Attributes;
+import io.opentelemetry.api.metrics.Meter;
+import io.opentelemetry.exporter.otlp.http.metrics.OtlpHttpMetricExporter;
+import io.opentelemetry.sdk.metrics.SdkMeterProvider;
+import io.opentelemetry.sdk.metrics.export.PeriodicMetricReader;
+import io.opentelemetry.sdk.resources.Resource;
+import io.skerry.bench.store.StoreClient;
+import io.skerry.systemtests.harness.LocalCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Data goes in and out through the programs that people use for it. */
+class InAndOutTest {
+  private static final long T0 = 1_700_000_000_000_000_000L;
+
+  /** Enough for a series to be stored and sent in several parts. */
+  private static final int LONG_POINTS = 200_000;
+
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  @TempDir private static Path dir;
+
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = LocalCluster.start(dir, "--storage 2 --controllers 1 --regions 4");
+    StringBuilder lines = new StringBuilder();
+    for (int point = 0; point < LONG_POINTS; point++) {
+      lines
+          .append("long,site=s1 f=")
+          .append(point)
+          .append(".5 ")
+          .append(T0 + point * 1_000_000L)
+          .append('\n');
+    }
+    assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
+    cluster.client().post("/admin/flush");
+    String odd =
+        """
+        odd,site=Sør\\,"x" v=0.30000000000000004 1
+        odd,site=Sør\\,"x" v=-9007199254740993i 2
+        odd,site=Sør\\,"x" v=18446744073709551615u 3
+        odd,site=Sør\\,"x" v="=1+1,\\"a\\"\\nb" 4
+        odd w=-1 5
+        """;
+    assertThat(cluster.write(odd).statusCode()).isEqualTo(204);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void duckDbReadsEveryValueFromParquet() throws Exception {
+    Path file = download("odd.parquet", "{__name__=~'odd_.*'}", "format=parquet&precision=ns");
+    assertThat(
+            sql(
+                "SELECT metric, labels['site'], value, integer, unsigned, text FROM '%s' ORDER BY metric, value"
+                    .formatted(file)))
+        .containsExactly(
+            "odd_v|Sør,\"x\"|-9007199254740992.0|-9007199254740993|null|null",
+            "odd_v|Sør,\"x\"|0.30000000000000004|null|null|null",
+            "odd_v|Sør,\"x\"|1.8446744073709552e+19|null|18446744073709551615|null",
+            "odd_v|Sør,\"x\"|null|null|null|=1+1,\"a\"\nb",
+            "odd_w|null|-1.0|null|null|null");
+    Path empty = download("empty.parquet", "absent", "format=parquet");
+    assertThat(sql("SELECT count(*) FROM '%s'".formatted(empty))).containsExactly("0");
+  }
+
+  @Test
+  void csvKeepsNumbersExactAndTextFromBeingAFormula() throws Exception {
+    String start = "\"odd_v\",\"{\"\"site\"\":\"\"Sør,\\\"\"x\\\"\"\"\"}\",";
+    assertThat(Files.readString(download("odd.csv", "odd_v", "format=csv&precision=ns")))
+        .isEqualTo(
+            String.join(
+                start,
+                "metric,labels,timestamp,value,text\n",
+                "1,0.30000000000000004,\n",
+                "2,-9007199254740993,\n",
+                "3,18446744073709551615,\n",
+                "4,,\"'=1+1,\"\"a\"\"\nb\"\n"));
+  }
+
+  @Test
+  void eachRowOfALongSeriesHasItsOwnTime() throws Exception {
+    String query = "SELECT count(DISTINCT value), bool_and(%s - %d + 0.5 = value) FROM '%s'";
+    assertThat(
+            sql(
+                query.formatted(
+                    "epoch_ms(timestamp)",
+                    T0 / 1_000_000,
+                    download("long.parquet", "long_f", "format=parquet"))))
+        .containsExactly(LONG_POINTS + "|true");
+    assertThat(
+            sql(
+                query.formatted(
+                    "timestamp", T0 / 1_000_000, download("long.csv", "long_f", "format=csv"))))
+        .containsExactly(LONG_POINTS + "|true");
+  }
+
+  @Test
+  void theOpenTelemetrySdkWrites() throws Exception {
+    var exporter =
+        OtlpHttpMetricExporter.builder()
+            .setEndpoint(cluster.url() + "/v1/metrics")
+            .setCompression("gzip")
+            .build();
+    try (SdkMeterProvider sdk =
+        SdkMeterProvider.builder()
+            .setResource(
+                Resource.builder().put("service.name", "scada").put("host.name", "h1").build())
+            .registerMetricReader(PeriodicMetricReader.create(exporter))
+            .build()) {
+      Meter meter = sdk.get("test");
+      meter
+          .counterBuilder("grid.energy")
+          .setUnit("J")
+          .build()
+          .add(5120, Attributes.of(AttributeKey.stringKey("grid.site"), "s1"));
+      meter
+          .histogramBuilder("poll.duration")
+          .setUnit("s")
+          .setExplicitBucketBoundariesAdvice(List.of(1.0, 2.0))
+          .build()
+          .record(1.5);
+      assertThat(sdk.forceFlush().join(60, TimeUnit.SECONDS).isSuccess()).isTrue();
+    }
+    assertThat(
+            get(
+                "/api/v1/query?query=",
+                "grid_energy_joules_total{grid_site='s1'} * on (job) group_left (host_name)"
+                    + " target_info"))
+        .contains("\"job\":\"scada\"", "\"host_name\":\"h1\"", "\"5120\"");
+    assertThat(get("/api/v1/query?query=", "histogram_quantile(0.5, poll_duration_seconds_bucket)"))
+        .contains("\"1.5\"");
+  }
+
+  @Test
+  void otlpSaysInItsOwnWordsWhatWasLeftOut() throws Exception {
+    String body =
+        """
+        {"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"partly","gauge":{"dataPoints":[
+          {"timeUnixNano":"1700000000000000000","asDouble":1},{"asDouble":2}]}}]}]}]}
+        """;
+    HttpResponse<String> partial = post("/api/v1/otlp/v1/metrics", "application/json", body);
+    assertThat(partial.statusCode()).isEqualTo(200);
+    assertThat(partial.body()).contains("\"rejectedDataPoints\":\"1\"", "no timestamp");
+    assertThat(post("/v1/metrics", "application/x-protobuf", body).statusCode()).isEqualTo(400);
+    assertThat(post("/v1/metrics", "text/plain", body).statusCode()).isEqualTo(415);
+  }
+
+  @Test
+  void otherClientsGetTheirAnswers() throws Exception {
+    assertThat(post("/write?db=shown", "text/plain", "m f=1").statusCode()).isEqualTo(204);
+    assertThat(get("/query?q=", "SHOW DATABASES"))
+        .contains("\"columns\":[\"name\"],\"values\":[[\"shown\"]]");
+    assertThat(get("/-/healthy", "")).contains("healthy");
+    assertThat(get("/-/ready", "")).isEqualTo(get("/ready", ""));
+    assertThat(get("/api/v1/format_query?query=", "sum(a)by(b)/2"))
+        .contains("\"data\":\"sum by (b) (a) / 2\"");
+    JsonNode tree =
+        cluster
+            .client()
+            .get("/api/v1/parse_query?query=" + StoreClient.escape("sum(rate(a[5m] @ end()))/(b)"))
+            .get("data");
+    assertThat(tree.findValuesAsString("type"))
+        .contains(
+            "binaryExpr", "aggregation", "call", "matrixSelector", "parenExpr", "vectorSelector");
+    assertThat(tree.at("/lhs/expr/args/0/startOrEnd").asString()).isEqualTo("end");
+    assertThat(get("/api/v1/parse_query?query=", "rate(a)")).contains("bad_data");
+  }
+
+  /** Each row, with its columns as DuckDB prints them. */
+  private static List<String> sql(String query) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    try (Connection duck =
+            DriverManager.getConnection("jdbc:duckdb:;autoinstall_known_extensions=false");
+        Statement statement = duck.createStatement();
+        ResultSet result =
+            statement.executeQuery("SELECT COLUMNS(*)::VARCHAR FROM (" + query + ")")) {
+      while (result.next()) {
+        StringJoiner row = new StringJoiner("|");
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          row.add(result.getString(column));
+        }
+        rows.add(row.toString());
+      }
+    }
+    return rows;
+  }
+
+  private static Path download(String name, String selector, String parameters) throws IOException {
+    String path = "/api/v1/export?" + parameters + "&match=" + StoreClient.escape(selector);
+    try (InputStream body = cluster.client().open("GET", path)) {
+      Files.copy(body, dir.resolve(name));
+    }
+    return dir.resolve(name);
+  }
+
+  private static String get(String path, String value) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(cluster.url().resolve(path + StoreClient.escape(value))).build();
+    return HTTP.send(request, HttpResponse.BodyHandlers.ofString()).body();
+  }
+
+  private static HttpResponse<String> post(String path, String type, String body) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(cluster.url().resolve(path))
+            .header("Content-Type", type)
+            .POST(BodyPublishers.ofString(body))
+            .build();
+    return HTTP.send(request, HttpResponse.BodyHandlers.ofString());
+  }
+}
