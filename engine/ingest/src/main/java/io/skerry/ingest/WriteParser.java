@@ -39,6 +39,11 @@ public final class WriteParser {
     remoteWrite = new RemoteWriteParser(input, output);
   }
 
+  /** From now on, points that are past retention are left out as bad data. */
+  public void setExpiry(Expiry expiry) {
+    output.setExpiry(expiry);
+  }
+
   /** Parses InfluxDB line protocol. A line with no timestamp gets {@code nowNanos}. */
   public Parsed lineProtocol(
       Slice body, boolean gzip, Precision precision, RequestLabels labels, long nowNanos) {

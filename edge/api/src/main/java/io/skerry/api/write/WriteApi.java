@@ -40,6 +40,7 @@ public final class WriteApi {
   private final Pauses pauses;
   private final Parsers parsers;
   private final Mailbox mailbox;
+  private final ClusterExpiry expiry;
   private final PartitionWatch partitionWatch;
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
@@ -47,6 +48,7 @@ public final class WriteApi {
   public WriteApi(NodeContext context, GatewayNode gateway) {
     loop = context.loop();
     mailbox = new Mailbox(loop, gateway);
+    expiry = new ClusterExpiry(gateway.controlLink());
     pauses = gateway.pauses();
     parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4);
     partitionWatch = new PartitionWatch(context);
@@ -169,6 +171,7 @@ public final class WriteApi {
     private void post(WriteParser parser, Slice body) {
       WriteParameters parameters = new WriteParameters(exchange);
       boolean acceptsPartial = parameters.acceptsPartial();
+      parser.setExpiry(expiry.current());
       Parsed parsed = decoder.decode(parser, parameters, body);
       rejectedLines.add(parsed.rejected());
       Answer answer = new Answer(exchange, parsed, style);

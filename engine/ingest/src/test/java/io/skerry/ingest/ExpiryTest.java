@@ -1,0 +1,66 @@
+package io.skerry.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.RemoteWrites.Series;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A point that is past retention is reported, and the rest of its request is kept. */
+class ExpiryTest {
+  private static final long SECOND = 1_000_000_000;
+
+  private final WriteParser parser = new WriteParser(Point.PARTITIONER);
+
+  ExpiryTest() {
+    parser.setExpiry(
+        new Expiry() {
+          @Override
+          public long latestCutoff() {
+            return 20 * SECOND;
+          }
+
+          @Override
+          public long cutoff(String metric, byte[] key, int offset, int length) {
+            return (metric.equals("m_short") ? 20 : 10) * SECOND;
+          }
+        });
+  }
+
+  @Test
+  void aLineKeepsTheFieldsThatAreWithinRetention() {
+    String lines = "m a=1 9\nm a=2 10\nm a=3,short=\"x\",b=4 19\nm short=5 20";
+    Parsed parsed =
+        parser.lineProtocol(
+            Slice.of(lines.getBytes(UTF_8)), false, Precision.SECONDS, RequestLabels.NONE, 0);
+    assertThat(Point.all(parsed))
+        .containsExactly(
+            point("m_a", 10, 2), point("m_a", 19, 3), point("m_b", 19, 4), point("m_short", 20, 5));
+    assertThat(parsed.causes())
+        .satisfiesExactly(
+            first -> assertThat(first).contains("line 1", "m_a at 1970-01-01T00:00:09Z is past"),
+            second ->
+                assertThat(second).contains("line 3", "m_short", "from 1970-01-01T00:00:20Z"));
+  }
+
+  @Test
+  void aSampleIsLeftOutOfTheRowThatItWouldHaveJoined() {
+    List<Series> sent =
+        List.of(
+            Series.of(1, 15_000, "__name__", "m_a"),
+            Series.of(2, 15_000, "__name__", "m_short"),
+            Series.of(3, 15_000, "__name__", "m_b"));
+    Parsed parsed =
+        parser.remoteWrite(
+            RemoteWrites.snappy(RemoteWrites.encode(false, sent)), false, RequestLabels.NONE);
+    assertThat(Point.all(parsed)).containsExactly(point("m_a", 15, 1), point("m_b", 15, 3));
+    assertThat(parsed.causes()).singleElement().asString().contains("series 2", "past retention");
+  }
+
+  private static Point point(String metric, long seconds, double value) {
+    return new Point(metric, Map.of(), seconds * SECOND, value);
+  }
+}
