@@ -2,7 +2,7 @@ package io.skerry.log.raft;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
-import io.skerry.log.LogSettings;
+
 import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.LogStore;
@@ -23,6 +23,15 @@ import org.jspecify.annotations.Nullable;
  * snapshot implies, and those that were lost or damaged on disk.
  */
 final class Backfill {
+  /**
+   * Little is asked for at a time. Answers share connections, threads and disks with the entries
+   * that writers wait for, and when a node is down every other one is in its topics' quorums.
+   */
+  private static final int MAX_UNANSWERED = 2;
+
+  private static final int MAX_FETCH_BYTES = 256 << 10;
+
+  /** Counts those that are being written too, which then share a file. */
   private static final int MAX_FETCHES = 32;
   private static final int TICKS_UNTIL_RETRY = 10;
   private static final int TICKS_PER_SEARCH = 10;
@@ -132,13 +141,7 @@ final class Backfill {
       }
     }
     complete = gaps.isEmpty();
-    LogSettings settings = replica.host().settings();
-    for (Gap gap : gaps) {
-      ask(
-          gap,
-          Math.min(
-              settings.pageBytes(), settings.tailBytes() / 2 / Math.min(gaps.size(), MAX_FETCHES)));
-    }
+    gaps.forEach(this::ask);
     Snapshot reached = target;
     if (complete && reached != null) {
       target = null;
@@ -150,7 +153,7 @@ final class Backfill {
     return committed.index() <= log.committed() || log.contains(committed);
   }
 
-  private void ask(Gap gap, int maxBytes) {
+  private void ask(Gap gap) {
     int region = gap.region;
     if (source.isEmpty()) {
       turnToNextPeer();
@@ -158,7 +161,9 @@ final class Backfill {
     if (!source.isEmpty()
         && !resting.contains(region)
         && !fetches.containsKey(region)
-        && fetches.size() < MAX_FETCHES) {
+        && fetches.size() < MAX_FETCHES
+        && fetches.values().stream().filter(fetch -> !fetch.storing).count() < MAX_UNANSWERED) {
+      int maxBytes = Math.min(MAX_FETCH_BYTES, replica.host().settings().pageBytes());
       fetches.put(region, new Fetch(gap.from));
       replica.send(source, new PeerMessage.FetchRegion(region, gap.from, gap.until, maxBytes));
     }
@@ -181,6 +186,7 @@ final class Backfill {
       fetchedBytes.add(fetched.entries().length());
       LogStore store = replica.host().store();
       store.keepCopy(region, fetch.from, fetched.entries(), kept -> finish(region, kept));
+ searchSoon();
       return;
     }
     boolean flushed = region.floor() >= fetch.from;
@@ -195,7 +201,11 @@ final class Backfill {
     if (!progressed) {
       resting.add(region.region());
     }
-    if (!searchScheduled) {
+    searchSoon();
+ }
+
+ private void searchSoon() {
+ if (!searchScheduled) {
       searchScheduled = true;
       replica
           .host()
