@@ -26,6 +26,7 @@ final class Adoption {
   private int silentTicks;
   private boolean reachedEnd;
   private boolean failed;
+  private boolean outOfRoom;
 
   Adoption(Replica replica, String source, PeerMessage.RecoveryResponse response) {
     this.replica = replica;
@@ -40,11 +41,15 @@ final class Adoption {
     return source;
   }
 
+  boolean outOfRoom() {
+    return outOfRoom;
+  }
+
   boolean failed() {
     return failed || silentTicks >= TICKS_UNTIL_FAILED;
   }
 
-  /** Entries past the end that the source first reported were not committed before our start. */
+  /** It stops at the end that the source first reported: later entries owe nothing to this node. */
   boolean done() {
     return reachedEnd;
   }
@@ -87,9 +92,8 @@ final class Adoption {
       return;
     }
     silentTicks = 0;
-    if (!fits(pulled)) {
-      // The snapshot tells of the checkpoints that free the disk.
-      replica.send(source, new PeerMessage.RequestSnapshot());
+    outOfRoom = !fits(pulled);
+    if (outOfRoom) {
       return;
     }
     log.accept(agreed.index(), pulled.entries());
@@ -101,8 +105,8 @@ final class Adoption {
   }
 
   /**
-   * Only committed appends that it lacks may wait for room: the other two replicas hold those, and
-   * can go on flushing. Both followers may lack an uncommitted one, and then nobody could.
+   * Only committed appends wait for room, since their regions can be flushed without this replica.
+   * An uncommitted one may need this replica to commit, and then no checkpoint could follow it.
    */
   private boolean fits(PeerMessage.PullEntriesResponse pulled) {
     long bytes = 0;
@@ -114,6 +118,6 @@ final class Adoption {
         bytes += entry.weight();
       }
     }
-    return bytes == 0 || replica.host().store().fits(bytes);
+    return bytes == 0 || bytes <= replica.host().store().exactRoom().forAppends();
   }
 }

@@ -2,7 +2,6 @@ package io.skerry.log.raft;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
-
 import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.LogStore;
@@ -33,6 +32,7 @@ final class Backfill {
 
   /** Counts those that are being written too, which then share a file. */
   private static final int MAX_FETCHES = 32;
+
   private static final int TICKS_UNTIL_RETRY = 10;
   private static final int TICKS_PER_SEARCH = 10;
 
@@ -186,7 +186,7 @@ final class Backfill {
       fetchedBytes.add(fetched.entries().length());
       LogStore store = replica.host().store();
       store.keepCopy(region, fetch.from, fetched.entries(), kept -> finish(region, kept));
- searchSoon();
+      searchSoon();
       return;
     }
     boolean flushed = region.floor() >= fetch.from;
@@ -202,10 +202,10 @@ final class Backfill {
       resting.add(region.region());
     }
     searchSoon();
- }
+  }
 
- private void searchSoon() {
- if (!searchScheduled) {
+  private void searchSoon() {
+    if (!searchScheduled) {
       searchScheduled = true;
       replica
           .host()

@@ -1,9 +1,10 @@
 package io.skerry.log.raft;
 
+import io.skerry.base.Invariant;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Position;
-import io.skerry.log.store.LogStore;
+import io.skerry.log.store.DiskRoom;
 import io.skerry.log.store.TopicLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,18 +15,21 @@ final class Follower implements Phase {
   private static final int LEASE_TICKS = 6;
 
   private static final int MIN_TIMEOUT_TICKS = 8;
-  private static final int TICKS_PER_SNAPSHOT_REQUEST = 3;
+
   private static final int TICKS_PER_REFRESH = 20;
 
-  /** Longer than a leader takes to shed an append that both followers decline. */
-  private static final int TICKS_UNTIL_NEEDED = 20;
+  /**
+   * A declined append that stays uncommitted for this long cannot commit without this replica. Had
+   * the other follower declined it too, the leader would by now have had it overwritten.
+   */
+  private static final int TICKS_UNTIL_BLOCKING = 20;
 
   private final Replica replica;
   private final TopicLog log;
   private @Nullable String leader;
   private int timeoutTicks;
   private int silentTicks;
-  private int ticksSinceSnapshotRequest = TICKS_PER_SNAPSHOT_REQUEST;
+
   private long session;
   private long round;
 
@@ -74,12 +78,8 @@ final class Follower implements Phase {
 
   @Override
   public void tick() {
-    ticksSinceSnapshotRequest++;
+
     ticksHoldingUp = declinedBytes > 0 && leaderCommitted <= matched ? ticksHoldingUp + 1 : 0;
-    if (leader != null && (replica.host().store().failing() || outOfRoom())) {
-      // The snapshot tells of checkpoints that cannot be logged here, and those free the disk.
-      askForSnapshot(leader);
-    }
     if (++silentTicks % TICKS_PER_REFRESH == 0) {
       replica.host().directory().refresh();
     }
@@ -128,11 +128,12 @@ final class Follower implements Phase {
       long hint = previous.index() > log.lastIndex() ? log.lastIndex() : log.committed();
       answer(from, message.session(), false, hint);
       if (message.oldest()) {
-        askForSnapshot(from);
+        replica.snapshotRequests().send(List.of(from));
       }
       return;
     }
     List<Entry> entries = busy() ? List.of() : thoseThatFit(message.entries());
+    Invariant.check(message.term() == log.term(), "entries are taken only from this term's leader");
     log.accept(previous.index(), entries);
     matched = Math.max(matched, previous.index() + entries.size());
     log.commit(Math.min(message.committed(), matched), TopicLog.Listener.NONE);
@@ -143,7 +144,7 @@ final class Follower implements Phase {
     }
   }
 
-  /** Only appends are declined: the reserve is there for the other entries. */
+  /** The entries before the first append that does not fit. Other kinds may use the reserve. */
   private List<Entry> thoseThatFit(List<Entry> entries) {
     if (entries.isEmpty()) {
       return entries;
@@ -162,20 +163,23 @@ final class Follower implements Phase {
     return entries;
   }
 
-  /** Whether it has declined appends, and still has no room for them. */
-  boolean outOfRoom() {
+  @Override
+  public List<String> sources() {
+    return leader == null ? List.of() : List.of(leader);
+  }
+
+  @Override
+  public boolean outOfRoom() {
     return declinedBytes > 0 && declinedBytes > roomBytes();
   }
 
-  /** If nothing commits without this replica, then neither do the checkpoints that make room. */
   private long roomBytes() {
-    LogStore store = replica.host().store();
-    return ticksHoldingUp < TICKS_UNTIL_NEEDED
-        ? store.roomForAppends()
-        : store.lastRoomForAppends();
+    DiskRoom room = replica.host().store().exactRoom();
+    return ticksHoldingUp < TICKS_UNTIL_BLOCKING ? room.forAppends() : room.forBlockingAppends();
   }
 
   private void hear(String from) {
+    Invariant.check(leader == null || leader.equals(from), "a term has one leader");
     silentTicks = 0;
     if (leader == null) {
       leader = from;
@@ -186,16 +190,9 @@ final class Follower implements Phase {
     }
   }
 
-  private void askForSnapshot(String from) {
-    if (ticksSinceSnapshotRequest >= TICKS_PER_SNAPSHOT_REQUEST) {
-      ticksSinceSnapshotRequest = 0;
-      replica.send(from, new PeerMessage.RequestSnapshot());
-    }
-  }
-
-  /** Tells the leader at once, before its tail moves on. */
+  /** Tells the leader at once, while it still has the entries after the snapshot in memory. */
   void onCommittedBySnapshot() {
-    ticksSinceSnapshotRequest = TICKS_PER_SNAPSHOT_REQUEST;
+
     if (leader != null) {
       answer(leader, session, false, log.committed());
     }
@@ -230,9 +227,9 @@ final class Follower implements Phase {
             accepted,
             index,
             durable(),
-            replica.host().store().room(),
+            replica.host().store().room().report(),
             busy(),
-            outOfRoom() && replica.host().store().lastRoomForAppends() > 0,
+            outOfRoom() && replica.host().store().room().forBlockingAppends() > 0,
             replica.backfill().complete(),
             replica.stopping()));
   }

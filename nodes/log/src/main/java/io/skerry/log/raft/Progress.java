@@ -67,7 +67,7 @@ final class Progress {
 
   /** Taken to be like the leader's until the follower has said otherwise. */
   Room room() {
-    return room == null ? replica.host().store().room() : room;
+    return room == null ? replica.host().store().room().report() : room;
   }
 
   /** None until the follower has answered: clients resend all they have to a new leader at once. */
@@ -98,9 +98,7 @@ final class Progress {
   }
 
   boolean fitToLead() {
-    boolean hasRoom =
-        replica.host().store().room().plenty() ? room().plenty() : room().spareBytes() > 0;
-    return inSync() && !stopping && hasRoom;
+    return inSync() && !stopping && replica.host().store().room().mayPassLeadTo(room());
   }
 
   /** Voids all that the follower has acknowledged, even in answers that are still on their way. */

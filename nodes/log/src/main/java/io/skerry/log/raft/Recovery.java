@@ -1,5 +1,6 @@
 package io.skerry.log.raft;
 
+import io.skerry.base.Invariant;
 import io.skerry.log.state.Position;
 import io.skerry.log.store.TopicLog;
 import java.util.ArrayList;
@@ -13,14 +14,15 @@ import org.slf4j.LoggerFactory;
 /**
  * The phase in which every replica starts, since it cannot tell whether its disk is old.
  *
- * <p>Whatever it promised in an earlier life, it promised to one of its witnesses, and at most one
- * disk among them all is bad. So once each has answered a fresh nonce, the highest term bounds its
- * votes, the best log holds all that it helped to commit, and no leader still counts its old
- * acknowledgements. It takes on that term and that log, durably, before it votes or acknowledges.
+ * <p>Its witnesses are the other voters in the object store. Every vote or acknowledgement of an
+ * earlier run that still matters went to one of them, and at most one disk among them all is bad.
+ * So once each has answered a fresh nonce, the highest term bounds its old votes, the best log
+ * holds all that it helped to commit, and no leader still counts its old acknowledgements. It takes
+ * on that term and that log, durably, before it votes or acknowledges. A learner has no witnesses.
  */
 final class Recovery implements Phase {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
-  private static final int TICKS_PER_SNAPSHOT_REQUEST = 3;
+
   private static final int TICKS_PER_REFRESH = 10;
   private static final int TICKS_PER_COMPLAINT = 100;
 
@@ -69,10 +71,20 @@ final class Recovery implements Phase {
     } else if (!adopted) {
       ask();
       decide();
-    } else if (replica.host().store().failing() && ticks % TICKS_PER_SNAPSHOT_REQUEST == 0) {
-      // The snapshots tell of the checkpoints that free the disk.
-      witnesses.forEach(witness -> replica.send(witness, new PeerMessage.RequestSnapshot()));
     }
+  }
+
+  @Override
+  public boolean outOfRoom() {
+    return adoption != null && adoption.outOfRoom();
+  }
+
+  @Override
+  public List<String> sources() {
+    if (adoption != null) {
+      return List.of(adoption.source());
+    }
+    return adopted ? witnesses : List.of();
   }
 
   private void ask() {
@@ -128,7 +140,7 @@ final class Recovery implements Phase {
     }
   }
 
-  /** The birth is stored only once no founder's disk is blank, so later blanks are losses. */
+  /** Birth is stored once every founder has synced a record, so a later blank disk is a loss. */
   private void giveBirth(List<String> blank) {
     obstacle = "the topic's birth is not yet in the object store";
     if (blank.isEmpty()) {
@@ -174,6 +186,9 @@ final class Recovery implements Phase {
       log.markWhole();
       if (log.whole() && log.termDurable() && log.durableIndex() == log.lastIndex()) {
         LOG.info("topic {} has recovered, at {} in term {}", log.topic(), log.last(), log.term());
+        Invariant.check(
+            responses.values().stream().allMatch(witness -> witness.term() <= log.term()),
+            "a recovery ends in the highest term that it heard of");
         replica.abstain();
         replica.become(Follower.recovered(replica));
       }

@@ -32,6 +32,7 @@ public final class Replica {
   private final Ballot ballot;
   private final Backfill backfill;
   private final FlushRequests flushRequests;
+  private final SnapshotRequests snapshotRequests;
   private @Nullable StoredMembership stored;
   private Phase phase;
   private int failedElections;
@@ -47,12 +48,14 @@ public final class Replica {
     ballot = new Ballot(this, log);
     backfill = new Backfill(this, log, host.context().metrics());
     flushRequests = new FlushRequests(this);
+    snapshotRequests = new SnapshotRequests(this);
     phase = new Recovery(this);
     phase.enter();
   }
 
   public void tick() {
     phase.tick();
+    snapshotRequests.tick(phase);
     backfill.tick();
     flushRequests.tick();
   }
@@ -168,6 +171,7 @@ public final class Replica {
     if (now == null || (before != null && before.version() == now.version())) {
       return;
     }
+    Invariant.check(before == null || before.version() < now.version(), "stored versions rise");
     stored = now;
     if (before == null || phase instanceof Recovery || now.forcedVersion() > before.version()) {
       backfill.abandonSnapshot();
@@ -194,12 +198,13 @@ public final class Replica {
     log.learnFrom(snapshot);
     if (log.committed() < snapshot.position().index()) {
       LOG.info("topic {} jumps from {} to {}", log.topic(), log.last(), snapshot.position());
-      host.store().install(log, snapshot);
+      log.install(snapshot);
     }
     onCommittedBySnapshot();
   }
 
   void onCommittedBySnapshot() {
+    snapshotRequests.onProgress();
     switch (phase) {
       case Recovery recovery -> recovery.onCommittedBySnapshot();
       case Follower follower -> follower.onCommittedBySnapshot();
@@ -242,8 +247,8 @@ public final class Replica {
 
   private String waiting() {
     String reason = phase.waiting();
-    boolean outOfRoom = phase instanceof Follower follower && follower.outOfRoom();
-    if (reason.isEmpty() && (outOfRoom || host.store().failing())) {
+
+    if (reason.isEmpty() && (phase.outOfRoom() || host.store().failing())) {
       return "its disk refuses writes";
     }
     List<Integer> damaged = host.store().damagedRegions(log.topic());
@@ -275,10 +280,26 @@ public final class Replica {
 
   void become(Phase next) {
     Phase before = phase;
+    checkTransition(before, next);
     phase = next;
     before.leave();
     host.onChange().run();
     next.enter();
+  }
+
+  private void checkTransition(Phase from, Phase to) {
+    boolean voter = membership().voters().contains(id());
+    switch (to) {
+      case Recovery _ -> {}
+      case Follower _ -> Invariant.check(log.whole(), "only a recovered replica follows");
+      case Candidate _ ->
+          Invariant.check(from instanceof Follower && voter, "only a following voter stands");
+      case Leader _ -> {
+        Invariant.check(from instanceof Candidate && voter, "only a standing voter is elected");
+        Invariant.check(log.termDurable(), "a leader's term is durable");
+        Invariant.check(log.last().term() < log.term(), "a leader's term has no entries yet");
+      }
+    }
   }
 
   void redirect(Address client, long id) {
@@ -364,6 +385,10 @@ public final class Replica {
 
   TopicLog log() {
     return log;
+  }
+
+  SnapshotRequests snapshotRequests() {
+    return snapshotRequests;
   }
 
   Backfill backfill() {

@@ -6,6 +6,8 @@ import io.skerry.base.env.Address;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.TopicState;
+import io.skerry.log.store.DiskRoom;
+import io.skerry.log.store.Room;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.logclient.LogMessage;
@@ -23,7 +25,7 @@ final class Requests implements TopicLog.Listener {
   private static final int MAX_CONFIRMS = 1 << 14;
   private static final int TICKS_PER_PRESSURE = 2;
 
-  /** Pressure stops admission for a second, which one large burst should not cost. */
+  /** Pressure stops admission for about a second, so one large burst must not cause it. */
   private static final int TICKS_BEHIND_UNTIL_PRESSURE = 5;
 
   /** An answer that is due when an entry is committed. */
@@ -88,27 +90,14 @@ final class Requests implements TopicLog.Listener {
     }
   }
 
-  /**
-   * The checkpoints that free a disk commit only behind the appends before them, so a quorum must
-   * be able to take those. What is uncommitted has to fit above the reserve twice, as an index file
-   * may repeat it, and beside as much of every other topic. While there is plenty, one append at a
-   * time is excused, or a large one might never get in.
-   */
   private boolean disksCanTake(int bytes) {
-    long uncommitted = uncommitted();
-    if (uncommitted == 0 && leader.quorumHasPlenty()) {
-      return host.store().fits(bytes);
-    }
-    return uncommitted <= safeBacklogBytes()
-        && uncommitted + bytes <= leader.spareBytesOnQuorum() / 2 / host.store().topics().size();
-  }
-
-  /**
-   * Every start repeats what is uncommitted in an index file, and a recovery must copy it, room or
-   * no room. So it has to fit in the last of the reserve, unless every disk is far from full.
-   */
-  private long safeBacklogBytes() {
-    return Math.max(host.settings().diskReserveBytes() / 8, leader.leastSpareBytes() / 64);
+    long backlog = uncommitted();
+    DiskRoom room = backlog == 0 ? host.store().exactRoom() : host.store().room();
+    Room quorum = new Room(leader.spareBytesOnQuorum(), leader.quorumHasPlenty());
+    return room.leaderMayLog(
+        bytes,
+        backlog,
+        new DiskRoom.Members(quorum, leader.leastSpareBytes(), host.store().topics().size()));
   }
 
   /** Checked before it is logged, since every replica would stop at a frame that it cannot read. */
@@ -164,7 +153,7 @@ final class Requests implements TopicLog.Listener {
     answer(promise.client, reply);
   }
 
-  /** An answer lets more writes in, so news of full disks goes ahead of it, not at a tick. */
+  /** A client sends more once it is answered, so it is told of full disks first. */
   private void answer(Address client, LogMessage.Reply reply) {
     if (!leader.quorumHasPlenty()) {
       host.clients().send(client, new LogMessage.Pressure(log.topic()));

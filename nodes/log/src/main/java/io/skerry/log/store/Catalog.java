@@ -125,7 +125,7 @@ final class Catalog {
   }
 
   /** Deletes dead files, but keeps segments for reuse while the topics' budgets have room. */
-  void deleteGarbage(Room room) {
+  void deleteGarbage(DiskRoom room) {
     if (deleting) {
       return;
     }

@@ -170,6 +170,13 @@ public final class DiskContents implements TopicLog.Recorder {
             record.topic(), topic -> TopicLog.empty(cluster, topic, segment.generation, this));
     switch (record) {
       case JournalRecord.HardState hard -> log.restore(hard.term(), hard.whole());
+      case JournalRecord.Installed installed -> {
+        if (installed.committed() > log.lastIndex()) {
+          return false;
+        }
+        log.commit(installed.committed(), TopicLog.Listener.NONE);
+        log.reset(installed.snapshot(), 0);
+      }
       case JournalRecord.Logged logged -> {
         if (logged.index() > log.lastIndex() + 1) {
           return false;

@@ -4,6 +4,7 @@ import io.skerry.base.codec.Codec;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.codec.positional.PositionalCodec;
 import io.skerry.log.state.Entry;
+import io.skerry.log.state.Snapshot;
 
 /** What the journal holds. Replaying these over an {@link Image} gives back each topic's log. */
 sealed interface JournalRecord {
@@ -22,4 +23,12 @@ sealed interface JournalRecord {
   /** The replica's term, and whether it has ever finished a recovery on this disk. */
   @Tag(2)
   record HardState(int topic, long term, boolean whole) implements JournalRecord {}
+
+  /**
+   * A peer's snapshot, which replaces the log.
+   *
+   * @param committed the index up to which the replaced log was applied
+   */
+  @Tag(3)
+  record Installed(int topic, long committed, Snapshot snapshot) implements JournalRecord {}
 }

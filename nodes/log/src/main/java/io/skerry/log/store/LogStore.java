@@ -3,7 +3,6 @@ package io.skerry.log.store;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.log.LogSettings;
-import io.skerry.log.state.Snapshot;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import java.util.function.Consumer;
 /** Everything that a log node keeps on its disk, for all its topics. Used on the loop. */
 public final class LogStore {
   private static final int TICKS_PER_SPACE_CHECK = 5;
-  private static final int LEAST_SEGMENT_BYTES = 1 << 10;
 
   /** However many topics a node holds, they take no more memory than this many could. */
   private static final int TAILS = 6;
@@ -89,13 +87,6 @@ public final class LogStore {
     }
   }
 
-  /** Replaces a log by a later snapshot, whose unflushed entries are fetched apart. */
-  public void install(TopicLog log, Snapshot snapshot) {
-    journal.roll(catalog.nextSegment(), true);
-    log.reset(snapshot, recorder.record(log.hardState(), false));
-    images.capture(topics.values());
-  }
-
   /**
    * Reads consecutive entries, each as a varint length and its bytes. The callback may run at once.
    * It gets none if the first is absent or damaged, or if too many reads are waiting.
@@ -107,48 +98,23 @@ public final class LogStore {
 
   /** Durably keeps committed entries that a peer has sent, and says whether it could. */
   public void keepCopy(RegionIndex region, long from, Slice entries, Consumer<Boolean> onDone) {
-    if (fits(entries.length())) {
+    if (entries.length() <= exactRoom().forAppends()) {
       copies.keepFetched(new CopyWriter.Part(region, from, entries, onDone));
     } else {
       onDone.accept(false);
     }
   }
 
-  public Room room() {
-    long spareBytes = freeBytes() - settings.diskReserveBytes();
-    // The next index file will repeat what is uncommitted.
-    return new Room(
-        Math.max(0, spareBytes - uncommittedBytes),
-        spareBytes >= Math.max(1, settings.diskReserveBytes()));
+  /** The disk's room, with what was uncommitted at the last batch. */
+  public DiskRoom room() {
+    long freeBytes = failing() ? 0 : space.bytes() - images.pendingBytes();
+    return new DiskRoom(settings.diskReserveBytes(), freeBytes, uncommittedBytes);
   }
 
-  public boolean fits(long appendBytes) {
-    return appendBytes <= roomForAppends();
-  }
-
-  /**
-   * How many bytes of appends can be written, and repeated by an index file, with a quarter of the
-   * reserve left. A disk with no byte left cannot write the files that would free it. What is
-   * uncommitted may be repeated by the next segment's index file, and by two starts. This looks at
-   * every topic, so it is too slow to ask for each entry.
-   */
-  public long roomForAppends() {
+  /** As {@link #room}, but counted afresh over all topics, which is too slow for each entry. */
+  public DiskRoom exactRoom() {
     countUncommitted();
-    return (freeBytes() - settings.diskReserveBytes() / 4 - 3 * uncommittedBytes) / 2;
-  }
-
-  /** How many bytes of appends can be written once, leaving only room for small entries. */
-  public long lastRoomForAppends() {
-    return freeBytes() - settings.diskReserveBytes() / 16;
-  }
-
-  /** What side files may take: they free space in the end, so they get half of the reserve too. */
-  long roomToMoveBytes() {
-    return freeBytes() - settings.diskReserveBytes() / 2;
-  }
-
-  private long freeBytes() {
-    return failing() ? 0 : space.bytes() - images.pendingBytes();
+    return room();
   }
 
   /** Whether the disk is refusing writes. */
@@ -215,12 +181,8 @@ public final class LogStore {
     countUncommitted();
   }
 
-  /**
-   * Only a closed segment can be freed. When room is short, writes are refused and the open one
-   * would never fill, so a much smaller one is worth closing.
-   */
   private boolean rollWouldFreeRoom() {
-    long worthBytes = Math.max(LEAST_SEGMENT_BYTES, settings.diskReserveBytes() / 64);
+    long worthBytes = room().earlyRollBytes();
     return !room().plenty()
         && !failing()
         && (journal.segment().size >= worthBytes || catalog.imageOutdated(worthBytes));

@@ -1,9 +1,9 @@
 package io.skerry.log.store;
 
 /**
- * How much more a node's disk can take.
+ * What a follower tells its leader about its disk.
  *
- * @param spareBytes what will be free above the reserve once all that is owed is written
- * @param plenty whether twice the reserve is free, so that new writes may be admitted
+ * @param spareBytes see {@link DiskRoom#spareBytes}
+ * @param plenty see {@link DiskRoom#plenty}
  */
 public record Room(long spareBytes, boolean plenty) {}

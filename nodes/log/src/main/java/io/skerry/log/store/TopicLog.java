@@ -175,6 +175,7 @@ public final class TopicLog {
 
   /** Adds an entry at the end. */
   public void append(Entry entry) {
+    Invariant.check(entry.term() == term, "a leader's entry has its term");
     write(lastIndex() + 1, entry, true);
   }
 
@@ -197,6 +198,7 @@ public final class TopicLog {
   void put(long at, Entry entry, StoredFile segment, int end, long batch) {
     Invariant.check(at > committed(), "a committed entry is never replaced");
     Invariant.check(at <= lastIndex() + 1, "the log has no gap");
+    Invariant.check(entry.term() >= tail.termAt(at - 1), "terms never fall along the log");
     if (at <= lastIndex()) {
       tail.removeFrom(at);
       durableIndex = Math.min(durableIndex, at - 1);
@@ -215,6 +217,7 @@ public final class TopicLog {
 
   /** Applies the entries up to an index that is known to be committed. */
   public void commit(long upTo, Listener listener) {
+    Invariant.check(upTo <= lastIndex(), "only what is in the log is committed");
     while (committed() < upTo) {
       Tail.Item item = tail.at(committed() + 1);
       index.locate(item);
@@ -251,6 +254,14 @@ public final class TopicLog {
       at--;
     }
     commit(at, Listener.NONE);
+  }
+
+  /** Replaces the log by a later snapshot, whose unflushed entries are fetched apart. */
+  public void install(Snapshot snapshot) {
+    Invariant.check(snapshot.position().index() > committed(), "a snapshot undoes no commit");
+    reset(
+        snapshot,
+        recorder.record(new JournalRecord.Installed(topic, committed(), snapshot), false));
   }
 
   /** Jumps to a snapshot, which is durable once the given batch is. */

@@ -178,7 +178,7 @@ final class Trimmer {
   }
 
   private int bytesPerMove() {
-    return Math.clamp(store.roomToMoveBytes() / MAX_MOVES, 0, settings.segmentBytes() / 2);
+    return Math.clamp(store.room().forSideFiles() / MAX_MOVES, 0, settings.segmentBytes() / 2);
   }
 
   private void finish(RegionIndex region, boolean moved) {

@@ -1,0 +1,109 @@
+package io.skerry.log.store;
+
+/**
+ * Every rule about what a log node's disk still has room for.
+ *
+ * <p>Only checkpoints free the log, and they must be written too, so a disk that fills completely
+ * can never be freed. As free space falls, uses are therefore stopped in order of how little they
+ * help:
+ *
+ * <table>
+ *   <caption>Free space in reserves, and what stops below it
+ *   <tr><td>2<td>admitting new writes; see {@link #plenty}
+ *   <tr><td>1<td>a leader's logging of appends; see {@link #leaderMayLog}
+ *   <tr><td>1/2<td>side files
+ *   <tr><td>1/4<td>taking appends from a peer
+ *   <tr><td>1/16<td>taking even those that nothing commits without
+ * </table>
+ *
+ * @param freeBytes what will be free once all pending writes are done; 0 while writes fail
+ * @param uncommittedBytes the entries of all topics that are not committed yet. Each index file
+ *     repeats them, so they may take room again.
+ */
+public record DiskRoom(long reserveBytes, long freeBytes, long uncommittedBytes) {
+  /** An append is written to the journal, and perhaps again to an index file. */
+  private static final int COPIES_OF_AN_APPEND = 2;
+
+  /** Room is kept for the next segment's index file, and for those of two restarts. */
+  private static final int INDEX_FILES_AHEAD = 3;
+
+  private static final int LEAST_SEGMENT_BYTES = 1 << 10;
+
+  /**
+   * What a leader knows of its topic's disks.
+   *
+   * @param quorum the most that a quorum of the voters has, the leader among them
+   * @param leastSpareBytes that of the fullest member
+   * @param topics how many topics share the leader's disk
+   */
+  public record Members(Room quorum, long leastSpareBytes, int topics) {}
+
+  /** Whether new writes may be admitted. Those in flight when this ends must fit in one reserve. */
+  public boolean plenty() {
+    return freeBytes - reserveBytes >= Math.max(1, reserveBytes);
+  }
+
+  /** What is free above the reserve, once the next index file is written. */
+  public long spareBytes() {
+    return Math.max(0, freeBytes - reserveBytes - uncommittedBytes);
+  }
+
+  public Room report() {
+    return new Room(spareBytes(), plenty());
+  }
+
+  /** Side files free more than they take in the end, so they may use half of the reserve. */
+  public long forSideFiles() {
+    return freeBytes - reserveBytes / 2;
+  }
+
+  /** How many bytes of appends this node may take from a peer. */
+  public long forAppends() {
+    return (freeBytes - reserveBytes / 4 - INDEX_FILES_AHEAD * uncommittedBytes)
+        / COPIES_OF_AN_APPEND;
+  }
+
+  /**
+   * The same, for appends that cannot commit without this node. Checkpoints wait behind them, so
+   * they may use all but the little that claims and checkpoints need.
+   */
+  public long forBlockingAppends() {
+    return freeBytes - reserveBytes / 16;
+  }
+
+  /**
+   * Whether a leader may log another append. A checkpoint commits only after the appends before it,
+   * so a quorum must have room for all of those, and for as much from each of its other topics.
+   * While room is plenty, a lone append is exempt from that share, or a large one might never fit.
+   *
+   * @param backlogBytes what this topic has uncommitted
+   */
+  public boolean leaderMayLog(long bytes, long backlogBytes, Members members) {
+    if (backlogBytes == 0 && members.quorum().plenty()) {
+      return bytes <= forAppends();
+    }
+    long share = members.quorum().spareBytes() / COPIES_OF_AN_APPEND / members.topics();
+    return backlogBytes <= mostBacklogBytes(members) && backlogBytes + bytes <= share;
+  }
+
+  /**
+   * A restarted member must copy the backlog whether or not it has room. So the backlog has to fit
+   * in an eighth of the reserve, unless every disk has 64 times its size to spare.
+   */
+  private long mostBacklogBytes(Members members) {
+    return Math.max(reserveBytes / 8, members.leastSpareBytes() / 64);
+  }
+
+  /** Whether a follower's disk is good enough for it to take the lead from this node. */
+  public boolean mayPassLeadTo(Room follower) {
+    return plenty() ? follower.plenty() : follower.spareBytes() > 0;
+  }
+
+  /**
+   * The size from which a segment is worth closing early while room is not plenty. Only a closed
+   * one can be freed, and with writes refused the open one would never fill.
+   */
+  public long earlyRollBytes() {
+    return Math.max(LEAST_SEGMENT_BYTES, reserveBytes / 64);
+  }
+}
