@@ -56,6 +56,10 @@ public final class PromiseCheck implements Callable<Integer> {
   private static final String LOAD_FOR_FULL_DISKS =
       "--series 10k --rate 10k --batch 100 --connections 32 --shuffled --moves-per-second 3";
 
+  private static final String UP_FOR_SPARES =
+      "--log 6 --storage 6 --gateways 2 --controllers 2 --regions 48 --topics 4"
+          + " --write-buffer 64MiB --partition-by device";
+
   @Option(names = "--only", description = "Run the scenarios whose names match this expression.")
   private String only = ".*";
 
@@ -80,6 +84,11 @@ public final class PromiseCheck implements Callable<Integer> {
       names = "--full-disks",
       description = "Run the scenarios of full log disks instead, on small file systems.")
   private boolean fullDisks;
+
+  @Option(
+      names = "--spares",
+      description = "Lose a zone, and two log nodes for good, instead. This has six log nodes.")
+  private boolean spares;
 
   @Option(
       names = "--upgrade-from",
@@ -134,7 +143,7 @@ public final class PromiseCheck implements Callable<Integer> {
       String reserve = " --disk-reserve " + (FullDiskScenarios.RESERVE_BYTES >> 20) + "MiB";
       return Objects.requireNonNullElse(up, UP_FOR_FULL_DISKS) + reserve;
     }
-    return Objects.requireNonNullElse(up, files ? UP_FOR_FILES : UP);
+    return Objects.requireNonNullElse(up, files ? UP_FOR_FILES : spares ? UP_FOR_SPARES : UP);
   }
 
   private boolean watchOtherCluster(Path dir) throws Exception {
@@ -154,7 +163,7 @@ public final class PromiseCheck implements Callable<Integer> {
       if (fullDisks) {
         return fillDisks(cluster, dir);
       }
-      if (!isolated || files) {
+      if (!isolated || files || spares) {
         System.out.println("partitions and power loss are left out");
         return audit(cluster, dir, (_, _) -> List.of());
       }
@@ -220,9 +229,12 @@ public final class PromiseCheck implements Callable<Integer> {
       }
       scenarios.addAll(exports.all());
       scenarios.addAll(new MergeScenarios(cluster, recorder, random).all());
+    } else if (spares) {
+      scenarios.addAll(new LogLossScenarios(cluster, recorder).withSpares());
     } else if (!fullDisks) {
       scenarios.addAll(new MoveScenarios(cluster, recorder, random).all());
       scenarios.addAll(new NodeScenarios(cluster, recorder, random).ofProcesses());
+      scenarios.addAll(new LogLossScenarios(cluster, recorder).ofRestarts());
       scenarios.addAll(new OutageScenarios(cluster).all());
     }
     scenarios.addAll(privileged.apply(recorder, random));

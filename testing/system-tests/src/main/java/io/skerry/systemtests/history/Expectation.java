@@ -5,6 +5,7 @@ public enum Expectation {
   /** Every write is acknowledged, within 10 s. */
   INVISIBLE(10_000),
   RESUMES_IN_2_S(2_000),
+  RESUMES_IN_5_S(5_000),
   RESUMES_IN_10_S(10_000),
   /** Memory or disks are full. Writes may be refused, but none is left in doubt. */
   MEMORY_PRESSURE(Long.MAX_VALUE),
