@@ -3,7 +3,9 @@ package io.skerry.cli;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.bench.BenchCommand;
 import io.skerry.cli.admin.DrainCommand;
+import io.skerry.cli.admin.ExportCommand;
 import io.skerry.cli.admin.ForceRecoveryCommand;
+import io.skerry.cli.admin.ImportCommand;
 import io.skerry.cli.admin.MoveCommand;
 import io.skerry.cli.admin.RetentionCommand;
 import io.skerry.cli.admin.StatusCommand;
@@ -52,6 +54,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       MoveCommand.class,
       DrainCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
       RetentionCommand.class,
       UpgradeCommand.class,
       ForceRecoveryCommand.class,

@@ -1,6 +1,7 @@
 package io.skerry.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.common.Attributes;
@@ -10,7 +11,10 @@ import io.opentelemetry.sdk.metrics.SdkMeterProvider;
 import io.opentelemetry.sdk.metrics.export.PeriodicMetricReader;
 import io.opentelemetry.sdk.resources.Resource;
 import io.skerry.bench.store.StoreClient;
+import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.Programs;
+import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
@@ -26,13 +30,17 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Data goes in and out through the programs that people use for it. */
 class InAndOutTest {
@@ -127,6 +135,65 @@ class InAndOutTest {
   }
 
   @Test
+  void theCommandsCopySeriesExactly() throws Exception {
+    Path file = dir.resolve("copy.jsonl.gz");
+    String selector = "{__name__=~'odd_.*|long_f'}";
+    skerry("export", selector, "--precision=ns", "--output=" + file);
+    try (LocalCluster other =
+        LocalCluster.start(
+            Files.createDirectory(dir.resolve("other")),
+            "--small --storage 1 --controllers 1 --regions 2")) {
+      String url = "--url=" + other.url();
+      assertThat(skerry("import", file.toString(), "--precision=ns", url))
+          .contains("200,005 points of 3 series");
+      assertThat(seriesIn(skerry("export", selector, "--precision=ns", url)))
+          .hasSize(3)
+          .isEqualTo(seriesIn(skerry("export", selector, "--precision=ns")));
+    }
+  }
+
+  @Test
+  void anImportNamesTheLineOfTheFileThatItLeftOut() throws Exception {
+    String line = "{\"metric\":{\"%s\":\"named\"},\"values\":[1],\"timestamps\":[1700000000000]}\n";
+    Path file =
+        Files.writeString(
+            dir.resolve("bad.jsonl"), line.formatted("__name__") + "\n" + line.formatted("name"));
+    assertThatThrownBy(() -> skerry("import", file.toString()))
+        .hasMessageContainingAll(
+            "bad.jsonl, line 3: the series has no metric name",
+            "imported 1 points, and left out 1");
+  }
+
+  @Test
+  void aVictoriaMetricsExportMovesOverWhole() throws Exception {
+    Installed.require("victoria-metrics");
+    String address = "127.0.0.1:" + Programs.freePort();
+    List<String> command =
+        List.of(
+            "victoria-metrics",
+            "-httpListenAddr=" + address,
+            "-retentionPeriod=100y",
+            "-storageDataPath=" + dir.resolve("vm"));
+    StringBuilder lines = new StringBuilder();
+    for (int point = 0; point < 1000; point++) {
+      lines.append(
+          "moved,site=Sør%d kw=%d.25 %d\n".formatted(point % 10, point, T0 + point * 1_000_000L));
+    }
+    try (Programs.Running _ = Programs.start(dir.resolve("vm.log"), command)) {
+      String export = "http://" + address + "/api/v1/export?match=moved_kw";
+      Await.until(
+          "it takes the points",
+          () ->
+              post("http://" + address + "/write", "text/plain", lines.toString()).statusCode()
+                  == 204);
+      Await.until("it shows them", () -> seriesIn(get(export, "")).size() == 10);
+      String theirs = get(export, "");
+      skerry("import", Files.writeString(dir.resolve("vm.jsonl"), theirs).toString());
+      assertThat(seriesIn(skerry("export", "moved_kw"))).isEqualTo(seriesIn(theirs));
+    }
+  }
+
+  @Test
   void theOpenTelemetrySdkWrites() throws Exception {
     var exporter =
         OtlpHttpMetricExporter.builder()
@@ -198,6 +265,23 @@ class InAndOutTest {
     assertThat(get("/api/v1/parse_query?query=", "rate(a)")).contains("bad_data");
   }
 
+  /** Runs a command against the cluster, unless a later --url names another. */
+  private static String skerry(String command, String... arguments) throws Exception {
+    return Programs.run(
+        Stream.concat(
+                Stream.of(Programs.skerry(), command, "--url=" + cluster.url()),
+                Stream.of(arguments))
+            .toArray(String[]::new));
+  }
+
+  private static Set<JsonNode> seriesIn(String output) {
+    return output
+        .lines()
+        .filter(line -> line.startsWith("{"))
+        .map(JsonMapper.shared()::readTree)
+        .collect(Collectors.toSet());
+  }
+
   /** Each row, with its columns as DuckDB prints them. */
   private static List<String> sql(String query) throws SQLException {
     List<String> rows = new ArrayList<>();
@@ -225,13 +309,14 @@ class InAndOutTest {
     return dir.resolve(name);
   }
 
-  private static String get(String path, String value) throws Exception {
+  private static String get(String path, String value) throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(cluster.url().resolve(path + StoreClient.escape(value))).build();
     return HTTP.send(request, HttpResponse.BodyHandlers.ofString()).body();
   }
 
-  private static HttpResponse<String> post(String path, String type, String body) throws Exception {
+  private static HttpResponse<String> post(String path, String type, String body)
+      throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(cluster.url().resolve(path))
             .header("Content-Type", type)

@@ -2,6 +2,7 @@ package io.skerry.cli.admin;
 
 import io.skerry.runtime.StartupException;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -16,6 +17,10 @@ abstract class AdminCommand implements Callable<Integer> {
   /** The same outcome, for a script and for a person. */
   record Result(JsonNode json, String text) {}
 
+  interface Work<T> {
+    T run() throws IOException;
+  }
+
   @Option(
       names = "--url",
       paramLabel = "URL",
@@ -25,7 +30,8 @@ abstract class AdminCommand implements Callable<Integer> {
   @Option(
       names = "--token",
       paramLabel = "TOKEN",
-      description = "An admin token. SKERRY_TOKEN keeps it out of the list of processes.")
+      description =
+          "A token with the access needed. SKERRY_TOKEN keeps it out of the list of processes.")
   @Nullable String token;
 
   @Option(names = "--tls-ca", paramLabel = "FILE", description = "Who signed its certificate.")
@@ -45,19 +51,27 @@ abstract class AdminCommand implements Callable<Integer> {
     return gateway;
   }
 
+  PrintStream resultStream() {
+    return System.out;
+  }
+
   @Override
   public Integer call() throws IOException {
     Result result = run(new ClusterClient(token, authority), gateway() + "/admin");
-    System.out.println(json ? result.json().toString() : result.text());
+    resultStream().println(json ? result.json().toString() : result.text());
     return 0;
   }
 
   /** Posts, and meanwhile prints a line on standard error every few seconds. */
   static JsonNode postWithProgress(ClusterClient client, String url, Callable<String> progress)
       throws IOException {
+    return withProgress(() -> client.post(url), progress);
+  }
+
+  static <T> T withProgress(Work<T> work, Callable<String> progress) throws IOException {
     Thread reporter = Thread.ofPlatform().daemon().start(() -> report(progress));
     try {
-      return client.post(url);
+      return work.run();
     } finally {
       reporter.interrupt();
     }

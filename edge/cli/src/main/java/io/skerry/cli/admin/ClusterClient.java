@@ -1,8 +1,8 @@
 package io.skerry.cli.admin;
 
-import io.skerry.runtime.StartupException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
@@ -32,7 +32,28 @@ public final class ClusterClient {
   private static final Duration GET_TIME = Duration.ofSeconds(30);
   private static final Duration POST_TIME = Duration.ofHours(1);
 
-  private record Answer(int status, byte[] body) {}
+  /** Longer than a gateway waits for any one part of an export. */
+  private static final Duration TRANSFER_TIME = Duration.ofMinutes(6);
+
+  record Answer(int status, byte[] body) {
+    /** Missing if the body is not JSON. */
+    JsonNode json() {
+      try {
+        return JsonMapper.shared().readTree(body);
+      } catch (JacksonException notJson) {
+        return MissingNode.getInstance();
+      }
+    }
+  }
+
+  /** The node could not be reached, or did not answer in time. */
+  static final class NoAnswer extends IOException {
+    private static final long serialVersionUID = 1;
+
+    NoAnswer(String url, Exception cause) {
+      super("no answer from " + url + ": " + cause.getMessage(), cause);
+    }
+  }
 
   private final @Nullable String token;
   private final @Nullable SSLSocketFactory trust;
@@ -56,9 +77,7 @@ public final class ClusterClient {
     if (answer.status() == 404) {
       return Optional.empty();
     }
-    if (answer.status() != 200) {
-      json(url, answer);
-    }
+    check(url, answer);
     return Optional.of(answer.body());
   }
 
@@ -76,46 +95,85 @@ public final class ClusterClient {
     }
   }
 
-  private static JsonNode json(String url, Answer answer) throws IOException {
-    JsonNode body;
+  /** Posts a body. The answer may have any status. */
+  Answer upload(String url, byte[] body) throws NoAnswer {
     try {
-      body = JsonMapper.shared().readTree(answer.body());
-    } catch (JacksonException notJson) {
-      if (answer.status() / 100 == 2) {
-        throw new IOException(url + " did not answer as a Skerry gateway does", notJson);
+      HttpURLConnection connection = open("POST", url, TRANSFER_TIME);
+      connection.setDoOutput(true);
+      try (OutputStream out = connection.getOutputStream()) {
+        out.write(body);
       }
-      body = MissingNode.getInstance();
+      return read(connection);
+    } catch (IOException | IllegalArgumentException failure) {
+      throw new NoAnswer(url, failure);
     }
-    if (answer.status() == 401 || answer.status() == 403) {
-      throw new StartupException(body.path("error").asString("refused") + "; give --token");
+  }
+
+  /** The body of a successful answer, which throws if it is cut short. */
+  InputStream stream(String url) throws IOException {
+    Answer refusal;
+    try {
+      HttpURLConnection connection = open("GET", url, TRANSFER_TIME);
+      if (connection.getResponseCode() == 200) {
+        return connection.getInputStream();
+      }
+      refusal = read(connection);
+    } catch (IOException | IllegalArgumentException failure) {
+      throw new NoAnswer(url, failure);
     }
+    throw failure(url, refusal);
+  }
+
+  /** Throws unless the answer is a success. */
+  static void check(String url, Answer answer) throws IOException {
     if (answer.status() / 100 != 2) {
-      throw new IOException(
-          body.path("error").asString(url + " failed") + " (HTTP " + answer.status() + ")");
+      throw failure(url, answer);
+    }
+  }
+
+  private static IOException failure(String url, Answer answer) {
+    String cause = answer.json().path("error").asString(url + " failed");
+    boolean login = answer.status() == 401 || answer.status() == 403;
+    return new IOException(cause + (login ? "; give --token" : " (HTTP " + answer.status() + ")"));
+  }
+
+  private static JsonNode json(String url, Answer answer) throws IOException {
+    check(url, answer);
+    JsonNode body = answer.json();
+    if (body.isMissingNode() && answer.body().length > 0) {
+      throw new IOException(url + " did not answer as a Skerry gateway does");
     }
     return body;
   }
 
-  private Answer call(String method, String url, Duration patience) throws IOException {
+  private Answer call(String method, String url, Duration patience) throws NoAnswer {
     try {
-      var connection = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
-      if (trust != null && connection instanceof HttpsURLConnection secure) {
-        secure.setSSLSocketFactory(trust);
-      }
-      connection.setRequestMethod(method);
-      connection.setInstanceFollowRedirects(false);
-      connection.setConnectTimeout((int) CONNECT_TIME.toMillis());
-      connection.setReadTimeout((int) patience.toMillis());
-      if (token != null) {
-        connection.setRequestProperty("Authorization", "Bearer " + token);
-      }
-      int status = connection.getResponseCode();
-      try (InputStream body =
-          status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
-        return new Answer(status, body == null ? new byte[0] : body.readAllBytes());
-      }
+      return read(open(method, url, patience));
     } catch (IOException | IllegalArgumentException failure) {
-      throw new IOException("no answer from " + url + ": " + failure.getMessage(), failure);
+      throw new NoAnswer(url, failure);
+    }
+  }
+
+  private HttpURLConnection open(String method, String url, Duration patience) throws IOException {
+    var connection = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+    if (trust != null && connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(trust);
+    }
+    connection.setRequestMethod(method);
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout((int) CONNECT_TIME.toMillis());
+    connection.setReadTimeout((int) patience.toMillis());
+    if (token != null) {
+      connection.setRequestProperty("Authorization", "Bearer " + token);
+    }
+    return connection;
+  }
+
+  private static Answer read(HttpURLConnection connection) throws IOException {
+    int status = connection.getResponseCode();
+    try (InputStream body =
+        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+      return new Answer(status, body == null ? new byte[0] : body.readAllBytes());
     }
   }
 

@@ -1,0 +1,144 @@
+package io.skerry.cli.admin;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import io.skerry.runtime.StartupException;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** {@code skerry export}. */
+@Command(name = "export", description = "Export raw points as JSON lines, CSV or Parquet.")
+public final class ExportCommand extends AdminCommand {
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  @Parameters(
+      paramLabel = "SELECTOR",
+      description = "The series, such as 'meter_kwh{site=\"s1\"}'.")
+  List<String> selectors = List.of();
+
+  @Option(names = "--match", paramLabel = "SELECTOR", description = "The same, as an option.")
+  List<String> matches = List.of();
+
+  @Option(
+      names = "--start",
+      paramLabel = "TIME",
+      description = "Unix seconds or RFC 3339, inclusive.")
+  String start = "";
+
+  @Option(names = "--end", paramLabel = "TIME", description = "Likewise.")
+  String end = "";
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "json, csv or parquet (default: by the file's ending, or else json).")
+  @Nullable String format;
+
+  @Option(
+      names = "--precision",
+      paramLabel = "UNIT",
+      description = "The timestamps' unit: ms or ns (default: ms).")
+  String precision = "ms";
+
+  @Option(
+      names = {"-o", "--output"},
+      paramLabel = "FILE",
+      description = "Appears only once it is complete (default: standard output).")
+  @Nullable Path output;
+
+  private final AtomicLong bytes = new AtomicLong();
+
+  @Override
+  PrintStream resultStream() {
+    return output == null ? System.err : System.out;
+  }
+
+  @Override
+  Result run(ClusterClient client, String admin) throws IOException {
+    if (selectors.isEmpty() && matches.isEmpty()) {
+      throw new StartupException("give a selector; '{__name__!=\"\"}' exports everything");
+    }
+    List<String> query = new ArrayList<>();
+    Stream.concat(selectors.stream(), matches.stream())
+        .forEach(selector -> query.add(parameter("match[]", selector)));
+    query.addAll(
+        List.of(
+            parameter("start", start),
+            parameter("end", end),
+            parameter("format", format()),
+            parameter("precision", precision)));
+    try (InputStream in = client.stream(gateway() + "/api/v1/export?" + String.join("&", query))) {
+      withProgress(() -> save(in), () -> "exported %,d bytes".formatted(bytes.get()));
+    }
+    return new Result(
+        JsonNodeFactory.instance.objectNode().put("bytes", bytes.get()),
+        "exported %,d bytes".formatted(bytes.get()));
+  }
+
+  private String format() {
+    String name = String.valueOf(output).toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
+    return format != null
+        ? format
+        : name.endsWith(".csv") ? "csv" : name.endsWith(".parquet") ? "parquet" : "json";
+  }
+
+  private long save(InputStream in) throws IOException {
+    if (output == null) {
+      // System.out would hide a full disk.
+      return copy(in, new FileOutputStream(FileDescriptor.out));
+    }
+    // A rename would replace a device, a pipe or a link instead of writing to it.
+    if (Files.exists(output, LinkOption.NOFOLLOW_LINKS)
+        && !Files.isRegularFile(output, LinkOption.NOFOLLOW_LINKS)) {
+      return copy(in, Files.newOutputStream(output));
+    }
+    Path partial = output.resolveSibling(output.getFileName() + ".part");
+    try {
+      long size = copy(in, Files.newOutputStream(partial));
+      Files.move(partial, output, ATOMIC_MOVE);
+      return size;
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  /** Closes the target. */
+  private long copy(InputStream in, OutputStream target) throws IOException {
+    try (OutputStream out =
+        String.valueOf(output).endsWith(".gz")
+            ? new GZIPOutputStream(target, BUFFER_BYTES)
+            : target) {
+      byte[] buffer = new byte[BUFFER_BYTES];
+      for (int read; (read = in.readNBytes(buffer, 0, buffer.length)) > 0; bytes.addAndGet(read)) {
+        out.write(buffer, 0, read);
+      }
+      return bytes.get();
+    } catch (IOException broken) {
+      throw new IOException(
+          "the export broke off after %,d bytes: %s".formatted(bytes.get(), broken.getMessage()),
+          broken);
+    }
+  }
+
+  private static String parameter(String name, String value) {
+    return ClusterClient.escape(name) + "=" + ClusterClient.escape(value);
+  }
+}

@@ -1,0 +1,164 @@
+package io.skerry.cli.admin;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Cuts series into requests and sends them one after the other, while the next is being filled. A
+ * series always takes the same lane, so that of two values for one time the later still wins.
+ */
+final class ImportLane {
+  /** What all lanes have had answered. */
+  record Totals(AtomicLong stored, AtomicLong rejected) {}
+
+  /** A gateway spells out the labels for each point. This keeps it under its large requests. */
+  private static final int ROWS_BYTES = 3 << 20;
+
+  private static final int ROW_OVERHEAD_BYTES = 24;
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration RETRY_GAP = Duration.ofSeconds(1);
+  private static final Pattern LINE =
+      Pattern.compile("(?<=^partial write: |; )line (\\d{1,9})(?=: )");
+
+  private final ClusterClient client;
+  private final String url;
+  private final Totals totals;
+  private final ByteWriter body = new ByteWriter();
+
+  /** Where in the files each line of the body came from. */
+  private final List<String> origins = new ArrayList<>();
+
+  private long rowsBytes;
+  private int points;
+  private @Nullable Future<?> sending;
+
+  ImportLane(ClusterClient client, String url, Totals totals) {
+    this.client = client;
+    this.url = url;
+    this.totals = totals;
+  }
+
+  void add(SeriesReader.Series series) throws IOException {
+    for (long left = series.values().count(); left > 0; ) {
+      left -= addLine(series, left);
+      if (rowsBytes >= ROWS_BYTES) {
+        flush();
+      }
+    }
+  }
+
+  /** Starts to send what has been added, once the request before it is answered. */
+  void flush() throws IOException {
+    await();
+    if (points > 0) {
+      byte[] request = body.toArray();
+      List<String> lines = List.copyOf(origins);
+      int count = points;
+      var task = new FutureTask<>(() -> send(request, lines, count));
+      Thread.ofPlatform().daemon().start(task);
+      sending = task;
+    }
+    body.reset();
+    origins.clear();
+    rowsBytes = 0;
+    points = 0;
+  }
+
+  void await() throws IOException {
+    try {
+      if (sending != null) {
+        sending.get();
+      }
+    } catch (ExecutionException failure) {
+      throw new IOException(
+          Objects.requireNonNullElse(failure.getCause(), failure).getMessage(), failure);
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  /** Adds as many of a series' remaining points as fit, and returns how many. */
+  private int addLine(SeriesReader.Series series, long left) throws IOException {
+    origins.add(series.where());
+    append("{\"metric\":").write(Slice.of(series.labelsJson()));
+    int count = 0;
+    for (; count < left && rowsBytes < ROWS_BYTES; count++) {
+      int before = append(count == 0 ? ",\"values\":[" : ",").size();
+      series.values().copyNext(body);
+      rowsBytes += body.size() - before + series.labelsJson().length + ROW_OVERHEAD_BYTES;
+    }
+    for (int index = 0; index < count; index++) {
+      series.timestamps().copyNext(append(index == 0 ? "],\"timestamps\":[" : ","));
+    }
+    append("]}\n");
+    points += count;
+    return count;
+  }
+
+  private ByteWriter append(String ascii) {
+    body.write(Slice.of(ascii.getBytes(US_ASCII)));
+    return body;
+  }
+
+  /**
+   * Sends a request until it is answered for good. A repeat is safe, as points have their times.
+   */
+  private long send(byte[] request, List<String> lines, int count)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      String delay;
+      try {
+        ClusterClient.Answer answer = client.upload(url, request);
+        if (answer.status() / 100 != 5) {
+          return record(answer, lines, count);
+        }
+        delay = "HTTP " + answer.status() + ": " + answer.json().path("error").asString("");
+      } catch (ClusterClient.NoAnswer unreachable) {
+        delay = unreachable.getMessage();
+      }
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException("gave up after " + PATIENCE.toMinutes() + " minutes of " + delay);
+      }
+      System.err.println("trying again after " + delay);
+      Thread.sleep(RETRY_GAP);
+    }
+  }
+
+  private long record(ClusterClient.Answer answer, List<String> lines, int count)
+      throws IOException {
+    JsonNode problem = answer.json();
+    String error = problem.path("error").asString("");
+    if (!error.startsWith("partial write: ")) {
+      ClusterClient.check(url, answer);
+      return totals.stored().addAndGet(count);
+    }
+    System.err.println(
+        LINE.matcher(error)
+            .replaceAll(
+                line ->
+                    Matcher.quoteReplacement(
+                        lines.get(
+                            Math.clamp(Integer.parseInt(line.group(1)), 1, lines.size()) - 1))));
+    long stored = problem.path("stored").asLong(0);
+    totals.rejected().addAndGet(count - stored);
+    return totals.stored().addAndGet(stored);
+  }
+}

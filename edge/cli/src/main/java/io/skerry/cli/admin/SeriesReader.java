@@ -1,0 +1,117 @@
+package io.skerry.cli.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Reads an export's series one at a time, whatever their length. Values stay text, so that the
+ * gateway alone decides what they mean.
+ */
+final class SeriesReader implements Closeable {
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
+
+  /** A series whose spools hold until the next is read. */
+  record Series(String where, JsonNode labels, byte[] labelsJson, Spool values, Spool timestamps) {}
+
+  private final String source;
+  private final JsonParser json;
+  private final Spool values;
+  private final Spool timestamps;
+  private String where = "";
+
+  SeriesReader(String source, InputStream in, int memoryBytes) {
+    this.source = source;
+    json = JSON.createParser(in);
+    values = new Spool(memoryBytes);
+    timestamps = new Spool(memoryBytes);
+  }
+
+  /** The next series, or null at the end. */
+  @Nullable Series next() throws IOException {
+    try {
+      return json.nextToken() == null ? null : readSeries();
+    } catch (JacksonException malformed) {
+      throw new IOException(
+          "%s, line %d: %s"
+              .formatted(
+                  source, json.currentLocation().getLineNr(), malformed.getOriginalMessage()),
+          malformed);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (json;
+        values;
+        timestamps) {}
+  }
+
+  private Series readSeries() throws IOException {
+    where = source + ", line " + json.currentTokenLocation().getLineNr();
+    expect(json.isExpectedStartObjectToken());
+    JsonNode labels = JSON.missingNode();
+    int parts = 0;
+    for (String name; (name = json.nextName()) != null; parts++) {
+      json.nextToken();
+      switch (name) {
+        case "metric" -> labels = JSON.readTree(json);
+        case "values" -> readArray(values);
+        case "timestamps" -> readArray(timestamps);
+        default -> expect(false);
+      }
+    }
+    expect(parts == 3);
+    if (values.count() != timestamps.count()) {
+      throw new IOException(
+          where
+              + ": it has "
+              + values.count()
+              + " values and "
+              + timestamps.count()
+              + " timestamps");
+    }
+    values.startReading();
+    timestamps.startReading();
+    return new Series(where, labels, JSON.writeValueAsBytes(labels), values, timestamps);
+  }
+
+  private void readArray(Spool spool) throws IOException {
+    expect(json.isExpectedStartArrayToken());
+    spool.clear();
+    for (JsonToken token; (token = json.nextToken()) != JsonToken.END_ARRAY; spool.endValue()) {
+      expect(token.isScalarValue());
+      ByteWriter out = spool.out();
+      out.write(
+          Slice.of(
+              token == JsonToken.VALUE_STRING
+                  ? JSON.writeValueAsBytes(json.getString())
+                  : json.getString().getBytes(UTF_8)));
+    }
+  }
+
+  private void expect(boolean holds) throws IOException {
+    if (!holds) {
+      throw new IOException(
+          where + ": expected {\"metric\":{…},\"values\":[…],\"timestamps\":[…]}");
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.skerry.cli.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.base.bytes.ByteWriter;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SeriesReaderTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 1000})
+  void valuesKeepTheirTextHoweverLittleFitsInMemory(int memoryBytes) throws IOException {
+    String text =
+        """
+        {"metric":{},"values":[-0,1.50,NaN,null,"a\\n,é"],"timestamps":[1,2,3,4,5]}
+        {"metric":{},"values":[],"timestamps":[]}
+        {"timestamps": [6, 7],
+         "values": [18446744073709551615, 1e-3], "metric": {}}
+        """;
+    assertThat(read(text, memoryBytes))
+        .containsExactly(
+            "1 -0",
+            "2 1.50",
+            "3 NaN",
+            "4 null",
+            "5 \"a\\n,é\"",
+            "6 18446744073709551615",
+            "7 1e-3");
+  }
+
+  @Test
+  void aFileThatIsCutShortIsAnError() {
+    assertThatThrownBy(() -> read("\n{\"metric\":{},\"values\":[1,2", 100))
+        .hasMessageStartingWith("file, line 2: ");
+  }
+
+  private static List<String> read(String text, int memoryBytes) throws IOException {
+    List<String> points = new ArrayList<>();
+    try (var reader =
+        new SeriesReader("file", new ByteArrayInputStream(text.getBytes(UTF_8)), memoryBytes)) {
+      for (SeriesReader.Series series; (series = reader.next()) != null; ) {
+        for (long left = series.values().count(); left > 0; left--) {
+          ByteWriter point = new ByteWriter();
+          series.timestamps().copyNext(point);
+          point.writeByte(' ');
+          series.values().copyNext(point);
+          points.add(new String(point.toArray(), UTF_8));
+        }
+      }
+    }
+    return points;
+  }
+}
