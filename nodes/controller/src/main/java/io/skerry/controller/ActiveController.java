@@ -30,6 +30,8 @@ final class ActiveController implements ControllerNode.Duty {
   private final RegionMap regions;
   private final Moves moves;
   private final RegionKeeper regionKeeper;
+  private final StoreChecks storeChecks;
+  private final Quarantine quarantine;
   private final Drainer drainer;
   private final Surveys surveys;
   private final MoveQueue moveQueue;
@@ -59,6 +61,8 @@ final class ActiveController implements ControllerNode.Duty {
     regions = new RegionMap(around.cluster(), state, roster, writer, dispatcher, this::actSoon);
     moves = new Moves(around, roster, regions);
     regionKeeper = new RegionKeeper(around, roster, regions, moves);
+    storeChecks = new StoreChecks(around, roster, this::onChange);
+    quarantine = new Quarantine(around, roster, regions, moves);
     drainer = new Drainer(around.ticks(), roster, regions, moves);
     surveys = new Surveys(around, regions);
     moveQueue = new MoveQueue(around.ticks(), moves);
@@ -96,6 +100,7 @@ final class ActiveController implements ControllerNode.Duty {
       case Heartbeat heartbeat -> onHeartbeat(heartbeat);
       case ControlMessage.Reports reports -> onReports(reports);
       case ControlMessage.Call call -> admin.onCall(from, call);
+      case ControlMessage.StoreProbed probed -> storeChecks.onProbed(probed);
       case ControlMessage.Loads loads -> {
         Member node = roster.find(loads.node());
         if (node != null) {
@@ -130,6 +135,8 @@ final class ActiveController implements ControllerNode.Duty {
       topicKeeper.review(topics);
       roster.reviewLogContact(topics.allLed());
       rollCall.everySecond();
+      storeChecks.everySecond();
+      quarantine.everySecond();
     }
     act();
   }
@@ -210,6 +217,7 @@ final class ActiveController implements ControllerNode.Duty {
     boolean first = !process.reported();
     regions.onReports(node, process, reports.delta());
     if (first) {
+      quarantine.inherit(process);
       dispatcher.sendSoon(node);
       onChange(node);
     }
@@ -220,6 +228,9 @@ final class ActiveController implements ControllerNode.Duty {
       return;
     }
     placer = null;
+    if (node.down()) {
+      quarantine.onDown(node);
+    }
     regions.touchAll(node.involved);
     drainer.onChange(node);
     if (node.usable()) {
@@ -242,6 +253,7 @@ final class ActiveController implements ControllerNode.Duty {
     }
     for (Region region : regions.takeDirty()) {
       regionVisits.increment();
+      quarantine.review(region);
       if (region.uncommitted == 0) {
         moves.advance(region);
       }

@@ -167,6 +167,8 @@ final class Admin {
     } else if (undecided(target) || (!region.atRest() && undecided(region))) {
       // This controller has only just taken over. The gateway will ask again.
       waiting.remove(id);
+    } else if (target.up() && target.health.sick()) {
+      answer(id, conflict(Moves.sickness(target)));
     } else if (!target.usable()) {
       answer(
           id,
@@ -174,10 +176,19 @@ final class Admin {
     } else if (!region.atRest()) {
       answer(id, conflict("region " + regionId + " has no leader to move it from yet"));
     } else if (target.equals(region.holder)) {
+      release(region);
       answer(id, new AdminReply.Moved(region.epoch, 0));
     } else {
       moves.start(region, target, Change.Reason.OPERATOR, id);
       moves.await(region, reply -> answer(id, reply));
+    }
+  }
+
+  /** An operator lifts a hold by moving the region to the node that already leads it. */
+  private void release(Region region) {
+    if (region.held) {
+      region.crashes = null;
+      regions.touch(region);
     }
   }
 

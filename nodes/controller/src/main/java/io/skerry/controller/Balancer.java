@@ -162,8 +162,10 @@ final class Balancer {
     return weights;
   }
 
+  /** A node that waits for the store takes fewer writes, and so looks lighter than it is. */
   private List<Member> targets(Placer placer) {
-    return placer.nodes().stream().filter(node -> node.avoidUntil <= around.ticks().now()).toList();
+    return placer.nodes().stream().filter(node -> node.avoidUntil <= around.ticks().now())
+        .filter(node -> !node.storage.storeTroubled()).toList();
   }
 
   private Map<Member, List<Region>> movable(List<Member> sources) {
@@ -182,6 +184,7 @@ final class Balancer {
     for (int id : node.leads) {
       Region region = regions.get(id);
       if (region.atRest()
+          && !region.held
           && region.restUntil <= now
           && region.retryAt <= now
           && 2 * region.bufferBytes <= node.storage.bufferLimit()) {

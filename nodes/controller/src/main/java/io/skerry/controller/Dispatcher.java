@@ -1,5 +1,7 @@
 package io.skerry.controller;
 
+import java.util.Objects;
+import io.skerry.base.env.Address;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.Fact;
@@ -41,16 +43,16 @@ final class Dispatcher {
       order(leader, leadOrder(region, leader));
     } else {
       if (currentLead(leader, region) == null) {
-        order(leader, new Lead(region.id, move.epoch() - 1, Optional.empty()));
+        order(leader, new Lead(region.id, move.epoch() - 1, Optional.empty(), region.held));
       }
-      order(
-          roster.get(move.target()),
-          new Lead(region.id, move.epoch(), Optional.of(leader.address())));
+      Optional<Address> from = region.held ? Optional.empty() : Optional.of(leader.address());
+      order(roster.get(move.target()), new Lead(region.id, move.epoch(), from, region.held));
     }
+    keepCaretaker(region);
     List<Integer> caughtUp = new ArrayList<>();
     for (String id : placement.followers()) {
       Member follower = roster.get(id);
-      if (!id.equals(placement.destination())) {
+      if (!id.equals(placement.destination()) && !follower.equals(region.caretaker)) {
         order(follower, new RegionOrder.Follow(region.id));
         if (follower.up() && follower.reports(region.id, RegionReport.Phase.FOLLOWING)) {
           caughtUp.add(peer(follower));
@@ -96,17 +98,43 @@ final class Dispatcher {
     unsent.clear();
   }
 
+  /**
+   * A leader that is being replaced is not told to let go until its successor has claimed. If it
+   * was only paused, it goes on taking writes for as long as the successor cannot open the region.
+   */
+  private void keepCaretaker(Region region) {
+    Member before = region.caretaker;
+    Member holder = region.holder;
+    boolean stays = holder != null && holder.report(region.id) != null && !leads(holder, region);
+    region.caretaker = stays ? holder : null;
+    if (before != null && !before.equals(region.caretaker) && !leads(before, region)) {
+      order(before, new RegionOrder.Drop(region.id));
+    }
+    if (stays && holder != null) {
+      RegionReport report = Objects.requireNonNull(holder.report(region.id));
+      boolean held = region.held || report.held();
+      order(holder, new Lead(region.id, region.epoch, Optional.empty(), held));
+    }
+  }
+
+  private static boolean leads(Member node, Region region) {
+    Placement placement = region.committed;
+    return node.id().equals(placement.leader()) || node.id().equals(placement.destination());
+  }
+
   /** The order stands until it is known to have failed, and only then is a higher epoch named. */
   private static Lead leadOrder(Region region, Member leader) {
     Lead current = currentLead(leader, region);
     if (leader.equals(region.holder) && leader.report(region.id) != null) {
-      return current != null ? current : new Lead(region.id, region.epoch, Optional.empty());
+      return current != null && current.held() == region.held
+          ? current
+          : new Lead(region.id, region.epoch, Optional.empty(), region.held);
     }
     boolean failed = current == null || hasFailed(current, region, leader);
     return new Lead(
         region.id,
         current == null || failed ? region.epoch + 1 : current.epoch(),
-        Optional.empty());
+        Optional.empty(), region.held);
   }
 
   private static boolean hasFailed(Lead order, Region region, Member leader) {

@@ -77,11 +77,19 @@ final class Liveness {
   /** Notes a broken connection, and returns the live node at that address, if any. */
   Optional<NodeInfo> disconnected(Address peer) {
     Pulse pulse = byAddress.get(peer);
-    if (pulse == null || !pulse.alive) {
+    if (pulse == null) {
       return Optional.empty();
     }
-    pulse.alive = ++pulse.breaks < BREAKS_WHEN_DEAD;
-    return Optional.of(pulse.node);
+    boolean wasAlive = pulse.alive;
+    pulse.breaks = Math.min(pulse.breaks + 1, BREAKS_WHEN_DEAD);
+    pulse.alive &= pulse.breaks < BREAKS_WHEN_DEAD;
+    return wasAlive ? Optional.of(pulse.node) : Optional.empty();
+  }
+
+  /** Whether the node's connection has broken since it was last heard. */
+  boolean connectionBroke(String id) {
+    Pulse pulse = pulses.get(id);
+    return pulse != null && pulse.breaks > 0;
   }
 
   boolean alive(String id) {

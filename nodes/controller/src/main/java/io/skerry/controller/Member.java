@@ -99,6 +99,8 @@ final class Member {
 
   NodeStatus.Storage storage = NodeStatus.Storage.NOTHING;
 
+  final StoreHealth health = new StoreHealth();
+
   /** For how many seconds it has said that the log is silent, while every topic had a leader. */
   int secondsCutOff;
 
@@ -146,6 +148,7 @@ final class Member {
   boolean usable() {
     return up()
         && !evacuating()
+        && !health.sick()
         && process != null
         && (role() != Role.STORAGE || process.reported());
   }
@@ -166,6 +169,12 @@ final class Member {
 
   @Nullable RegionReport report(int region) {
     return process == null ? null : process.reports.get(region);
+  }
+
+  /** Whether it leads the region, and has applied all that earlier leaders wrote. */
+  boolean hasReplayed(int region) {
+    RegionReport report = report(region);
+    return report != null && report.phase() == RegionReport.Phase.LEADING && !report.replaying();
   }
 
   boolean reports(int region, RegionReport.Phase phase) {

@@ -86,20 +86,35 @@ final class Moves {
         region, region.placement.withMove(new Move(target.id(), region.epoch + 1, reason, callId)));
   }
 
-  /** Gives a region whose leader is down to another node, which claims it at once. */
-  void failOver(Region region, Member target) {
+  /** Gives a region to a node that claims it first and replays it afterwards. */
+  void failOver(Region region, Member target, Reason reason) {
     LOG.info(
         "region {} epoch {}: failing over from {} to {}",
         region.id,
         region.epoch,
         region.placement.leader(),
         target.id());
+    abortAny(region);
+    track(region, target, reason);
+    regions.place(region, region.placement.ledBy(target.id()));
+  }
+
+  /** Calls off a failover, and leaves the region with the node that still leads it. */
+  void leaveWith(Region region, Member holder) {
+    abortAny(region);
+    regions.place(region, region.placement.ledBy(holder.id()));
+  }
+
+  private void abortAny(Region region) {
     Running earlier = running.get(region);
     if (earlier != null) {
-      end(region, earlier, 0, earlier.to.id() + " went down as well");
+      Member to = earlier.to;
+      end(region, earlier, 0, to.down() ? to.id() + " went down as well" : sickness(to));
     }
-    track(region, target, Reason.FAILOVER);
-    regions.place(region, region.placement.ledBy(target.id()));
+  }
+
+  static String sickness(Member node) {
+    return node.id() + " is sick: " + node.health.cause();
   }
 
   /** Calls back when the region's move has ended. */
@@ -135,7 +150,7 @@ final class Moves {
         move.to.avoidUntil = around.ticks().now() + AVOID_TICKS;
         region.retryAt = around.ticks().now() + Ticks.PER_SECOND;
         conclude(region, move, placement.ledBy(placement.leader()), 0, cause);
-      } else if (move.from.down() && move.to.up()) {
+      } else if ((move.from.down() || move.from.health.relieved()) && move.to.up()) {
         regions.place(region, placement.ledBy(move.to.id()));
       }
     }
@@ -164,6 +179,8 @@ final class Moves {
     String target = move.to.id();
     if (move.to.down()) {
       return target + " went down";
+    } else if (move.to.health.sick() && !move.to.equals(region.holder)) {
+      return sickness(move.to);
     } else if (report != null
         && report.phase() == Phase.DECLINED
         && report.epoch() == plan.epoch()) {

@@ -79,7 +79,7 @@ final class Placer {
             weight(node)
                 - bonus(region, regionWeight, node)
                 - (followers.contains(node.id()) ? mean * FOLLOWER_BONUS : 0)
-                + (node.avoidUntil > now ? mean : 0));
+                + (node.avoidUntil > now || node.storage.storeTroubled() ? mean : 0));
   }
 
   /** The best further follower: in another zone than the leader if possible, and least followed. */

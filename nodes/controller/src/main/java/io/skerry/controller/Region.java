@@ -24,6 +24,15 @@ final class Region {
   /** The node that has reported holding {@link #epoch}. */
   @Nullable Member holder;
 
+  /** A {@link #holder} that the placement does not name. It leads until its successor claims. */
+  @Nullable Member caretaker;
+
+  /** The recent deaths of its leaders, until it has proved harmless. */
+  Quarantine.@Nullable Case crashes;
+
+  /** Whether its leader must not replay it. */
+  boolean held;
+
   /** Where the region goes back to, after leaving a node that was stopping. */
   @Nullable Member home;
 
@@ -57,6 +66,10 @@ final class Region {
   /** Whether the region is served where it should be, so that a move can start. */
   boolean atRest() {
     return !moving() && served() && holder != null && holder.id().equals(placement.leader());
+  }
+
+  boolean replayed() {
+    return atRest() && holder != null && holder.hasReplayed(id);
   }
 
   /** Takes in one node's word on the region. */

@@ -1,5 +1,6 @@
 package io.skerry.controller;
 
+import io.skerry.controller.state.Change.Reason;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.RegionReport;
 import io.skerry.controller.state.Change.Placement;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class RegionKeeper {
   /** The least lull before giving up on the missing nodes of a cluster that is starting again. */
   private static final int GATHERING_LULL_TICKS = 3 * Ticks.PER_SECOND;
+
+  private static final int SETTLE_TICKS = 2 * Ticks.PER_SECOND;
 
   private final Surroundings around;
   private final Roster roster;
@@ -69,45 +72,66 @@ final class RegionKeeper {
       return;
     }
     Member leader = roster.get(placement.leader());
-    if (!leader.down()) {
+    Member holder = region.holder;
+    if (leader.down()) {
+      failOver(region, gathering ? null : heir(region, placer), Reason.FAILOVER);
+    } else if (leader.health.relieved() && !placer.nodes().isEmpty()) {
+      // There is no catching up first: the node may be full, and cannot flush to shorten a replay.
+      failOver(region, wellHeir(region, placer), Reason.SICK);
+    } else if (leader.health.sick() && holder != null && region.served() && !region.atRest() && region.retryAt <= around.ticks().now()) {
+      // Not twice running: if the sick node's claim was on its way, the two would take turns.
+      region.retryAt = around.ticks().now() + SETTLE_TICKS;
+      moves.leaveWith(region, holder);
+    } else {
+      if (leader.health.relieved()) {
+        wanting.add(region.id);
+      }
       keepFollowers(region, leader, placer);
-      return;
     }
-    Member heir = gathering ? null : heir(region, placer);
+  }
+
+  private void failOver(Region region, @Nullable Member heir, Reason reason) {
     if (heir == null) {
       wanting.add(region.id);
     } else {
-      moves.failOver(region, heir);
+      moves.failOver(region, heir, reason);
     }
+  }
+
+  private static @Nullable Member wellHeir(Region region, Placer placer) {
+    Member follower =
+        region.placement.followers().isEmpty()
+            ? null
+            : placer.leaderFor(region, node -> follows(node, region));
+    return follower != null ? follower : placer.leaderFor(region, _ -> true);
   }
 
   private @Nullable Member heir(Region region, Placer placer) {
-    List<String> followers = region.placement.followers();
-    Member heir =
-        followers.isEmpty()
-            ? null
-            : placer.leaderFor(
-                region, node -> node.reports(region.id, RegionReport.Phase.FOLLOWING));
-    if (heir == null) {
-      heir = placer.leaderFor(region, _ -> true);
-    }
+    Member heir = wellHeir(region, placer);
     if (heir != null) {
       return heir;
     }
-    // A drained node is better than none.
+    // A sick or drained node is better than none, and a follower needs no store to open.
     return roster.withRole(Role.STORAGE).stream()
         .filter(node -> node.up() && node.process != null && !node.process.leaving)
-        .min(Comparator.comparingInt(node -> node.leads.size()))
+        .min(
+            Comparator.comparing((Member node) -> !follows(node, region))
+                .thenComparing(node -> node.health.relieved())
+                .thenComparingInt(node -> node.leads.size()))
         .orElse(null);
   }
 
+  private static boolean follows(Member node, Region region) {
+    return node.reports(region.id, RegionReport.Phase.FOLLOWING);
+  }
+
   private void keepFollowers(Region region, Member leader, Placer placer) {
-    int wanted = around.settings().followers();
+    int wanted = region.held ? 0 : around.settings().followers();
     Placement placement = region.placement;
     List<String> followers = new ArrayList<>();
     for (String id : placement.followers()) {
       Member follower = roster.get(id);
-      boolean gone = follower.evacuating() || (follower.down() && !gathering);
+      boolean gone = follower.evacuating() || follower.health.relieved() || (follower.down() && !gathering);
       if (!gone && followers.size() < wanted) {
         followers.add(id);
         if (follower.down()) {
@@ -115,7 +139,9 @@ final class RegionKeeper {
         }
       }
     }
-    while (followers.size() < wanted) {
+    // Entries that have killed a leader would kill a new follower too.
+    boolean safe = region.crashes == null || region.replayed();
+    while (safe && followers.size() < wanted) {
       Member next = placer.followerFor(placement, followers, leader.zone());
       if (next == null) {
         wanting.add(region.id);

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 /** The cluster as operators see it, in answers and in metrics. */
 final class Views {
   private static final List<String> NODE_STATES =
-      List.of("up", "recovering", "draining", "drained", "down", "standby");
+      List.of("up", "recovering", "sick", "draining", "drained", "down", "standby");
 
   private final Surroundings around;
   private final Roster roster;
@@ -96,18 +96,20 @@ final class Views {
       state = "unassigned";
     } else if (region.moving()) {
       state = "moving";
+    } else if (region.held) {
+      state = "held";
     } else {
       state = region.atRest() ? "active" : "opening";
     }
     return new RegionView(
         region.id,
-        region.moving() && region.holder != null ? region.holder.id() : planned,
+        (region.moving() || region.served()) && region.holder != null ? region.holder.id() : planned,
         region.placement.followers(),
         region.epoch,
         region.topic,
         state,
         region.bufferBytes,
-        Math.max(0, region.bytesPerSecond));
+        Math.max(0, region.bytesPerSecond), Quarantine.cause(region));
   }
 
   private NodeView view(Member node, Topics topics) {
@@ -123,7 +125,7 @@ final class Views {
         log ? topics.replicasOn(node) - topics.ledBy(node) : node.follows.size(),
         storage.bytesPerSecond(),
         storage.bufferBytes(),
-        storage.bufferLimit());
+        storage.bufferLimit(), node.up() ? node.health.cause() : "");
   }
 
   private String state(Member node, Topics topics) {
@@ -133,6 +135,8 @@ final class Views {
       return "down";
     } else if (node.evacuating()) {
       return empty(node, topics) ? "drained" : "draining";
+    } else if (node.health.sick()) {
+      return "sick";
     } else if (node.process == null || !node.process.ready) {
       return "recovering";
     }

@@ -1,5 +1,7 @@
 package io.skerry.controller;
 
+import java.util.Set;
+import java.util.TreeSet;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.GatewayLink;
@@ -32,6 +34,13 @@ final class ModelCluster {
   final List<GatewayIdentity> identities = new ArrayList<>();
   Duration catchUp = Duration.ofMillis(50);
   GatewayLink gateway;
+  long regionsMeasured;
+
+  /** Regions that kill any node that replays them. */
+  final Set<Integer> poisoned = new TreeSet<>();
+
+  final List<String> crashed = new ArrayList<>();
+
   private final ControllerSettings settings;
   private final double[] rates;
   private final double[] offsets;
@@ -80,6 +89,11 @@ final class ModelCluster {
       }
       case LOG -> throw new IllegalArgumentException("the model log runs throughout");
     }
+  }
+
+  void crash(String node) {
+    crashed.add(node);
+    world.after(Duration.ZERO, world.host(node)::kill);
   }
 
   void run(long millis) {

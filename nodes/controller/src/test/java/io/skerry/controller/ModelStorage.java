@@ -1,5 +1,7 @@
 package io.skerry.controller;
 
+import java.time.Duration;
+import io.skerry.control.StoreMonitor;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.control.StorageLink;
@@ -44,11 +46,21 @@ final class ModelStorage implements StorageLink.Listener {
                     writer = won.writer();
                     checkpoint = won.state().checkpoint();
                     committed = won.state().nextSequence() - 1;
-                    link.report(RegionReport.leading(id, epoch, 1500));
+                    open();
                   }
                   case Log.ClaimResult.Lost lost -> onFenced(lost.state());
                 }
               });
+    }
+
+    /** Reports that it leads, and dies soon after if that means replaying a poisoned region. */
+    void open() {
+      boolean held = orders.get(id) instanceof RegionOrder.Lead lead && lead.held();
+      boolean poisoned = cluster.poisoned.contains(id);
+      link.report(RegionReport.leading(id, epochOf(id), 1500, held || poisoned, held));
+      if (poisoned && !held) {
+        context.loop().after(Duration.ofMillis(300), () -> cluster.crash(context.self().id()));
+      }
     }
 
     void close() {
@@ -79,6 +91,7 @@ final class ModelStorage implements StorageLink.Listener {
   final Map<Integer, RegionOrder> orders = new TreeMap<>();
   boolean declining;
   boolean logSilent;
+  boolean backlogged;
   private final ModelCluster cluster;
   private final NodeContext context;
   private final Log log;
@@ -88,7 +101,7 @@ final class ModelStorage implements StorageLink.Listener {
     this.cluster = cluster;
     this.context = context;
     log = new LogClient(context);
-    link = new StorageLink(context, this);
+    link = new StorageLink(context, new StoreMonitor(context), this);
     link.setReady(true);
   }
 
@@ -111,6 +124,7 @@ final class ModelStorage implements StorageLink.Listener {
     int id = order.region();
     orders.put(id, order);
     if (order instanceof RegionOrder.Lead lead && epochOf(id) >= lead.epoch()) {
+      held.get(id).open();
       return;
     }
     Held region = held.computeIfAbsent(id, Held::new);
@@ -158,15 +172,17 @@ final class ModelStorage implements StorageLink.Listener {
 
   @Override
   public StorageLink.Usage usage() {
-    List<StorageLink.RegionUsage> regions = new ArrayList<>();
-    long buffer = 0;
-    for (Held region : held.values()) {
-      if (region.writer != null) {
-        long written = cluster.written(region.id);
-        regions.add(new StorageLink.RegionUsage(region.id, written, cluster.buffers[region.id]));
-        buffer += cluster.buffers[region.id];
-      }
-    }
-    return new StorageLink.Usage(buffer, BUFFER_LIMIT, regions);
+    return new StorageLink.Usage(0, BUFFER_LIMIT);
+  }
+
+  @Override
+  public StorageLink.RegionUsage usage(int region) {
+    cluster.regionsMeasured++;
+    return new StorageLink.RegionUsage(cluster.written(region), cluster.buffers[region]);
+  }
+
+  @Override
+  public boolean waitsForStore() {
+    return backlogged;
   }
 }

@@ -1,5 +1,6 @@
 package io.skerry.controller;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
@@ -49,6 +50,27 @@ class ScaleTest {
     assertThat(failover.millis).isLessThan(2_000);
     assertThat(failover.visits).isLessThan(5L * 80 * lost);
     assertThat(Collections.max(cluster.counts())).isLessThan(92);
+  }
+
+  @Test
+  void aCalmSecondCostsTheSameWithTenTimesTheRegions() {
+    assertThat(calmCost(30_000)).isEqualTo(calmCost(3_000));
+  }
+
+  /** Messages, and regions that the storage nodes' links read, in ten seconds. */
+  private static List<Long> calmCost(int regions) {
+    var calm = new ModelCluster(1, SimWorld.spec(regions, 3, 3), ControllerSettings.defaults(), 1);
+    calm.addStorage(3);
+    calm.awaitServed(30_000);
+    calm.run(5_000);
+    long[] sent = {0};
+    calm.world.network().addFilter((_, _, message) -> {
+      sent[0] += message instanceof ControlMessage ? 1 : 0;
+      return true;
+    });
+    calm.regionsMeasured = 0;
+    calm.run(10_000);
+    return List.of(sent[0], calm.regionsMeasured);
   }
 
   private void startNodes() {

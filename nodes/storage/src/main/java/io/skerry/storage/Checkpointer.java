@@ -45,8 +45,14 @@ final class Checkpointer {
 
   private @Nullable UnaryOperator<List<FileInfo>> rewrite;
   private boolean rewriting;
+  private boolean rewritesAllowed;
   private boolean publishing;
   private boolean closed;
+
+  /** What the region adds to the node's gauges of files. */
+  private long countedFiles;
+
+  private long countedBytes;
 
   Checkpointer(
       int region,
@@ -86,6 +92,7 @@ final class Checkpointer {
 
   /** Begins work, once the data is at the checkpoint that the epoch inherited. */
   void start() {
+    countFiles();
     workers.flusher().offer(this);
     workers.compactor().offer(this);
     if (epoch() > 1) {
@@ -95,6 +102,7 @@ final class Checkpointer {
 
   void close() {
     closed = true;
+    countFiles();
     if (!publishing) {
       unlisted.forEach(workers.janitor()::deleteLater);
       unlisted.clear();
@@ -140,9 +148,13 @@ final class Checkpointer {
     }
   }
 
+  void allowRewrites(boolean allowed) {
+    rewritesAllowed = allowed;
+  }
+
   /** Takes the one right to replace files, until the rewrite is committed or cancelled. */
   boolean beginRewrite() {
-    if (rewriting || closed) {
+    if (rewriting || closed || !rewritesAllowed) {
       return false;
     }
     rewriting = true;
@@ -239,6 +251,7 @@ final class Checkpointer {
     unlisted.removeIf(listed::contains);
     flushed.keySet().removeIf(sequence -> sequence <= checkpoint.sequence());
     data.install(checkpoint, manifest);
+    countFiles();
     if (checkpoint.sequence() >= intake.uncheckedThrough()) {
       data.marks().forgetBefore(manifest.marks());
     }
@@ -250,6 +263,14 @@ final class Checkpointer {
     publishing = false;
     workers.compactor().offer(this);
     publish();
+  }
+
+  private void countFiles() {
+    long files = closed ? 0 : data.manifest().files().size();
+    long bytes = closed ? 0 : data.fileBytes();
+    services.metrics().addFiles(files - countedFiles, bytes - countedBytes);
+    countedFiles = files;
+    countedBytes = bytes;
   }
 
   private static Set<String> objectsOf(Checkpoint checkpoint, Manifest manifest) {

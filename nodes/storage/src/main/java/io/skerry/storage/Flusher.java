@@ -54,6 +54,11 @@ final class Flusher {
     }
   }
 
+  /** Whether any frozen entries are not yet in a file. */
+  boolean busy() {
+    return running > 0 || !queue.isEmpty();
+  }
+
   private void fillSlots() {
     while (running < (failuresInARow < FAILURES_UNTIL_OUTAGE ? SLOTS : 1)) {
       Checkpointer next = leastServed();

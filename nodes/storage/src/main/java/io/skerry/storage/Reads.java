@@ -51,7 +51,9 @@ final class Reads implements RegionSource {
       List<Wanted> followed = new ArrayList<>();
       for (int id : ids) {
         Region region = regions.get(id);
-        if (region != null && region.role() instanceof Leader leader) {
+        if (region != null && region.held()) {
+          answers.add(notHere(id));
+        } else if (region != null && region.role() instanceof Leader leader) {
           led.add(new Wanted(this, region, leader, leader.intake().committed()));
         } else if (region != null && followerWillDo && region.servesAsFollower()) {
           followed.add(new Wanted(this, region, null, region.shownThrough()));

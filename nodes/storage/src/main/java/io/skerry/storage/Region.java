@@ -36,6 +36,8 @@ final class Region {
   private RegionState known = RegionState.INITIAL;
   private boolean described;
   private boolean mayReplay = true;
+  private boolean held;
+  private boolean reportedReplaying;
   private @Nullable ClaimBack claimBack;
 
   /** The furthest that the data has been while level with the log; -1 if it never was. */
@@ -94,14 +96,25 @@ final class Region {
   /** Whether the region has got to where its order put it. */
   boolean settled() {
     return switch (role) {
-      case Leader leader -> leader.open() && data.applied() >= leader.claimed().nextSequence() - 1;
+      case Leader leader -> leader.open() && (held || !replaying(leader));
       case Role.Following(boolean ordered) -> !ordered || shownThrough >= 0 || !mayReplay;
-      case Role.CatchingUp _, Role.Claiming _, Role.Closed _ -> false;
+      case Role.CatchingUp _, Role.Loading _, Role.Claiming _, Role.Closed _ -> false;
     };
+  }
+
+  /** Whether the region only logs its writes, since using its data may end the process. */
+  boolean held() {
+    return held;
+  }
+
+  /** Whether the region is to be led here, and is still without its manifest. */
+  boolean awaitsManifest() {
+    return !(role instanceof Role.Following || role instanceof Role.Closed || loaded());
   }
 
   void obey(RegionOrder order) {
     cancelClaimBack();
+    held = order instanceof RegionOrder.Lead lead && lead.held();
     switch (order) {
       case RegionOrder.Lead lead -> lead(lead.epoch(), lead.from());
       case RegionOrder.Follow _ -> {
@@ -183,7 +196,7 @@ final class Region {
   }
 
   boolean mayReplay() {
-    return mayReplay && services.memory().mayApply();
+    return mayReplay && !held && services.memory().mayApply();
   }
 
   void allowReplay(boolean allowed) {
@@ -203,7 +216,12 @@ final class Region {
     if (role instanceof Leader leader) {
       openIfLoaded(leader);
       leader.afterReplay();
-    } else if (level && role instanceof Role.CatchingUp catchingUp) {
+      if (reportedReplaying && !replaying(leader)) {
+        reportLeading(leader);
+      }
+    } else if (role instanceof Role.Loading(long epoch) && loaded()) {
+      claim(epoch, Optional.empty());
+    } else if (level && role instanceof Role.CatchingUp catchingUp && takesWrites()) {
       claim(catchingUp.epoch(), Optional.of(catchingUp.from()));
     } else if (level && shownThrough < 0 && role.equals(new Role.Following(true))) {
       report(Phase.FOLLOWING, 0);
@@ -231,13 +249,21 @@ final class Region {
     }
   }
 
+  private boolean replaying(Leader leader) {
+    return data.applied() < leader.claimed().nextSequence() - 1;
+  }
+
+  private boolean takesWrites() {
+    return services.memory().creditBytes() > 0;
+  }
+
   private boolean loaded() {
     return described && data.checkpoint().version() >= wantedCheckpoint().version();
   }
 
   /** A move must not turn a region that works into one that cannot be written or read. */
   private void endCatchUp(long epoch, Optional<Address> from) {
-    if (loaded() && mayReplay()) {
+    if (loaded() && mayReplay() && takesWrites()) {
       claim(epoch, from);
       return;
     }
@@ -252,12 +278,17 @@ final class Region {
 
   private void lead(long epoch, Optional<Address> from) {
     if (role instanceof Leader leader && leader.epoch() >= epoch) {
+      leader.checkpointer().allowRewrites(!held);
       reportLeading(leader);
     } else if (role instanceof Role.Claiming claiming && claiming.epoch() >= epoch) {
       report(Phase.CATCHING_UP, 0);
-    } else if (from.isEmpty() || role instanceof Leader) {
+    } else if (role instanceof Leader) {
       report(Phase.CATCHING_UP, 0);
       claim(epoch, from);
+    } else if (from.isEmpty()) {
+      report(Phase.CATCHING_UP, 0);
+      become(new Role.Loading(epoch));
+      onReplayed();
     } else {
       report(Phase.CATCHING_UP, 0);
       var patience = services.loop().after(CATCH_UP_PATIENCE, () -> endCatchUp(epoch, from));
@@ -286,6 +317,7 @@ final class Region {
         services.metrics().claims.increment();
         Leader leader = new Leader(id, data, claim, won, services, workers);
         events.intake = leader.intake();
+        leader.checkpointer().allowRewrites(!held);
         cancelClaimBack();
         become(leader);
         report(Phase.OPENING, leader.epoch());
@@ -336,11 +368,12 @@ final class Region {
   }
 
   private void reportLeading(Leader leader) {
+    reportedReplaying = replaying(leader);
     workers
         .controller()
         .accept(
             leader.open()
-                ? RegionReport.leading(id, leader.epoch(), leader.pauseNanos() / 1_000)
+                ? RegionReport.leading(id, leader.epoch(), leader.pauseNanos() / 1_000, reportedReplaying, held)
                 : RegionReport.of(id, Phase.OPENING, leader.epoch()));
   }
 

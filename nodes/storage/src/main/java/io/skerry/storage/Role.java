@@ -6,7 +6,7 @@ import io.skerry.logclient.Log;
 import java.util.Optional;
 
 /** What a node is to one region. {@link Region} makes every change of role. */
-sealed interface Role permits Role.Following, Role.CatchingUp, Role.Claiming, Role.Closed, Leader {
+sealed interface Role permits Role.Following, Role.CatchingUp, Role.Loading, Role.Claiming, Role.Closed, Leader {
   /** Stops the role's timers and calls. */
   default void end() {}
 
@@ -24,6 +24,12 @@ sealed interface Role permits Role.Following, Role.CatchingUp, Role.Claiming, Ro
       patience.cancel();
     }
   }
+
+  /**
+   * Loads the manifest before it claims {@code epoch} in a failover. Without it the region could
+   * take no writes here, and the old leader may only be slow.
+   */
+  record Loading(long epoch) implements Role {}
 
   /** Has asked the log for {@code epoch}. */
   record Claiming(long epoch, Optional<Address> from, long sinceNanos, Log.Call call)

@@ -26,8 +26,10 @@ final class StorageMetrics {
   final Gauge replaying;
   final Gauge slowed;
   final Gauge closed;
-  final Gauge files;
-  final Gauge fileBytes;
+  private final Gauge files;
+  private final Gauge fileBytes;
+  private long fileCount;
+  private long fileByteCount;
   final Gauge limitBytes;
   final Gauge liveBytes;
   final Gauge frozenBytes;
@@ -76,6 +78,13 @@ final class StorageMetrics {
     pinnedBytes = memory("pinned");
     takeOver = metrics.durations("skerry_storage_take_over_seconds", "From claim to taking writes");
     flushTime = metrics.durations("skerry_storage_flush_seconds", "Writing one buffer to a file");
+  }
+
+  void addFiles(long count, long bytes) {
+    fileCount += count;
+    fileByteCount += bytes;
+    files.set((double) fileCount);
+    fileBytes.set((double) fileByteCount);
   }
 
   /** Counts a committed part, more cheaply than a counter that other threads read. */

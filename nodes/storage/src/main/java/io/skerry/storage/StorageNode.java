@@ -1,5 +1,8 @@
 package io.skerry.storage;
 
+import io.skerry.control.StoreMonitor;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
@@ -31,12 +34,18 @@ public final class StorageNode implements Node {
   private final Snapshots snapshots;
   private final Reads reads;
   private final StorageLink link;
+
+  /** The regions that may still be waiting for a manifest. */
+  private final Set<Region> opening = new LinkedHashSet<>();
+
   private Loop.Timer tick;
   private long roundNanos;
   private boolean reviewScheduled;
   private boolean ready;
 
-  public StorageNode(NodeContext context, StorageSettings settings) {
+  public StorageNode(NodeContext process, StorageSettings settings) {
+    StoreMonitor store = new StoreMonitor(process);
+    NodeContext context = store.monitoredContext();
     loop = context.loop();
     regions = new Regions(context.cluster().regions(), context.self().address());
     services =
@@ -51,7 +60,7 @@ public final class StorageNode implements Node {
             new BatchUnpacker(),
             new Removals());
     snapshots = new Snapshots(services);
-    link = new StorageLink(context, new Orders());
+    link = new StorageLink(context, store, new Orders());
     link.watchSettings(services.removals()::update);
     workers =
         new Workers(
@@ -153,6 +162,7 @@ public final class StorageNode implements Node {
         regions.add(region);
       }
       region.obey(order);
+      opening.add(region);
       if (order instanceof RegionOrder.Drop) {
         regions.remove(region);
       }
@@ -173,22 +183,21 @@ public final class StorageNode implements Node {
 
     @Override
     public StorageLink.Usage usage() {
-      List<StorageLink.RegionUsage> led = new ArrayList<>();
-      long files = 0;
-      long fileBytes = 0;
-      for (Region region : regions.all()) {
-        if (region.role() instanceof Leader leader) {
-          RegionData data = region.data();
-          led.add(
-              new StorageLink.RegionUsage(
-                  region.id(), leader.intake().writtenBytes(), data.bytes()));
-          files += data.manifest().files().size();
-          fileBytes += data.fileBytes();
-        }
-      }
-      services.metrics().files.set((double) files);
-      services.metrics().fileBytes.set((double) fileBytes);
-      return new StorageLink.Usage(services.memory().used(), services.memory().limit(), led);
+      return new StorageLink.Usage(services.memory().used(), services.memory().limit());
+    }
+
+    @Override
+    public StorageLink.RegionUsage usage(int id) {
+      Region region = regions.get(id);
+      return region != null && region.role() instanceof Leader leader
+          ? new StorageLink.RegionUsage(leader.intake().writtenBytes(), region.data().bytes())
+          : new StorageLink.RegionUsage(0, 0);
+    }
+
+    @Override
+    public boolean waitsForStore() {
+      opening.removeIf(region -> !region.awaitsManifest());
+      return workers.flusher().busy() || opening.stream().anyMatch(Region::described);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.skerry.storage;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,7 +67,10 @@ class MemoryTest {
     }
     rig.host("s1").losePower();
     for (int region = 0; region < 16; region++) {
-      rig.lead("s2", region);
+      rig.order("s2", new RegionOrder.Lead(region, 2, Optional.empty()));
+    }
+    for (int region = 0; region < 16; region++) {
+      rig.awaitLeader("s2", region);
     }
     int[] steps = {0};
     rig.keepWriting(2, () -> rig.sender.offer(steps[0]++ % 16, 3_000));

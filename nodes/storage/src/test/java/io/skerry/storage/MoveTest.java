@@ -163,6 +163,46 @@ class MoveTest {
   }
 
   @Test
+  void aFullTargetDoesNotClaimEvenARegionWithNothingToReplay() {
+    Rig rig = new Rig(10, 2);
+    rig.move(1, "s2");
+    rig.world.store().failPuts(_ -> true);
+    rig.write(1, 30, 10_000);
+    rig.order("s2", rig.takeOver(0));
+    rig.runMillis(15_000);
+    assertThat(rig.log.state(0).epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void aSuccessorFencesNobodyUntilItHasTheManifest() {
+    Rig rig = new Rig(11, 1);
+    rig.write(0, 10, 0);
+    rig.flush(0);
+    rig.world.store().setErrorChance(1);
+    rig.order("s2", new RegionOrder.Lead(0, 2, Optional.empty()));
+    rig.runMillis(15_000);
+    rig.write(0, 10, 0);
+    assertThat(rig.leads("s1", 0)).isTrue();
+    rig.world.store().setErrorChance(0);
+    rig.awaitLeader("s2", 0);
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void aHeldRegionTakesWritesButIsNotReplayedOrRead() {
+    Rig rig = new Rig(12, 1);
+    rig.write(0, 10, 0);
+    rig.order("s2", new RegionOrder.Lead(0, 2, Optional.empty(), true));
+    rig.awaitLeader("s2", 0);
+    rig.write(0, 10, 0);
+    rig.runMillis(5_000);
+    assertThat(rig.node("s2").regions().get(0).data().applied()).isZero();
+    assertThat(rig.read("s2", 0, false)).isEmpty();
+    rig.order("s2", new RegionOrder.Lead(0, 2, Optional.empty(), false));
+    rig.assertWhole(0);
+  }
+
+  @Test
   void aLateOrderDeposesNobody() {
     Rig rig = new Rig(7, 1);
     rig.lead("s2", 0);

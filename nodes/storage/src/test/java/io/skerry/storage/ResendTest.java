@@ -9,6 +9,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ResendTest {
+  /** Loses every read of entries. A read of no bytes only asks for a region's state. */
+  private static final SimNetwork.Filter NO_REPLAY =
+      (_, _, message) -> !(message instanceof LogMessage.Read read && read.maxBytes() > 0);
+
   @Test
   void partsAreLoggedOnceOverANetworkThatLosesDoublesAndReorders() {
     for (long seed = 0; seed < 10; seed++) {
@@ -44,13 +48,12 @@ class ResendTest {
     }
     rig.await("five entries", () -> rig.log.entries(0).size() == 5);
     rig.host("s1").losePower();
-    SimNetwork.Filter noReplay = (_, _, message) -> !(message instanceof LogMessage.Read);
-    rig.world.network().addFilter(noReplay);
+    rig.world.network().addFilter(NO_REPLAY);
     rig.lead("s2", 0);
     rig.await("acknowledgements without replay", rig.sender::idle);
     assertThat(rig.read("s2", 0, false)).as("a read waits for the replay").isEmpty();
 
-    rig.world.network().removeFilter(noReplay);
+    rig.world.network().removeFilter(NO_REPLAY);
     rig.assertWhole(0);
     assertThat(rig.log.entries(0)).hasSize(10);
     assertThat(rig.metric("s2", "repeats_skipped_total")).isEqualTo(5);
@@ -120,12 +123,11 @@ class ResendTest {
     rig.host("s1").losePower();
     rig.world.store().failPuts(_ -> false);
 
-    SimNetwork.Filter noReplay = (_, _, message) -> !(message instanceof LogMessage.Read);
-    rig.world.network().addFilter(noReplay);
+    rig.world.network().addFilter(NO_REPLAY);
     rig.world.network().removeFilter(silent);
     rig.lead("s2", 0);
     rig.await("the repeat", rig.sender::idle);
-    rig.world.network().removeFilter(noReplay);
+    rig.world.network().removeFilter(NO_REPLAY);
     rig.await("a checkpoint in mid-replay", () -> rig.log.state(0).checkpoint().version() > 0);
     rig.host("s2").losePower();
     assertThat(rig.log.state(0).checkpoint().sequence()).isBetween(2L, 41L);

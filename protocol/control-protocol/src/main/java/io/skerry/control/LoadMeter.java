@@ -1,68 +1,94 @@
 package io.skerry.control;
 
 import io.skerry.control.StorageLink.RegionUsage;
-import io.skerry.control.StorageLink.Usage;
 import io.skerry.control.wire.ControlMessage.RegionLoad;
-import io.skerry.control.wire.NodeStatus;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.IntFunction;
 
-/** Turns running byte counts into smoothed rates, so that one burst does not move a region. */
+/**
+ * Turns the running byte counts of the regions that a node leads into smoothed rates, so that one
+ * burst does not move a region. It reads a bounded number of regions a second, in turn, and keeps
+ * the node's totals up to date from those.
+ */
 final class LoadMeter {
+  static final int REGIONS_PER_SAMPLE = 256;
+
   /** Traffic this old counts 1/e as much as the newest. */
   private static final double MEMORY_SECONDS = 15;
 
   /** Bytes and seconds decay alike, so a region that has just arrived gets an unbiased rate. */
-  private record Rate(long count, double bytes, double seconds) {
+  private record Rate(long count, long atNanos, double bytes, double seconds) {
     long perSecond() {
       return seconds == 0 ? 0 : Math.round(bytes / seconds);
     }
-  }
 
-  private Map<Integer, Rate> rates = new HashMap<>();
-  private NodeStatus.Storage total = NodeStatus.Storage.NOTHING;
-  private long sampledAtNanos;
-
-  void sample(Usage usage, boolean logSilent, long nowNanos) {
-    double elapsed = (nowNanos - sampledAtNanos) / 1e9;
-    double kept = StrictMath.exp(-elapsed / MEMORY_SECONDS);
-    sampledAtNanos = nowNanos;
-    Map<Integer, Rate> next = HashMap.newHashMap(usage.regions().size());
-    long sum = 0;
-    long largest = 0;
-    for (RegionUsage region : usage.regions()) {
-      Rate before = rates.get(region.region());
-      long count = region.writtenBytes();
-      Rate rate =
-          before == null || count < before.count
-              ? new Rate(count, 0, 0)
-              : new Rate(
-                  count,
-                  before.bytes * kept + (double) (count - before.count),
-                  before.seconds * kept + elapsed);
-      next.put(region.region(), rate);
-      sum += rate.perSecond();
-      largest = Math.max(largest, region.bufferBytes());
+    Rate next(long nextCount, long nowNanos) {
+      if (nextCount < count) {
+        return new Rate(nextCount, nowNanos, 0, 0);
+      }
+      double elapsed = (nowNanos - atNanos) / 1e9;
+      double kept = StrictMath.exp(-elapsed / MEMORY_SECONDS);
+      return new Rate(
+          nextCount, nowNanos, bytes * kept + (double) (nextCount - count), seconds * kept + elapsed);
     }
-    rates = next;
-    total =
-        new NodeStatus.Storage(sum, usage.bufferBytes(), usage.bufferLimit(), largest, logSilent);
   }
 
-  NodeStatus.Storage total() {
-    return total;
+  private final IntFunction<RegionUsage> usage;
+
+  /** In the order in which they are to be read. */
+  private final SequencedMap<Integer, Rate> rates = new LinkedHashMap<>();
+
+  private long bytesPerSecond;
+  private int largestRegion = -1;
+
+  LoadMeter(IntFunction<RegionUsage> usage) {
+    this.usage = usage;
   }
 
-  List<RegionLoad> loads(Usage usage) {
+  /** Starts to measure a region, ahead of those that have a rate already. */
+  void add(int region, long nowNanos) {
+    if (!rates.containsKey(region)) {
+      rates.putFirst(region, new Rate(usage.apply(region).writtenBytes(), nowNanos, 0, 0));
+    }
+  }
+
+  void remove(int region) {
+    Rate rate = rates.remove(region);
+    bytesPerSecond -= rate == null ? 0 : rate.perSecond();
+  }
+
+  /** Call once a second. */
+  void sample(long nowNanos) {
+    long largest = largestRegionBytes();
+    for (int left = Math.min(rates.size(), REGIONS_PER_SAMPLE); left > 0; left--) {
+      var oldest = rates.pollFirstEntry();
+      RegionUsage now = usage.apply(oldest.getKey());
+      Rate rate = oldest.getValue().next(now.writtenBytes(), nowNanos);
+      rates.putLast(oldest.getKey(), rate);
+      bytesPerSecond += rate.perSecond() - oldest.getValue().perSecond();
+      if (now.bufferBytes() > largest) {
+        largest = now.bufferBytes();
+        largestRegion = oldest.getKey();
+      }
+    }
+  }
+
+  long bytesPerSecond() {
+    return bytesPerSecond;
+  }
+
+  long largestRegionBytes() {
+    return rates.containsKey(largestRegion) ? usage.apply(largestRegion).bufferBytes() : 0;
+  }
+
+  List<RegionLoad> loads() {
     List<RegionLoad> loads = new ArrayList<>();
-    for (RegionUsage region : usage.regions()) {
-      Rate rate = rates.get(region.region());
-      loads.add(
-          new RegionLoad(
-              region.region(), rate == null ? 0 : rate.perSecond(), region.bufferBytes()));
-    }
+    rates.forEach(
+        (region, rate) ->
+            loads.add(new RegionLoad(region, rate.perSecond(), usage.apply(region).bufferBytes())));
     return loads;
   }
 }

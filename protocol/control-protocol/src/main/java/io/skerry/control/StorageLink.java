@@ -21,13 +21,14 @@ public final class StorageLink extends ControlLink {
   private final Listener listener;
   private final Map<Integer, RegionOrder> orders = new TreeMap<>();
   private final Feed reports = new Feed();
-  private final LoadMeter meter = new LoadMeter();
+  private final LoadMeter meter;
+  private final StoreMonitor store;
   private final Network.Channel<RollCallMessage> rollCall;
   private FeedCursor cursor = new FeedCursor(reports);
   private boolean sendScheduled;
   private boolean hasOrders;
 
-  /** The storage node. It is never called from inside a call to the link. */
+  /** The storage node. It is never given an order from inside a call to the link. */
   public interface Listener {
     /** A region's order has changed. Orders last until replaced, with or without a controller. */
     void onOrder(RegionOrder order);
@@ -41,28 +42,32 @@ public final class StorageLink extends ControlLink {
     /** Asked once a second. */
     Usage usage();
 
+    /** Asked of regions that the node leads, or did a moment ago. */
+    RegionUsage usage(int region);
+
+    /** Whether a flush, or a region that is being opened, is waiting for the object store. */
+    boolean waitsForStore();
+
     /** Whether no log node answers this one, so that its regions would be better off elsewhere. */
     default boolean logSilent() {
       return false;
     }
   }
 
-  /**
-   * A node's memory and traffic.
-   *
-   * @param regions those that the node leads
-   */
-  public record Usage(long bufferBytes, long bufferLimit, List<RegionUsage> regions) {}
+  /** A node's memory. */
+  public record Usage(long bufferBytes, long bufferLimit) {}
 
   /**
    * One region's memory and traffic.
    *
    * @param writtenBytes a running count of the bytes of writes taken as leader, from any origin
    */
-  public record RegionUsage(int region, long writtenBytes, long bufferBytes) {}
+  public record RegionUsage(long writtenBytes, long bufferBytes) {}
 
-  public StorageLink(NodeContext context, Listener listener) {
+  public StorageLink(NodeContext context, StoreMonitor store, Listener listener) {
     super(context);
+    this.store = store;
+    meter = new LoadMeter(listener::usage);
     this.listener = listener;
     rollCall = context.network().open(RollCallMessage.PROTOCOL, this::answerRollCall);
   }
@@ -70,6 +75,11 @@ public final class StorageLink extends ControlLink {
   /** Tells the controller of a region's new phase. A drop needs no report. */
   public void report(RegionReport report) {
     boolean wanted = report.blank() || orders.containsKey(report.region());
+    if (wanted && report.holdsEpoch()) {
+      meter.add(report.region(), context.loop().nowNanos());
+    } else {
+      meter.remove(report.region());
+    }
     if (wanted && reports.put(report) && !sendScheduled) {
       sendScheduled = true;
       context.loop().atTurnEnd(this::sendReports);
@@ -83,7 +93,15 @@ public final class StorageLink extends ControlLink {
 
   @Override
   protected NodeStatus status() {
-    return meter.total();
+    Usage usage = listener.usage();
+    return new NodeStatus.Storage(
+        meter.bytesPerSecond(),
+        usage.bufferBytes(),
+        usage.bufferLimit(),
+        meter.largestRegionBytes(),
+        listener.logSilent(),
+        store.troubled(),
+        store.uploadMicros());
   }
 
   @Override
@@ -116,7 +134,8 @@ public final class StorageLink extends ControlLink {
   protected void handle(Address from, ControlMessage message) {
     switch (message) {
       case ControlMessage.Survey survey when survey.session().equals(session()) ->
-          send(from, new ControlMessage.Loads(context.self().id(), meter.loads(listener.usage())));
+          send(from, new ControlMessage.Loads(context.self().id(), meter.loads()));
+      case ControlMessage.ProbeStore(long round) -> store.probe(round, done -> send(from, done));
       case ControlMessage.Flush flush when flush.session().equals(session()) -> {
         for (int i = 0; i < flush.regions().length; i++) {
           listener.onFlushWanted(flush.regions()[i], flush.sequences()[i]);
@@ -141,8 +160,9 @@ public final class StorageLink extends ControlLink {
   @Override
   protected void beforeBeat(boolean withStatus) {
     if (withStatus) {
-      meter.sample(listener.usage(), listener.logSilent(), context.loop().nowNanos());
+      meter.sample(context.loop().nowNanos());
     }
+    store.beat(listener.waitsForStore());
     cursor.beat();
     sendReports();
   }

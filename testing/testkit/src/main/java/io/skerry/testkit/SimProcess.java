@@ -37,6 +37,7 @@ final class SimProcess implements Loop {
   private boolean paused;
   private boolean inTurn;
   private boolean inJob;
+  private long jobNanos;
 
   SimProcess(SimWorld world, SimHost host) {
     this.world = world;
@@ -99,6 +100,7 @@ final class SimProcess implements Loop {
   private <T> void runJob(Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
     Runnable callback;
     inJob = true;
+    jobNanos = 0;
     try {
       T result = job.call();
       callback = () -> onDone.accept(result);
@@ -110,7 +112,12 @@ final class SimProcess implements Loop {
       inJob = false;
     }
     Runnable outcome = callback;
-    world.schedule(world.jobDelayNanos(), () -> run(outcome));
+    world.schedule(jobNanos + world.jobDelayNanos(), () -> run(outcome));
+  }
+
+  /** Has the job under way take at least this long. */
+  void prolongJob(long nanos) {
+    jobNanos = Math.max(jobNanos, nanos);
   }
 
   /** Runs one turn of the loop now, or when the process wakes. */

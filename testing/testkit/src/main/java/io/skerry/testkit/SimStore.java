@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 public final class SimStore implements ObjectStore {
   private final SimWorld world;
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
+  private final TreeMap<String, Link> links = new TreeMap<>();
   private double errorChance;
   private Predicate<String> failingPuts = _ -> false;
 
@@ -29,6 +30,27 @@ public final class SimStore implements ObjectStore {
   /** The chance that a call fails; 1 for an outage. */
   public void setErrorChance(double probability) {
     errorChance = probability;
+  }
+
+  /** Makes every call from one host fail, or work again. */
+  public void cutOff(String host, boolean cut) {
+    linkOf(host).cut = cut;
+  }
+
+  /** Makes one host's uploads queue for a link of this speed; 0 for no limit. */
+  public void limitUploads(String host, long bytesPerSecond) {
+    linkOf(host).bytesPerSecond = bytesPerSecond;
+    linkOf(host).freeAtNanos = 0;
+  }
+
+  private Link linkOf(String host) {
+    return links.computeIfAbsent(host, _ -> new Link());
+  }
+
+  private static final class Link {
+    boolean cut;
+    long bytesPerSecond;
+    long freeAtNanos;
   }
 
   /** Makes every put of a matching key fail. */
@@ -86,21 +108,23 @@ public final class SimStore implements ObjectStore {
 
   private final class Client implements ObjectStore {
     private final SimProcess process;
+    private final Link link;
 
     Client(SimProcess process) {
       this.process = process;
+      link = linkOf(process.host().id());
     }
 
     private void beforeRead() throws IOException {
       process.beforeBlockingCall();
-      if (world.chance(errorChance)) {
+      if (link.cut || world.chance(errorChance)) {
         throw new IOException("the simulated store failed");
       }
     }
 
     private boolean change(boolean doomed, BooleanSupplier change) throws IOException {
       process.beforeBlockingCall();
-      if (!doomed && !world.chance(errorChance)) {
+      if (!doomed && !link.cut && !world.chance(errorChance)) {
         return change.getAsBoolean();
       }
       Runnable unseen =
@@ -118,6 +142,11 @@ public final class SimStore implements ObjectStore {
     @Override
     public void put(String key, Slice content) throws IOException {
       byte[] copy = content.toArray();
+      if (link.bytesPerSecond > 0) {
+        long nanos = copy.length * 1_000_000_000L / link.bytesPerSecond;
+        link.freeAtNanos = Math.max(link.freeAtNanos, world.nowNanos()) + nanos;
+        process.prolongJob(link.freeAtNanos - world.nowNanos());
+      }
       change(failingPuts.test(key), () -> objects.put(key, copy) == null);
     }
 

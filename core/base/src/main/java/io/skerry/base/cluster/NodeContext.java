@@ -24,4 +24,9 @@ public record NodeContext(
     Disk disk,
     ObjectStore store,
     FormatLevel formats,
-    Metrics metrics) {}
+    Metrics metrics) {
+  public NodeContext withStore(ObjectStore other) {
+    return new NodeContext(
+        self, incarnation, cluster, loop, network, peers, disk, other, formats, metrics);
+  }
+}

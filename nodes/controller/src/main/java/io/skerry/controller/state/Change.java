@@ -79,7 +79,8 @@ public sealed interface Change {
     BALANCE,
     DRAIN,
     RETURN,
-    FAILOVER;
+    FAILOVER,
+    SICK;
 
     public String label() {
       return name().toLowerCase(Locale.ROOT);

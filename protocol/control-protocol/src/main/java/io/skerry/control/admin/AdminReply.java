@@ -59,7 +59,8 @@ public sealed interface AdminReply {
   /**
    * One region.
    *
-   * @param state {@code unassigned}, {@code opening}, {@code active} or {@code moving}
+   * @param state {@code unassigned}, {@code opening}, {@code active}, {@code moving} or {@code held}
+   * @param reason why it is held
    */
   record RegionView(
       int id,
@@ -69,15 +70,16 @@ public sealed interface AdminReply {
       int topic,
       String state,
       long bufferBytes,
-      long bytesPerSecond) {}
+      long bytesPerSecond, String reason) {}
 
   /**
    * One node.
    *
-   * @param state {@code up}, {@code recovering}, {@code draining}, {@code drained}, {@code down} or
+   * @param state {@code up}, {@code recovering}, {@code sick}, {@code draining}, {@code drained}, {@code down} or
    *     {@code standby}
    * @param leads how many regions or topics it leads
    * @param follows how many more it has a copy of
+   * @param reason why it is sick
    */
   record NodeView(
       String id,
@@ -89,7 +91,7 @@ public sealed interface AdminReply {
       int follows,
       long bytesPerSecond,
       long bufferBytes,
-      long bufferLimit) {}
+      long bufferLimit, String reason) {}
 
   /**
    * One topic.
@@ -108,8 +110,8 @@ public sealed interface AdminReply {
   /**
    * One change of a region's leader.
    *
-   * @param reason {@code operator}, {@code balance}, {@code drain}, {@code return} or {@code
-   *     failover}
+   * @param reason {@code operator}, {@code balance}, {@code drain}, {@code return}, {@code
+   *     failover} or {@code sick}
    * @param phase {@code recording}, {@code catching_up}, {@code taking_over}, {@code done} or
    *     {@code aborted}
    * @param cause why it was aborted

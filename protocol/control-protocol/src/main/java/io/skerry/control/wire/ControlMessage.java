@@ -58,6 +58,18 @@ public sealed interface ControlMessage {
   @Tag(4)
   record Call(long id, AdminRequest request) implements ToController {}
 
+  /**
+   * The answer to a {@link ProbeStore}.
+   *
+   * @param failure empty if the probe succeeded
+   */
+  @Tag(40)
+  record StoreProbed(String node, long round, long micros, String failure) implements ToController {}
+
+  /** Asks a storage node to try the object store. */
+  @Tag(41)
+  record ProbeStore(long round) implements ToNode {}
+
   /** Asks for a heartbeat now. */
   @Tag(10)
   record Probe() implements ToNode {}

@@ -11,6 +11,9 @@ public sealed interface NodeStatus {
 
   /**
    * A storage node's totals, over the regions it leads for the rate and over all for the buffer.
+   *
+   * @param storeTroubled whether calls to the object store fail, or work waits long for it
+   * @param uploadMicros while work waits, the time for each probe's worth of uploads; otherwise 0
    */
   @Tag(2)
   record Storage(
@@ -18,9 +21,9 @@ public sealed interface NodeStatus {
       long bufferBytes,
       long bufferLimit,
       long largestRegionBytes,
-      boolean logSilent)
+      boolean logSilent, boolean storeTroubled, long uploadMicros)
       implements NodeStatus {
-    public static final Storage NOTHING = new Storage(0, 0, 0, 0, false);
+    public static final Storage NOTHING = new Storage(0, 0, 0, 0, false, false, 0);
   }
 
   /** Every replica on a log node. */

@@ -21,10 +21,16 @@ public sealed interface RegionOrder extends Fact {
    * RegionReport.Phase#DEPOSED} and waits for another order. So an order that comes late, or to a
    * node that was paused, cannot depose a newer leader.
    *
-   * @param from in a move, the leader to catch up with first; empty to claim at once
+   * @param from in a move, the leader to catch up with first; empty to claim as soon as the
+   *     region's manifest is loaded
+   * @param held whether only to log writes, since replaying or reading the region may end the node
    */
   @Tag(1)
-  record Lead(int region, long epoch, Optional<Address> from) implements RegionOrder {}
+  record Lead(int region, long epoch, Optional<Address> from, boolean held) implements RegionOrder {
+    public Lead(int region, long epoch, Optional<Address> from) {
+      this(region, epoch, from, false);
+    }
+  }
 
   /** Tail the region's log and serve follower reads. */
   @Tag(2)

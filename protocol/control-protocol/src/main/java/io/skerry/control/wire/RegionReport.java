@@ -8,16 +8,18 @@ import io.skerry.base.codec.Tag;
  * @param epoch as each {@link Phase} says; otherwise 0
  * @param pauseMicros when leading after a move, the time from the claim until taking writes
  * @param cause why an order was declined
+ * @param replaying whether a leader has yet to apply the entries of earlier epochs
+ * @param held whether a leader has been told not to
  */
 @Tag(10)
-public record RegionReport(int region, Phase phase, long epoch, long pauseMicros, String cause)
+public record RegionReport(int region, Phase phase, long epoch, long pauseMicros, String cause, boolean replaying, boolean held)
     implements Fact {
 
   /** The steps that the controller can see. */
   public enum Phase {
     /** The node has nothing of the region. */
     CLOSED,
-    /** Replaying before a claim, or before serving as a follower. */
+    /** Loading or replaying before a claim, or before serving as a follower. */
     CATCHING_UP,
     /** A follower that has caught up once and serves reads. */
     FOLLOWING,
@@ -32,15 +34,15 @@ public record RegionReport(int region, Phase phase, long epoch, long pauseMicros
   }
 
   public static RegionReport of(int region, Phase phase, long epoch) {
-    return new RegionReport(region, phase, epoch, 0, "");
+    return new RegionReport(region, phase, epoch, 0, "", false, false);
   }
 
-  public static RegionReport leading(int region, long epoch, long pauseMicros) {
-    return new RegionReport(region, Phase.LEADING, epoch, pauseMicros, "");
+  public static RegionReport leading(int region, long epoch, long pauseMicros, boolean replaying, boolean held) {
+    return new RegionReport(region, Phase.LEADING, epoch, pauseMicros, "", replaying, held);
   }
 
   public static RegionReport declined(int region, long epoch, String cause) {
-    return new RegionReport(region, Phase.DECLINED, epoch, 0, cause);
+    return new RegionReport(region, Phase.DECLINED, epoch, 0, cause, false, false);
   }
 
   /** Whether the node believes that {@code epoch} is its own. */

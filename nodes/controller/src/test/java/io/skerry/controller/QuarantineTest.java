@@ -1,0 +1,85 @@
+package io.skerry.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply.RegionView;
+import io.skerry.control.admin.AdminRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QuarantineTest {
+  private static ModelCluster poisoned(int nodes, int followers) {
+    var settings = ControllerSettings.defaults().withFollowers(followers);
+    var cluster = ModelCluster.running(nodes, 8 * nodes, nodes, settings);
+    cluster.poisoned.add(0);
+    cluster.crash(cluster.leader(0));
+    return cluster;
+  }
+
+  /** Runs with a supervisor that starts dead nodes again. */
+  private static void supervise(ModelCluster cluster, int seconds) {
+    for (int second = 0; second < seconds; second += 2) {
+      cluster.run(2_000);
+      cluster.world.hosts(Role.STORAGE).stream().filter(host -> !host.running()).forEach(cluster::start);
+    }
+  }
+
+  private static List<RegionView> held(ModelCluster cluster) {
+    return cluster.listRegions().stream().filter(view -> view.state().equals("held")).toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "4, 0", "4, 1", "30, 0", "30, 1"})
+  void withNoRestartsAtMostThreeNodesDieAndNeverTheLast(int nodes, int followers) {
+    var cluster = poisoned(nodes, followers);
+    cluster.run(600_000);
+    assertThat(cluster.crashed).hasSizeLessThanOrEqualTo(Math.min(3, nodes - 1));
+    assertThat(held(cluster)).extracting(RegionView::id).contains(0);
+    cluster.awaitServed(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "3, 0", "3, 1", "30, 0"})
+  void theCulpritIsNamedAloneAndRetriedEverMoreSeldom(int nodes, int followers) {
+    var cluster = poisoned(nodes, followers);
+    supervise(cluster, 240);
+    assertThat(held(cluster)).extracting(RegionView::id).containsExactly(0);
+    assertThat(held(cluster).getFirst().reason()).contains("leaders died", "s1");
+    int deaths = cluster.crashed.size();
+    assertThat(deaths).isLessThanOrEqualTo(8);
+    supervise(cluster, 1_800);
+    assertThat(cluster.crashed).hasSize(deaths + 1);
+    cluster.awaitServed(0);
+  }
+
+  @Test
+  void aHoldOutlivesItsControllerAndAnOperatorCanLiftIt() {
+    var cluster = poisoned(3, 0);
+    cluster.run(10_000);
+    cluster.activeController().kill();
+    cluster.run(60_000);
+    assertThat(cluster.crashed).hasSize(2);
+    assertThat(held(cluster)).extracting(RegionView::id).contains(0);
+    cluster.poisoned.clear();
+    cluster.call(new AdminRequest.Move(0, cluster.leader(0)));
+    assertThat(held(cluster)).extracting(RegionView::id).doesNotContain(0);
+  }
+
+  @Test
+  void nodesThatAreKilledOneAfterAnotherLeaveNothingHeld() {
+    var cluster = ModelCluster.running(2, 48, 6, ControllerSettings.defaults());
+    for (int kills = 1; kills <= 4; kills++) {
+      cluster.world.host(cluster.leader(0)).kill();
+      cluster.awaitServed(1_000);
+      cluster.run(100);
+      if (kills <= 2) {
+        assertThat(held(cluster)).isEmpty();
+      }
+    }
+    supervise(cluster, 40);
+    assertThat(held(cluster)).isEmpty();
+  }
+}
