@@ -164,8 +164,10 @@ final class Balancer {
 
   /** A node that waits for the store takes fewer writes, and so looks lighter than it is. */
   private List<Member> targets(Placer placer) {
-    return placer.nodes().stream().filter(node -> node.avoidUntil <= around.ticks().now())
-        .filter(node -> !node.storage.storeTroubled()).toList();
+    return placer.nodes().stream()
+        .filter(node -> node.avoidUntil <= around.ticks().now())
+        .filter(node -> !node.storage.storeTroubled())
+        .toList();
   }
 
   private Map<Member, List<Region>> movable(List<Member> sources) {

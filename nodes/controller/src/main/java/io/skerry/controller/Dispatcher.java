@@ -1,8 +1,7 @@
 package io.skerry.controller;
 
-import java.util.Objects;
-import io.skerry.base.env.Address;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.Fact;
 import io.skerry.control.wire.Feed;
@@ -14,6 +13,7 @@ import io.skerry.controller.state.Change.Placement;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +134,8 @@ final class Dispatcher {
     return new Lead(
         region.id,
         current == null || failed ? region.epoch + 1 : current.epoch(),
-        Optional.empty(), region.held);
+        Optional.empty(),
+        region.held);
   }
 
   private static boolean hasFailed(Lead order, Region region, Member leader) {

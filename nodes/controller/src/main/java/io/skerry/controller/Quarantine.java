@@ -1,15 +1,14 @@
 package io.skerry.controller;
 
-import java.util.Objects;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.RegionReport;
 import io.skerry.controller.state.Change.Reason;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -102,10 +101,12 @@ final class Quarantine {
       if (known.deaths.size() == REMEMBERED_DEATHS) {
         known.deaths.removeFirst();
       }
-      known.deaths.add(new Death(node, process, around.ticks().now(), !node.hasReplayed(region.id)));
+      known.deaths.add(
+          new Death(node, process, around.ticks().now(), !node.hasReplayed(region.id)));
       known.company = company;
       if (known.trialNode != null && company == 1) {
-        known.retryTicks = Math.clamp(known.retryTicks * RETRY_GROWTH, FIRST_RETRY_TICKS, LAST_RETRY_TICKS);
+        known.retryTicks =
+            Math.clamp(known.retryTicks * RETRY_GROWTH, FIRST_RETRY_TICKS, LAST_RETRY_TICKS);
         known.retryAt = around.ticks().now() + known.retryTicks;
       }
       known.trialNode = null;
@@ -127,11 +128,14 @@ final class Quarantine {
   void review(Region region) {
     Case known = region.crashes;
     boolean suspect = known != null && isSuspect(known);
-    if (known != null && known.trialNode != null && !known.trialNode.id().equals(region.placement.leader())) {
+    if (known != null
+        && known.trialNode != null
+        && !known.trialNode.id().equals(region.placement.leader())) {
       known.trialNode = null;
     }
     Member trialNode = known == null ? null : known.trialNode;
-    region.held = suspect && (trialNode == null || !trialNode.id().equals(region.committed.leader()));
+    region.held =
+        suspect && (trialNode == null || !trialNode.id().equals(region.committed.leader()));
     if (!suspect) {
       suspects.remove(region);
     } else if (suspects.add(region)) {
@@ -174,7 +178,8 @@ final class Quarantine {
     if (known == null || !region.held) {
       return "";
     }
-    String nodes = known.deaths.stream().map(death -> death.node.id()).collect(Collectors.joining(", "));
+    String nodes =
+        known.deaths.stream().map(death -> death.node.id()).collect(Collectors.joining(", "));
     return "its leaders died one after another" + (nodes.isEmpty() ? "" : ": " + nodes);
   }
 
@@ -182,7 +187,9 @@ final class Quarantine {
     List<Death> real = known.deaths.stream().filter(Death::real).toList();
     return known.inherited
         || real.size() >= DEATHS_UNTIL_SUSPECT
-        || (real.size() == DEATHS_UNTIL_SUSPECT - 1 && real.getLast().duringReplay && mayBeCrash(real.getLast()));
+        || (real.size() == DEATHS_UNTIL_SUSPECT - 1
+            && real.getLast().duringReplay
+            && mayBeCrash(real.getLast()));
   }
 
   /** A process that runs out of heap is often silent for some seconds before it ends. */
@@ -220,7 +227,10 @@ final class Quarantine {
     for (Region region : suspects) {
       regions.touch(region);
       Case known = region.crashes;
-      if (known == null || known.trialNode != null || known.retryAt > around.ticks().now() || !region.atRest()) {
+      if (known == null
+          || known.trialNode != null
+          || known.retryAt > around.ticks().now()
+          || !region.atRest()) {
         continue;
       }
       Member node = trialNodeFor(known, trials);
@@ -235,7 +245,9 @@ final class Quarantine {
     }
   }
 
-  /** A node that the region has not killed before is risked only in a first trial, never the last. */
+  /**
+   * A node that the region has not killed before is risked only in a first trial, never the last.
+   */
   private static @Nullable Member trialNodeFor(Case known, Map<Member, Trials> trials) {
     long spared = trials.values().stream().filter(running -> running.count == 0).count();
     Member best = null;
@@ -246,7 +258,9 @@ final class Quarantine {
       boolean killedBefore = known.deaths.stream().anyMatch(death -> death.node.equals(node));
       boolean mayRisk = known.retryTicks == 0 && spared > (running.count == 0 ? 1 : 0);
       long cost = ((long) running.count << 32) + node.leads.size();
-      if (running.admits(known) && (killedBefore || mayRisk || node.leads.isEmpty()) && cost < bestCost) {
+      if (running.admits(known)
+          && (killedBefore || mayRisk || node.leads.isEmpty())
+          && cost < bestCost) {
         best = node;
         bestCost = cost;
       }

@@ -1,9 +1,9 @@
 package io.skerry.controller;
 
-import io.skerry.controller.state.Change.Reason;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.RegionReport;
 import io.skerry.controller.state.Change.Placement;
+import io.skerry.controller.state.Change.Reason;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -78,7 +78,11 @@ final class RegionKeeper {
     } else if (leader.health.relieved() && !placer.nodes().isEmpty()) {
       // There is no catching up first: the node may be full, and cannot flush to shorten a replay.
       failOver(region, wellHeir(region, placer), Reason.SICK);
-    } else if (leader.health.sick() && holder != null && region.served() && !region.atRest() && region.retryAt <= around.ticks().now()) {
+    } else if (leader.health.sick()
+        && holder != null
+        && region.served()
+        && !region.atRest()
+        && region.retryAt <= around.ticks().now()) {
       // Not twice running: if the sick node's claim was on its way, the two would take turns.
       region.retryAt = around.ticks().now() + SETTLE_TICKS;
       moves.leaveWith(region, holder);
@@ -131,7 +135,8 @@ final class RegionKeeper {
     List<String> followers = new ArrayList<>();
     for (String id : placement.followers()) {
       Member follower = roster.get(id);
-      boolean gone = follower.evacuating() || follower.health.relieved() || (follower.down() && !gathering);
+      boolean gone =
+          follower.evacuating() || follower.health.relieved() || (follower.down() && !gathering);
       if (!gone && followers.size() < wanted) {
         followers.add(id);
         if (follower.down()) {

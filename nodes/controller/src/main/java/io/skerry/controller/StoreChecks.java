@@ -93,7 +93,9 @@ final class StoreChecks {
     asked.removeIf(node -> !node.up());
     // Nodes in doubt are poor witnesses, since most of them may share one fault, as in a zone.
     List<Member> calm =
-        asked.stream().filter(node -> !node.health.sick() && !node.storage.storeTroubled()).toList();
+        asked.stream()
+            .filter(node -> !node.health.sick() && !node.storage.storeTroubled())
+            .toList();
     long usualMicros = medianMicros(calm.isEmpty() ? asked : calm);
     asked.forEach(node -> judge(node, usualMicros));
     asked.clear();
@@ -136,7 +138,8 @@ final class StoreChecks {
 
   private boolean isQuick(Member node, long usualMicros) {
     long micros = micros(node);
-    return micros < NO_ANSWER_MICROS && micros <= Math.max(QUICK_MICROS, usualMicros * SLOW_FACTOR / 2);
+    return micros < NO_ANSWER_MICROS
+        && micros <= Math.max(QUICK_MICROS, usualMicros * SLOW_FACTOR / 2);
   }
 
   /**

@@ -5,7 +5,9 @@ final class StoreHealth {
   /** Regions leave after this many rounds running in which the node failed and others did not. */
   private static final int ROUNDS_UNTIL_RELIEF = 2;
 
-  /** It then stays empty for this long, doubled at each relapse, since it may only fail under load. */
+  /**
+   * It then stays empty for this long, doubled at each relapse, since it may only fail under load.
+   */
   private static final long FIRST_REST_TICKS = 10 * Ticks.PER_SECOND;
 
   private static final long LONGEST_REST_TICKS = 900 * Ticks.PER_SECOND;

@@ -103,13 +103,16 @@ final class Views {
     }
     return new RegionView(
         region.id,
-        (region.moving() || region.served()) && region.holder != null ? region.holder.id() : planned,
+        (region.moving() || region.served()) && region.holder != null
+            ? region.holder.id()
+            : planned,
         region.placement.followers(),
         region.epoch,
         region.topic,
         state,
         region.bufferBytes,
-        Math.max(0, region.bytesPerSecond), Quarantine.cause(region));
+        Math.max(0, region.bytesPerSecond),
+        Quarantine.cause(region));
   }
 
   private NodeView view(Member node, Topics topics) {
@@ -125,7 +128,8 @@ final class Views {
         log ? topics.replicasOn(node) - topics.ledBy(node) : node.follows.size(),
         storage.bytesPerSecond(),
         storage.bufferBytes(),
-        storage.bufferLimit(), node.up() ? node.health.cause() : "");
+        storage.bufferLimit(),
+        node.up() ? node.health.cause() : "");
   }
 
   private String state(Member node, Topics topics) {

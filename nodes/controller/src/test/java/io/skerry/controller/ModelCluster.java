@@ -1,7 +1,5 @@
 package io.skerry.controller;
 
-import java.util.Set;
-import java.util.TreeSet;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.GatewayLink;
@@ -18,7 +16,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

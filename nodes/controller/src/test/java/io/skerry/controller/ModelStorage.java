@@ -1,10 +1,9 @@
 package io.skerry.controller;
 
-import java.time.Duration;
-import io.skerry.control.StoreMonitor;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.control.StorageLink;
+import io.skerry.control.StoreMonitor;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.control.wire.RegionReport;
 import io.skerry.control.wire.RegionReport.Phase;
@@ -12,8 +11,7 @@ import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.LogClient;
 import io.skerry.logclient.RegionState;
-import java.util.ArrayList;
-import java.util.List;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -23,7 +23,9 @@ class QuarantineTest {
   private static void supervise(ModelCluster cluster, int seconds) {
     for (int second = 0; second < seconds; second += 2) {
       cluster.run(2_000);
-      cluster.world.hosts(Role.STORAGE).stream().filter(host -> !host.running()).forEach(cluster::start);
+      cluster.world.hosts(Role.STORAGE).stream()
+          .filter(host -> !host.running())
+          .forEach(cluster::start);
     }
   }
 

@@ -1,12 +1,12 @@
 package io.skerry.controller;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.testkit.SimWorld;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -64,10 +64,13 @@ class ScaleTest {
     calm.awaitServed(30_000);
     calm.run(5_000);
     long[] sent = {0};
-    calm.world.network().addFilter((_, _, message) -> {
-      sent[0] += message instanceof ControlMessage ? 1 : 0;
-      return true;
-    });
+    calm.world
+        .network()
+        .addFilter(
+            (_, _, message) -> {
+              sent[0] += message instanceof ControlMessage ? 1 : 0;
+              return true;
+            });
     calm.regionsMeasured = 0;
     calm.run(10_000);
     return List.of(sent[0], calm.regionsMeasured);

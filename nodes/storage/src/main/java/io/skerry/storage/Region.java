@@ -373,7 +373,8 @@ final class Region {
         .controller()
         .accept(
             leader.open()
-                ? RegionReport.leading(id, leader.epoch(), leader.pauseNanos() / 1_000, reportedReplaying, held)
+                ? RegionReport.leading(
+                    id, leader.epoch(), leader.pauseNanos() / 1_000, reportedReplaying, held)
                 : RegionReport.of(id, Phase.OPENING, leader.epoch()));
   }
 

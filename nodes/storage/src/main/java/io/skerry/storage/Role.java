@@ -6,7 +6,8 @@ import io.skerry.logclient.Log;
 import java.util.Optional;
 
 /** What a node is to one region. {@link Region} makes every change of role. */
-sealed interface Role permits Role.Following, Role.CatchingUp, Role.Loading, Role.Claiming, Role.Closed, Leader {
+sealed interface Role
+    permits Role.Following, Role.CatchingUp, Role.Loading, Role.Claiming, Role.Closed, Leader {
   /** Stops the role's timers and calls. */
   default void end() {}
 

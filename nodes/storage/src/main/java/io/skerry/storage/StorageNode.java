@@ -1,12 +1,10 @@
 package io.skerry.storage;
 
-import io.skerry.control.StoreMonitor;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.control.StorageLink;
+import io.skerry.control.StoreMonitor;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.LogClient;
 import io.skerry.lsm.FileStore;
@@ -15,8 +13,8 @@ import io.skerry.query.node.RegionSource;
 import io.skerry.rows.BatchUnpacker;
 import io.skerry.write.PartEntry;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /** A storage node's whole logic: it puts the parts together and keeps their few timers. */
 public final class StorageNode implements Node {

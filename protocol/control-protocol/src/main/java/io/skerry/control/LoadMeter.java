@@ -32,7 +32,10 @@ final class LoadMeter {
       double elapsed = (nowNanos - atNanos) / 1e9;
       double kept = StrictMath.exp(-elapsed / MEMORY_SECONDS);
       return new Rate(
-          nextCount, nowNanos, bytes * kept + (double) (nextCount - count), seconds * kept + elapsed);
+          nextCount,
+          nowNanos,
+          bytes * kept + (double) (nextCount - count),
+          seconds * kept + elapsed);
     }
   }
 

@@ -12,7 +12,6 @@ import io.skerry.control.wire.NodeStatus;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.control.wire.RegionReport;
 import io.skerry.control.wire.RollCallMessage;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 

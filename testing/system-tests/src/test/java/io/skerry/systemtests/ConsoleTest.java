@@ -116,13 +116,23 @@ class ConsoleTest {
         total += rate;
         regions.add(
             new AdminReply.RegionView(
-                id, "s" + node, List.of(), 3, id / 200, "active", rate * 900, rate));
+                id, "s" + node, List.of(), 3, id / 200, "active", rate * 900, rate, ""));
       }
       String zone = node == 77 ? MARKUP : "zone-" + node % 3;
       String state = node == 77 ? "down" : "up";
       nodes.add(
           new AdminReply.NodeView(
-              "s" + node, "storage", state, zone, "host:1", 80, 0, total, total * 900, 2L << 30));
+              "s" + node,
+              "storage",
+              state,
+              zone,
+              "host:1",
+              80,
+              0,
+              total,
+              total * 900,
+              2L << 30,
+              ""));
     }
     List<String> replicas = List.of("l1", "l2", "l3");
     List<AdminReply.TopicView> topics =

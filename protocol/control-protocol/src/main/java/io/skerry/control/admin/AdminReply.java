@@ -59,7 +59,8 @@ public sealed interface AdminReply {
   /**
    * One region.
    *
-   * @param state {@code unassigned}, {@code opening}, {@code active}, {@code moving} or {@code held}
+   * @param state {@code unassigned}, {@code opening}, {@code active}, {@code moving} or {@code
+   *     held}
    * @param reason why it is held
    */
   record RegionView(
@@ -70,13 +71,14 @@ public sealed interface AdminReply {
       int topic,
       String state,
       long bufferBytes,
-      long bytesPerSecond, String reason) {}
+      long bytesPerSecond,
+      String reason) {}
 
   /**
    * One node.
    *
-   * @param state {@code up}, {@code recovering}, {@code sick}, {@code draining}, {@code drained}, {@code down} or
-   *     {@code standby}
+   * @param state {@code up}, {@code recovering}, {@code sick}, {@code draining}, {@code drained},
+   *     {@code down} or {@code standby}
    * @param leads how many regions or topics it leads
    * @param follows how many more it has a copy of
    * @param reason why it is sick
@@ -91,7 +93,8 @@ public sealed interface AdminReply {
       int follows,
       long bytesPerSecond,
       long bufferBytes,
-      long bufferLimit, String reason) {}
+      long bufferLimit,
+      String reason) {}
 
   /**
    * One topic.

@@ -64,7 +64,8 @@ public sealed interface ControlMessage {
    * @param failure empty if the probe succeeded
    */
   @Tag(40)
-  record StoreProbed(String node, long round, long micros, String failure) implements ToController {}
+  record StoreProbed(String node, long round, long micros, String failure)
+      implements ToController {}
 
   /** Asks a storage node to try the object store. */
   @Tag(41)

@@ -21,7 +21,9 @@ public sealed interface NodeStatus {
       long bufferBytes,
       long bufferLimit,
       long largestRegionBytes,
-      boolean logSilent, boolean storeTroubled, long uploadMicros)
+      boolean logSilent,
+      boolean storeTroubled,
+      long uploadMicros)
       implements NodeStatus {
     public static final Storage NOTHING = new Storage(0, 0, 0, 0, false, false, 0);
   }

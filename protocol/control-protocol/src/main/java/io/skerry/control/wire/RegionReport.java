@@ -12,7 +12,14 @@ import io.skerry.base.codec.Tag;
  * @param held whether a leader has been told not to
  */
 @Tag(10)
-public record RegionReport(int region, Phase phase, long epoch, long pauseMicros, String cause, boolean replaying, boolean held)
+public record RegionReport(
+    int region,
+    Phase phase,
+    long epoch,
+    long pauseMicros,
+    String cause,
+    boolean replaying,
+    boolean held)
     implements Fact {
 
   /** The steps that the controller can see. */
@@ -37,7 +44,8 @@ public record RegionReport(int region, Phase phase, long epoch, long pauseMicros
     return new RegionReport(region, phase, epoch, 0, "", false, false);
   }
 
-  public static RegionReport leading(int region, long epoch, long pauseMicros, boolean replaying, boolean held) {
+  public static RegionReport leading(
+      int region, long epoch, long pauseMicros, boolean replaying, boolean held) {
     return new RegionReport(region, Phase.LEADING, epoch, pauseMicros, "", replaying, held);
   }
 
