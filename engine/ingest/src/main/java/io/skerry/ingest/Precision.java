@@ -11,6 +11,9 @@ public enum Precision {
   MINUTES(60_000_000_000L),
   HOURS(3_600_000_000_000L),
 
+  /** An import's default. It refuses what looks like seconds, rather than store it in 1970. */
+  PRESUMED_MILLISECONDS(1_000_000),
+
   /** InfluxDB 3's default: each timestamp's unit is told by its size. */
   AUTO(0);
 
@@ -41,6 +44,11 @@ public enum Precision {
   /** The unit's length, or 0 for {@link #AUTO}. */
   long nanos() {
     return nanos;
+  }
+
+  /** Whether a timestamp would be from 2001 to 2128 in seconds. */
+  static boolean looksLikeSeconds(long time) {
+    return time >= 1_000_000_000 && time < AUTO_BOUND;
   }
 
   /** The length of the unit that {@link #AUTO} takes a timestamp of this size to be in. */

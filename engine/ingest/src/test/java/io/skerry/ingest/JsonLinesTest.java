@@ -68,6 +68,7 @@ class JsonLinesTest {
           [1]               | ['\\ud800']            | UTF-8
           [1]}              | [1.5]}                 | whole number
           [1]}              | [1800000000000000000]} | precision
+          [1]}              | [1800000000]}          | looks like seconds
           [1]}              | [1                     | JSON
           'm'               | 'm','k':1              | not a string
           'm'               | 'm','k':'a','k':'b'    | Duplicate
@@ -84,6 +85,6 @@ class JsonLinesTest {
 
   private Parsed parse(String body, RequestLabels labels) {
     Slice bytes = Slice.of(body.replace('\'', '"').getBytes(UTF_8));
-    return parser.jsonLines(bytes, false, Precision.MILLISECONDS, labels);
+    return parser.jsonLines(bytes, false, Precision.PRESUMED_MILLISECONDS, labels);
   }
 }

@@ -102,7 +102,7 @@ public final class WriteApi {
             parser.jsonLines(
                 body,
                 parameters.isGzip(),
-                parameters.precision(Precision.MILLISECONDS),
+                parameters.precision(Precision.PRESUMED_MILLISECONDS),
                 parameters.labels());
     write(exchange, decoder, Style.PLAIN);
   }
