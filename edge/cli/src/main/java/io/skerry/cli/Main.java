@@ -34,7 +34,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
-/** The entry point. Exit codes: 0 done, 1 failed, 2 bad usage, 70 a node stopped on a fault. */
+/** The entry point. Exit codes: 0 done, 1 failed, 2 bad settings, 70 a node stopped on a fault. */
 @Command(
     name = "skerry",
     description = "Time-series storage on a shared, replicated log.",
@@ -125,7 +125,9 @@ public final class Main {
       throw failure;
     }
     report(command, describe(failure));
-    return CommandLine.ExitCode.SOFTWARE;
+    // A service manager restarts a node after any code but that of a mistake in its settings.
+    boolean mistake = failure instanceof StartupException startup && !startup.mayPass();
+    return mistake ? CommandLine.ExitCode.USAGE : CommandLine.ExitCode.SOFTWARE;
   }
 
   private static String describe(Exception failure) {

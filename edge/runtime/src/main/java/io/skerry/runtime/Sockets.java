@@ -93,7 +93,7 @@ public final class Sockets {
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
       String cause = String.valueOf(bound.cause().getMessage());
-      throw new StartupException(
+      throw StartupException.passing(
           "cannot listen on %s:%d: %s"
               .formatted(
                   address.getHostString(),

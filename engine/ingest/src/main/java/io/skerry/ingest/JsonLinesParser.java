@@ -164,7 +164,9 @@ final class JsonLinesParser {
       long time = json.getLongValue();
       long unit =
           precision == Precision.AUTO ? Precision.guessNanos(Math.abs(time)) : precision.nanos();
-      expect(precision != Precision.PRESUMED_MILLISECONDS || !Precision.looksLikeSeconds(time), "a timestamp looks like seconds; give the precision as s, or as ms if it is in 1970");
+      expect(
+          precision != Precision.PRESUMED_MILLISECONDS || !Precision.looksLikeSeconds(time),
+          "a timestamp looks like seconds; give the precision as s, or as ms if it is in 1970");
       long bound = (Limits.TIMESTAMP - 1) / unit;
       expect(time >= -bound && time <= bound, Output.TIME_OUT_OF_RANGE);
       timestamps.writeLong(time * unit);

@@ -12,6 +12,7 @@ import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -46,10 +47,12 @@ class CommandLineTest {
     return outcome.out();
   }
 
-  private void failsInOneLine(String arguments, String cause) throws Exception {
+  /** Returns the exit code. */
+  private int failsInOneLine(String arguments, String cause) throws Exception {
     Outcome outcome = skerry(arguments);
     assertThat(outcome.code()).as(arguments).isNotZero();
     assertThat(outcome.err()).as(arguments).startsWith("skerry: ").hasLineCount(1).contains(cause);
+    return outcome.code();
   }
 
   @Test
@@ -59,13 +62,16 @@ class CommandLineTest {
     failsInOneLine("up --log 2", "from 3 to");
     failsInOneLine("up --config absent.conf", "absent.conf does not exist");
     failsInOneLine("status --url 127.0.0.1:" + Programs.freePort(), "no answer from");
-    failsInOneLine("log --id ../l1 --store a --dir l1", "not a node name");
-    failsInOneLine("log --id l1 --store . --dir l1", "run skerry init");
+    assertThat(failsInOneLine("log --id ../l1 --store a --dir l1", "not a node name")).isEqualTo(2);
+    assertThat(failsInOneLine("log --id l1 --store . --dir l1", "run skerry init")).isEqualTo(1);
 
     assertThat(succeeds("init --store a --log-nodes l1@x,l2@y,l3@z")).startsWith("formatted");
     assertThat(succeeds("init --store a --log-nodes l1@x,l2@y,l3@z")).startsWith("kept");
     failsInOneLine("init --store a --log-nodes m1,m2,m3", "already holds a cluster");
-    failsInOneLine("log --id l1 --store a --dir l1 --listen 0.0.0.0:9400", "--secret-file");
+    String log = "log --id l1 --store a --dir l1 ";
+    assertThat(failsInOneLine(log + "--listen 0.0.0.0:9400", "--secret-file")).isEqualTo(2);
+    Files.writeString(dir.resolve("tokens"), "# Sør", StandardCharsets.ISO_8859_1);
+    assertThat(failsInOneLine(log + "--tokens-file tokens", "tokens is not UTF-8")).isEqualTo(2);
   }
 
   @Test
@@ -86,7 +92,7 @@ class CommandLineTest {
       failsInOneLine("up --dir other --port " + port, "port " + port + " is in use");
       String storage = "storage --store cluster/store --listen " + port;
       failsInOneLine(storage + " --id s1 --dir cluster/s1", "in use by another Skerry process");
-      failsInOneLine(storage + " --id s3 --dir s3", "cannot listen on");
+      assertThat(failsInOneLine(storage + " --id s3 --dir s3", "cannot listen on")).isEqualTo(1);
 
       cluster.killAll();
       failsInOneLine("up --port 0 --dir cluster --regions 5", "created with --regions 4");

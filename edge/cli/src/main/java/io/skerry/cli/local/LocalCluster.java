@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.ExitCode;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -55,7 +56,7 @@ final class LocalCluster implements Closeable {
     client = new ClusterClient(options.token, options.common.security.authority());
     folder = new NodeFolder(options.directory);
     if (options.port != 0 && !Ports.isFree(options.port)) {
-      throw new StartupException("port " + options.port + " is in use; choose another --port");
+      throw StartupException.passing("port " + options.port + " is in use; choose another --port");
     }
     ports = new Ports(options.directory.hashCode(), options.port);
     founding = format();
@@ -155,7 +156,9 @@ final class LocalCluster implements Closeable {
       checkOpen();
       for (LocalNode node : nodes) {
         if (!node.process().isAlive()) {
-          throw new StartupException(node.describeExit());
+          throw node.process().exitValue() == ExitCode.USAGE
+              ? new StartupException(node.describeExit())
+              : StartupException.passing(node.describeExit());
         }
       }
       waiting.removeIf(node -> client.isReady(node.url()));
@@ -169,7 +172,7 @@ final class LocalCluster implements Closeable {
         lastObstacle = obstacle;
         lastChange = System.nanoTime();
       } else if (System.nanoTime() - lastChange > STUCK_TIME.toNanos()) {
-        throw new StartupException(
+        throw StartupException.passing(
             "gave up after " + STUCK_TIME.toMinutes() + " minutes on " + note);
       }
       if (System.nanoTime() - nextReport > 0) {
@@ -186,7 +189,7 @@ final class LocalCluster implements Closeable {
       Optional<String> complaint =
           node.role() == Role.LOG ? node.logged(RollbackGuard.BEHIND) : Optional.empty();
       if (complaint.isPresent()) {
-        throw new StartupException(complaint.get().replace("STORE", options.storeLocation()));
+        throw StartupException.passing(complaint.get().replace("STORE", options.storeLocation()));
       }
     }
   }
@@ -242,7 +245,7 @@ final class LocalCluster implements Closeable {
 
   private void checkOpen() {
     if (closed) {
-      throw new StartupException("stopped before the cluster was ready");
+      throw StartupException.passing("stopped before the cluster was ready");
     }
   }
 

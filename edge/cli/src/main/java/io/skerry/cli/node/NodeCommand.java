@@ -126,7 +126,9 @@ public abstract class NodeCommand implements Callable<Integer> {
     ClusterSpec cluster =
         ClusterSpec.load(objects)
             .orElseThrow(
-                () -> new StartupException(store.location + " holds no cluster; run skerry init"));
+                () ->
+                    StartupException.passing(
+                        store.location + " holds no cluster; run skerry init"));
     Disk disk = folder.claim(cluster.id(), self.role(), id);
     folder.checkUsedWith(objects, self);
 

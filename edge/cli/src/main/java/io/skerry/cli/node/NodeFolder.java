@@ -40,7 +40,7 @@ public final class NodeFolder implements Closeable {
     this.lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
     if (lock.tryLock() == null) {
       lock.close();
-      throw new StartupException(path + " is in use by another Skerry process");
+      throw StartupException.passing(path + " is in use by another Skerry process");
     }
   }
 

@@ -32,13 +32,14 @@ final class Registration {
             .filter(last -> !last.node().address().equals(self.address()))
             .filter(last -> Greeting.answers(last, loop, tls));
     if (running.isPresent()) {
-      throw new StartupException(
+      throw StartupException.passing(
           ("%s is already running at %s. Stop it first, or choose another --id. To run a copy of a"
                   + " running cluster, make it with skerry restore")
               .formatted(name(self), running.get().node().address()));
     }
     return NodeDirectory.register(store, self, new SecureRandom().nextLong(1, Long.MAX_VALUE))
-        .orElseThrow(() -> new StartupException(name(self) + " is being started twice at once"));
+        .orElseThrow(
+            () -> StartupException.passing(name(self) + " is being started twice at once"));
   }
 
   /** Records which formats this process reads, and refuses a cluster that may hold others. */

@@ -38,7 +38,7 @@ public record HostPort(String host, int port) {
   public InetSocketAddress resolve() {
     InetSocketAddress address = new InetSocketAddress(host, port);
     if (address.isUnresolved()) {
-      throw new StartupException("no address is known for the host " + host);
+      throw StartupException.passing("no address is known for the host " + host);
     }
     return address;
   }

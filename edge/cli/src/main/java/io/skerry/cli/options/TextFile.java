@@ -3,7 +3,9 @@ package io.skerry.cli.options;
 import io.skerry.runtime.StartupException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** Reads the small files that hold settings and credentials. */
@@ -21,6 +23,10 @@ final class TextFile {
       if (text.indexOf('\0') < 0) {
         return text.replace("\uFEFF", "");
       }
+    } catch (NoSuchFileException missing) {
+      throw new StartupException(file + " does not exist", missing);
+    } catch (AccessDeniedException denied) {
+      throw new StartupException("no permission to read " + file, denied);
     } catch (CharacterCodingException _) {
       // Reported below.
     }

@@ -73,7 +73,7 @@ public final class Ports implements Closeable {
         // Someone else has this block.
       }
     }
-    throw new StartupException("too few ports are free from " + FIRST + " to 32767");
+    throw StartupException.passing("too few ports are free from " + FIRST + " to 32767");
   }
 
   private static ServerSocket listen(int port) throws IOException {
