@@ -4,6 +4,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.log.LogSettings;
 import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Operator;
+import io.skerry.sim.cluster.Remover;
 import io.skerry.sim.cluster.Shape;
 import io.skerry.sim.cluster.SimCluster;
 import io.skerry.sim.faults.Chaos;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,12 +43,15 @@ public final class Run {
   private final SimWorld world;
   private final Clients clients;
   private final Operator operator;
+  private final Optional<Remover> remover;
   private final List<Promise> promises = new ArrayList<>(List.of(new WritesEndInTime()));
 
   private Run(long seed, Scenario scenario) {
     this.scenario = scenario;
     Shape shape = Shape.draw(new SplittableRandom(~seed));
-    if (scenario != Scenario.CHAOS && scenario != Scenario.STORE_OUTAGE) {
+    if (scenario != Scenario.CHAOS
+        && scenario != Scenario.REMOVALS
+        && scenario != Scenario.STORE_OUTAGE) {
       shape = shape.withWriteBufferBytes(1 << 20);
     }
     LOG.info("{} on {}", scenario, shape);
@@ -55,6 +60,10 @@ public final class Run {
     world.network().addFilter(new OneLeaderAtATime());
     clients = new Clients(cluster);
     operator = new Operator(cluster);
+    remover =
+        scenario == Scenario.REMOVALS
+            ? Optional.of(new Remover(cluster, operator))
+            : Optional.empty();
   }
 
   /** Throws an {@link AssertionError} that names the seed if a promise is broken. */
@@ -71,6 +80,7 @@ public final class Run {
     try {
       switch (scenario) {
         case CHAOS -> chaos();
+        case REMOVALS -> removals();
         case MOVES -> moves();
         case FROZEN_LEADER -> frozenLeader();
         case DEATH_MID_MOVE -> deathMidMove();
@@ -80,7 +90,9 @@ public final class Run {
         case LATENT_DAMAGE -> latentDamage();
       }
       converge();
+      remover.ifPresent(it -> it.finish(PATIENCE));
       restartEverything();
+      remover.ifPresent(it -> it.readAll(PATIENCE));
     } catch (AssertionError stuck) {
       // A wrong answer says more than the stall that may follow from it.
       checkHistory(Promise.SAFETY);
@@ -104,6 +116,7 @@ public final class Run {
   private void checkHistory(List<Promise> checked) {
     try {
       checked.forEach(promise -> promise.check(cluster.history()));
+      remover.ifPresent(Remover::check);
     } catch (Violation violation) {
       throw world.failure(String.valueOf(violation.getMessage()));
     }
@@ -128,6 +141,16 @@ public final class Run {
     }
     Chaos chaos = new Chaos(cluster, clients);
     world.runFor(Duration.ofSeconds(world.random().nextInt(4, 16)));
+    chaos.heal();
+  }
+
+  private void removals() {
+    warmUp();
+    operator.startMoving();
+    remover.orElseThrow().start();
+    world.runFor(Duration.ofSeconds(5));
+    Chaos chaos = new Chaos(cluster, clients);
+    world.runFor(Duration.ofSeconds(world.random().nextInt(2, 12)));
     chaos.heal();
   }
 

@@ -17,7 +17,9 @@ public enum Scenario {
   /** A paused log node is started again elsewhere, and wakes beside a peer that is behind. */
   TWIN_LOG_NODE,
   /** Unflushed entries are damaged on each log node in turn, and then all of them are needed. */
-  LATENT_DAMAGE;
+  LATENT_DAMAGE,
+  /** Chaos, while clocks jump by years and an operator removes points. */
+  REMOVALS;
 
   /** Each other scenario gets one seed in twenty, and the rest are chaos. */
   static Scenario of(long seed) {

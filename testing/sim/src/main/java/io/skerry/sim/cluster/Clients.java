@@ -22,7 +22,7 @@ public final class Clients {
     world = cluster.world();
     Fleet fleet = new Fleet(world.cluster());
     writers = new Writers(cluster, fleet);
-    readers = new Readers(cluster, fleet);
+    readers = new Readers(cluster, fleet, "m_[wab]", cluster.history());
     longestGapMicros = world.random().nextInt(30_000, 150_000);
   }
 
@@ -82,6 +82,7 @@ public final class Clients {
 
   public void writeEveryRegion(Duration limit) {
     untilSuccess(
+        world,
         "a write to every region",
         limit,
         done ->
@@ -90,7 +91,8 @@ public final class Clients {
   }
 
   public void readEveryRegion(Duration limit) {
-    untilSuccess("a read of every region", limit, done -> readers.read(everyRegion(), true, done));
+    untilSuccess(
+        world, "a read of every region", limit, done -> readers.read(everyRegion(), true, done));
   }
 
   /** Waits for the writes whose gateways still owe an answer. */
@@ -103,7 +105,8 @@ public final class Clients {
     }
   }
 
-  private void untilSuccess(String what, Duration limit, Consumer<Consumer<Boolean>> attempt) {
+  static void untilSuccess(
+      SimWorld world, String what, Duration limit, Consumer<Consumer<Boolean>> attempt) {
     long endNanos = world.nowNanos() + limit.toNanos();
     while (world.nowNanos() < endNanos) {
       List<Boolean> result = new ArrayList<>();

@@ -57,7 +57,7 @@ public final class Operator {
     return moves;
   }
 
-  private void repeat(int longestGapMillis, Runnable task) {
+  void repeat(int longestGapMillis, Runnable task) {
     world.after(
         Duration.ofMillis(world.random().nextInt(longestGapMillis)),
         () -> {
@@ -107,7 +107,7 @@ public final class Operator {
         reply -> moves += reply instanceof AdminReply.Moved ? 1 : 0);
   }
 
-  private void call(AdminRequest request, Consumer<AdminReply> onReply) {
+  void call(AdminRequest request, Consumer<AdminReply> onReply) {
     cluster
         .anyGateway()
         .ifPresent(
@@ -150,7 +150,7 @@ public final class Operator {
                 && topics.stream().allMatch(topic -> topic.retainedBytes() <= retainedBytes));
   }
 
-  private AdminReply await(AdminRequest request, Duration limit, Predicate<AdminReply> wanted) {
+  AdminReply await(AdminRequest request, Duration limit, Predicate<AdminReply> wanted) {
     long endNanos = world.nowNanos() + limit.toNanos();
     while (true) {
       AtomicReference<AdminReply> reply = new AtomicReference<>();

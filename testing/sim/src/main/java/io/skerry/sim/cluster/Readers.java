@@ -13,6 +13,7 @@ import io.skerry.series.Matcher;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import io.skerry.sim.history.Cell;
+import io.skerry.sim.history.History;
 import io.skerry.sim.history.Read;
 import io.skerry.testkit.SimWorld;
 import java.util.LinkedHashMap;
@@ -25,24 +26,25 @@ import org.slf4j.LoggerFactory;
 /** Exports whole regions through the gateways' read path, and records what complete reads show. */
 final class Readers {
   private static final Logger LOG = LoggerFactory.getLogger(Readers.class);
-  private static final Slice EXPORT =
-      Slice.of(
-          ReadTask.CODEC.encode(
-              ReadTask.StreamPoints.of(
-                  Selection.of(new Matcher(Matcher.Type.NOT_EQUAL, "__name__", "m_padding")))));
 
   private final SimCluster cluster;
   private final SimWorld world;
   private final Fleet fleet;
+  private final Slice export;
+  private final History history;
 
-  Readers(SimCluster cluster, Fleet fleet) {
+  /** Reads the metrics that match a regular expression. */
+  Readers(SimCluster cluster, Fleet fleet, String metrics, History history) {
+    this.history = history;
+    Selection selection = Selection.of(new Matcher(Matcher.Type.REGEX, "__name__", metrics));
+    export = Slice.of(ReadTask.CODEC.encode(ReadTask.StreamPoints.of(selection)));
     this.cluster = cluster;
     this.fleet = fleet;
     world = cluster.world();
   }
 
   void read(int[] regions, boolean fromLeaders, Consumer<Boolean> onEnd) {
-    ReadRequest request = new ReadRequest(EXPORT, regions, world.chance(0.5), true, !fromLeaders);
+    ReadRequest request = new ReadRequest(export, regions, world.chance(0.5), true, !fromLeaders);
     QueryBudget budget = new QueryMemory(64 << 20).newBudget();
     cluster
         .anyGateway()
@@ -95,9 +97,7 @@ final class Readers {
     public void onComplete() {
       byRegion.forEach(
           (region, cells) ->
-              cluster
-                  .history()
-                  .add(new Read(region, fromLeaders, sentNanos, world.nowNanos(), cells)));
+              history.add(new Read(region, fromLeaders, sentNanos, world.nowNanos(), cells)));
       onEnd.accept(true);
     }
 

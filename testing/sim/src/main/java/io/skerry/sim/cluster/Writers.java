@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * overwrites a few contested ones, some of them days old, field by field.
  */
 final class Writers {
-  private static final long NOW_NANOS = 1_800_000_000_000_000_000L;
+  static final long NOW_NANOS = 1_800_000_000_000_000_000L;
   private static final List<Long> CONTESTED_TIMES =
       List.of(NOW_NANOS, NOW_NANOS - 1, NOW_NANOS - 3 * 86_400_000_000_000L);
 
@@ -49,6 +49,14 @@ final class Writers {
     for (int region : regions) {
       cluster.history().add(addBatch(write, region, lines));
     }
+    send(gateway, write, lines, onOutcome);
+  }
+
+  void send(
+      SimCluster.Gateway gateway,
+      Write write,
+      StringBuilder lines,
+      Consumer<Write.Outcome> onOutcome) {
     Parsed parsed =
         parser.lineProtocol(
             Slice.of(lines.toString().getBytes(StandardCharsets.UTF_8)),
@@ -74,7 +82,7 @@ final class Writers {
   private Batch addBatch(Write write, int region, StringBuilder lines) {
     Cell witness =
         new Cell("m_w", world.pick(fleet.devices(region)), NOW_NANOS + write.id() * 1_000_000L);
-    addLine(lines, witness.device(), "w=" + write.id() + "i", witness.timestamp());
+    addLine(lines, "m", witness.device(), "w=" + write.id() + "i", witness.timestamp());
     List<Cell> shared = new ArrayList<>();
     for (int rows = world.random().nextInt(1, 3); rows > 0; rows--) {
       int device = world.pick(fleet.devices(region));
@@ -84,11 +92,12 @@ final class Writers {
         shared.add(new Cell("m_" + field, device, timestamp));
         fields.add(field + "=" + write.id() + (world.chance(0.2) ? "i" : ""));
       }
-      addLine(lines, device, String.join(",", fields), timestamp);
+      addLine(lines, "m", device, String.join(",", fields), timestamp);
     }
     if (world.chance(0.2)) {
       addLine(
           lines,
+          "m",
           witness.device(),
           "padding=\"" + "x".repeat(world.random().nextInt(longestPadding)) + '"',
           NOW_NANOS);
@@ -96,9 +105,11 @@ final class Writers {
     return new Batch(write, region, witness, shared);
   }
 
-  private static void addLine(StringBuilder lines, int device, String fields, long timestamp) {
+  static void addLine(
+      StringBuilder lines, String measurement, int device, String fields, long timestamp) {
     lines
-        .append("m,d=")
+        .append(measurement)
+        .append(",d=")
         .append(device)
         .append(' ')
         .append(fields)

@@ -1,0 +1,193 @@
+package io.skerry.sim.cluster;
+
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.series.Matcher;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.Selector;
+import io.skerry.sim.history.Batch;
+import io.skerry.sim.history.Cell;
+import io.skerry.sim.history.History;
+import io.skerry.sim.history.Removal;
+import io.skerry.sim.history.Write;
+import io.skerry.sim.promises.PointsGoOnlyWhenAsked;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * An operator who shortens and lengthens retention while clocks jump by years. The points at stake
+ * have metrics and a history of their own, and share their files with those of the {@link Clients},
+ * which no change covers.
+ */
+public final class Remover {
+  private static final Duration LONG_PERIOD = Duration.ofDays(10);
+  private static final Duration SHORT_PERIOD = Duration.ofDays(5);
+  private static final Duration RULE_PERIOD = Duration.ofDays(1);
+  private static final List<Duration> AGES =
+      List.of(Duration.ZERO, Duration.ofDays(2), Duration.ofDays(7));
+  private static final Selector RULE = Selector.of(List.of(Matcher.metric("r_a")));
+
+  private final SimCluster cluster;
+  private final SimWorld world;
+  private final Operator operator;
+  private final Fleet fleet;
+  private final History history;
+  private final Writers writers;
+  private final Readers readers;
+  private final List<Removal> removals = new ArrayList<>();
+  private final List<Removal> shortenings = new ArrayList<>();
+
+  /** If not, the grace period is so short that expired points leave the files during the run. */
+  private final boolean recoverable;
+
+  /** Gives the cluster its retention, as {@code init} would. */
+  public Remover(SimCluster cluster, Operator operator) {
+    this.cluster = cluster;
+    this.operator = operator;
+    world = cluster.world();
+    fleet = new Fleet(world.cluster());
+    history = new History(cluster.shape().regions());
+    writers = new Writers(cluster, fleet);
+    readers = new Readers(cluster, fleet, "r_.*", history);
+    recoverable = world.chance(0.5);
+    Retention first = Retention.KEEP_ALL.withPolicy(new Policy(LONG_PERIOD.toMillis(), List.of()));
+    try {
+      SettingsStore.update(
+          world.store(),
+          none -> none.with(Retention.SETTING, recoverable ? first : first.withGrace(1_000)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Works for as long as the operator does. */
+  public void start() {
+    operator.repeat(200, this::write);
+    operator.repeat(600, () -> readers.read(everyRegion(), true, _ -> {}));
+    operator.repeat(3_000, () -> operator.call(anyChange(), _ -> {}));
+    operator.repeat(5_000, this::jumpClocks);
+  }
+
+  /** In a calm cluster: shortening hides all that it covers, and lengthening brings it back. */
+  public void finish(Duration limit) {
+    change(shorten(), limit);
+    change(addRule(), limit);
+    List<Removal> inForce =
+        List.copyOf(shortenings.subList(shortenings.size() - 2, shortenings.size()));
+    inForce.forEach(removal -> removal.done(world.nowNanos()));
+    world.runFor(Duration.ofSeconds(3));
+    readAll(limit);
+    inForce.forEach(removal -> removal.undone(world.nowNanos()));
+    // While the next two changes spread, nodes may answer either way.
+    shorten();
+    addRule();
+    change(lengthen(), limit);
+    change(removeRule(), limit);
+    if (recoverable) {
+      shortenings.forEach(removal -> removal.undone(world.nowNanos()));
+    }
+    readAll(limit);
+  }
+
+  public void readAll(Duration limit) {
+    world.runFor(Duration.ofMillis(1));
+    Clients.untilSuccess(
+        world,
+        "a read of the removable points",
+        limit,
+        done -> readers.read(everyRegion(), true, done));
+  }
+
+  public void check() {
+    new PointsGoOnlyWhenAsked(removals).check(history);
+  }
+
+  private void write() {
+    cluster
+        .anyGateway()
+        .ifPresent(
+            gateway -> {
+              Write write = history.begin(gateway.host().id(), world.nowNanos());
+              StringBuilder lines = new StringBuilder();
+              for (int region : everyRegion()) {
+                int device = world.pick(fleet.devices(region));
+                long time = Writers.NOW_NANOS - world.pick(AGES).toNanos() + write.id();
+                Writers.addLine(lines, "r", device, "a=1,b=1", time);
+                for (String metric : List.of("r_a", "r_b")) {
+                  history.add(new Batch(write, region, new Cell(metric, device, time), List.of()));
+                }
+              }
+              writers.send(gateway, write, lines, _ -> {});
+            });
+  }
+
+  private void jumpClocks() {
+    List<SimHost> hosts = world.chance(0.5) ? world.hosts() : List.of(world.pick(world.hosts()));
+    hosts.forEach(host -> host.jumpClock(Duration.ofDays(365)));
+  }
+
+  private AdminRequest anyChange() {
+    return switch (world.random().nextInt(4)) {
+      case 0 -> shorten();
+      case 1 -> addRule();
+      case 2 -> lengthen();
+      default -> removeRule();
+    };
+  }
+
+  private AdminRequest shorten() {
+    allow("a shorter period", cell -> isOlder(cell, SHORT_PERIOD));
+    return request(RetentionChange.period(SHORT_PERIOD.toMillis()));
+  }
+
+  private static AdminRequest lengthen() {
+    return request(RetentionChange.period(LONG_PERIOD.toMillis()));
+  }
+
+  private AdminRequest addRule() {
+    allow("a rule", cell -> cell.metric().equals("r_a") && isOlder(cell, RULE_PERIOD));
+    return rule(Optional.of(RULE_PERIOD.toMillis()));
+  }
+
+  private static AdminRequest removeRule() {
+    return rule(Optional.empty());
+  }
+
+  private static AdminRequest rule(Optional<Long> period) {
+    return request(
+        new RetentionChange(Optional.of(RULE), period, period.isEmpty(), Optional.empty(), false));
+  }
+
+  private static AdminRequest request(RetentionChange change) {
+    return new AdminRequest.ChangeRetention(change, true, false);
+  }
+
+  private void allow(String name, Predicate<Cell> covers) {
+    Removal removal = new Removal(name, covers, world.nowNanos());
+    removals.add(removal);
+    shortenings.add(removal);
+  }
+
+  private void change(AdminRequest request, Duration limit) {
+    operator.await(request, limit, reply -> reply instanceof AdminReply.RetentionState);
+  }
+
+  private static boolean isOlder(Cell cell, Duration period) {
+    return cell.timestamp() < Writers.NOW_NANOS - period.toNanos();
+  }
+
+  private int[] everyRegion() {
+    return IntStream.range(0, cluster.shape().regions()).toArray();
+  }
+}
