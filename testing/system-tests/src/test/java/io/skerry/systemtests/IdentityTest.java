@@ -117,7 +117,9 @@ class IdentityTest {
     Second controller = startSecond("c1", store, copy.resolve("c1"));
     Await.until(
         "the copy has dialled the original's log",
-        () -> Files.readString(controller.program.log()).contains("closed the connection") || refusals() > 0);
+        () ->
+            Files.readString(controller.program.log()).contains("closed the connection")
+                || refusals() > 0);
     for (String id : List.of("l1", "l2", "l3")) {
       startSecond(id, store, copy.resolve(id));
     }
@@ -127,11 +129,18 @@ class IdentityTest {
     gateway.awaitReady();
     Await.until(
         "the copy shows what was written before it was made, and no more",
-        () -> marksOf(gateway.client).equals(ACKNOWLEDGED.stream().filter(mark -> !mark.equals("beside-the-copy")).sorted().toList()));
+        () ->
+            marksOf(gateway.client)
+                .equals(
+                    ACKNOWLEDGED.stream()
+                        .filter(mark -> !mark.equals("beside-the-copy"))
+                        .sorted()
+                        .toList()));
     writeAndReadAll("after-the-copy");
 
     stopSecondProcesses();
-    assertThat(startSecond("l1", cluster.dataDir().resolve("store"), copy.resolve("l1")).lastWords())
+    assertThat(
+            startSecond("l1", cluster.dataDir().resolve("store"), copy.resolve("l1")).lastWords())
         .contains("was last used with another copy of the store");
   }
 
@@ -192,14 +201,16 @@ class IdentityTest {
 
   private static void writeAndReadAll(String mark) throws Exception {
     Await.until(
-        "a write is acknowledged", () -> cluster.write("m,mark=" + mark + " v=1").statusCode() == 204);
+        "a write is acknowledged",
+        () -> cluster.write("m,mark=" + mark + " v=1").statusCode() == 204);
     ACKNOWLEDGED.add(mark);
     assertThat(marksOf(cluster.client())).containsExactlyInAnyOrderElementsOf(ACKNOWLEDGED);
   }
 
   private static List<String> marksOf(StoreClient client) throws IOException {
     List<String> marks = new ArrayList<>();
-    try (ExportReader export = new ExportReader(client.open("GET", "/api/v1/export?match%5B%5D=m_v"))) {
+    try (ExportReader export =
+        new ExportReader(client.open("GET", "/api/v1/export?match%5B%5D=m_v"))) {
       while (export.next()) {
         marks.add(export.labels().get("mark"));
       }

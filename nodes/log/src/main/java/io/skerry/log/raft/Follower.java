@@ -83,7 +83,15 @@ final class Follower implements Phase {
     if (++silentTicks % TICKS_PER_REFRESH == 0) {
       replica.host().directory().refresh();
     }
+    if (leader == null && silentTicks % TICKS_PER_REFRESH == 1 && !isVoter()) {
+      // A learner asks nobody anything, and the leader may still send to its last address.
+      replica.peers().forEach(peer -> replica.send(peer, new PeerMessage.MembershipChanged()));
+    }
     standIfDue();
+  }
+
+  private boolean isVoter() {
+    return replica.host().directory().membership(log.topic()).voters().contains(replica.id());
   }
 
   private void standIfDue() {
