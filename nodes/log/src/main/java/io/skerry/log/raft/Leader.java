@@ -64,7 +64,16 @@ final class Leader implements Phase {
     replica.onLeaderKnown();
     trackMembers();
     propose(new Command.Noop());
+    replica.rollbackGuard().review(this);
     announce();
+  }
+
+  /** Owners that were turned away while the state was in doubt may come back at once. */
+  private void reviewHighWaterMark() {
+    if (replica.rollbackGuard().review(this)) {
+      greeted.clear();
+      announce();
+    }
   }
 
   /** Runs again once established, for the owners whose claims were not yet applied here. */
@@ -244,7 +253,10 @@ final class Leader implements Phase {
     }
     shedWhatNobodyTakes();
     requests.tick();
-    reconfiguration.proceed();
+    reviewHighWaterMark();
+    if (replica.rollbackGuard().reached()) {
+      reconfiguration.proceed();
+    }
     sendTimeoutNow();
   }
 
@@ -288,6 +300,7 @@ final class Leader implements Phase {
       boolean first = !established();
       log.commit(reached, requests);
       if (first) {
+        reviewHighWaterMark();
         announce();
       }
       requests.onCommitted();
@@ -333,6 +346,9 @@ final class Leader implements Phase {
 
   @Override
   public String waiting() {
-    return established() ? "" : "elected, and waiting for a quorum to sync";
+    if (!established()) {
+      return "elected, and waiting for a quorum to sync";
+    }
+    return replica.rollbackGuard().reached() ? "" : replica.rollbackGuard().waiting();
   }
 }

@@ -33,6 +33,7 @@ public final class Replica {
   private final Backfill backfill;
   private final FlushRequests flushRequests;
   private final SnapshotRequests snapshotRequests;
+  private final RollbackGuard rollbackGuard = new RollbackGuard(this);
   private @Nullable StoredMembership stored;
   private Phase phase;
   private int failedElections;
@@ -49,11 +50,13 @@ public final class Replica {
     backfill = new Backfill(this, log, host.context().metrics());
     flushRequests = new FlushRequests(this);
     snapshotRequests = new SnapshotRequests(this);
+    rollbackGuard.restart();
     phase = new Recovery(this);
     phase.enter();
   }
 
   public void tick() {
+    rollbackGuard.tick();
     phase.tick();
     snapshotRequests.tick(phase);
     backfill.tick();
@@ -73,7 +76,7 @@ public final class Replica {
   }
 
   public void onRequest(Address client, LogMessage.Request request) {
-    if (phase instanceof Leader leader) {
+    if (phase instanceof Leader leader && rollbackGuard.reached()) {
       leader.requests().onRequest(client, request);
     } else {
       redirect(client, request.id());
@@ -110,6 +113,9 @@ public final class Replica {
   private void answerRecovery(String from, long nonce) {
     if (phase instanceof Leader leader) {
       leader.onRestarted(from);
+    }
+    if (!(phase instanceof Recovery)) {
+      rollbackGuard.onPeerRestarted(from);
     }
     long version = stored == null ? 0 : stored.version();
     send(
@@ -173,6 +179,9 @@ public final class Replica {
     }
     Invariant.check(before == null || before.version() < now.version(), "stored versions rise");
     stored = now;
+    if (before != null && now.forcedVersion() > before.version()) {
+      rollbackGuard.restart();
+    }
     if (before == null || phase instanceof Recovery || now.forcedVersion() > before.version()) {
       backfill.abandonSnapshot();
       become(new Recovery(this));
@@ -354,7 +363,7 @@ public final class Replica {
   }
 
   boolean mayStand() {
-    return !stopping && membership().voters().contains(id());
+    return !stopping && rollbackGuard.informed() && membership().voters().contains(id());
   }
 
   /** How long to wait for votes: longer after each failure, so that slow disks still elect. */
@@ -365,6 +374,7 @@ public final class Replica {
 
   void onLeaderKnown() {
     failedElections = 0;
+    rollbackGuard.onLeaderKnown();
   }
 
   void abstain() {
@@ -389,6 +399,10 @@ public final class Replica {
 
   SnapshotRequests snapshotRequests() {
     return snapshotRequests;
+  }
+
+  RollbackGuard rollbackGuard() {
+    return rollbackGuard;
   }
 
   Backfill backfill() {
