@@ -76,7 +76,7 @@ final class Leader implements Phase {
     }
   }
 
-  /** Runs again once established, for the owners whose claims were not yet applied here. */
+  /** Tells the regions' owners who leads. Runs again once every earlier claim has been applied. */
   private void announce() {
     for (Address owner : log.state().ownerAddresses()) {
       if (greeted.add(owner)) {
@@ -172,6 +172,7 @@ final class Leader implements Phase {
     followers.values().forEach(follower -> follower.sendHeartbeat(this));
   }
 
+  /** The latest round that a quorum has answered. */
   long confirmedRound() {
     return reachedByQuorum(round, Progress::round);
   }
@@ -207,15 +208,18 @@ final class Leader implements Phase {
         reachedByQuorum(own, follower -> follower.present() ? follower.room().spareBytes() : 0));
   }
 
-  /** The {@link Room#spareBytes} of the fullest member's disk, as last heard. */
+  /** The {@link Room#spareBytes} of the fullest voter's disk, as last heard. */
   long leastSpareBytes() {
     long least = replica.host().store().room().spareBytes();
     for (Progress follower : followers.values()) {
-      least = Math.min(least, follower.reportedSpareBytes());
+      if (voters.contains(follower.peer())) {
+        least = Math.min(least, follower.reportedSpareBytes());
+      }
     }
     return least;
   }
 
+  /** The index up to which every member has the log, so that nobody need keep it in memory. */
   long settled() {
     long settled = log.committed();
     for (Progress follower : followers.values()) {
@@ -251,7 +255,7 @@ final class Leader implements Phase {
           .filter(follower -> follower.room().plenty())
           .forEach(follower -> transferLeadership(follower.peer()));
     }
-    shedWhatNobodyTakes();
+    yieldIfNobodyHasRoom();
     requests.tick();
     reviewHighWaterMark();
     if (replica.rollbackGuard().reached()) {
@@ -261,10 +265,10 @@ final class Leader implements Phase {
   }
 
   /**
-   * An append that the other voters have no room for holds up the checkpoints that would make room.
-   * A leader cannot take an entry back, but one of them can be elected, and overwrite it.
+   * An append that no other voter has room for holds up the checkpoints that would make room. A
+   * leader cannot take an entry back, so it has one of them elected, which overwrites the entry.
    */
-  private void shedWhatNobodyTakes() {
+  private void yieldIfNobodyHasRoom() {
     Membership membership = replica.membership();
     List<Progress> stuck =
         followers.values().stream()
