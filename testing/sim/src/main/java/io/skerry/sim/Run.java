@@ -1,5 +1,7 @@
 package io.skerry.sim;
 
+import io.skerry.sim.faults.Disasters;
+import java.io.IOException;
 import io.skerry.base.cluster.Role;
 import io.skerry.log.LogSettings;
 import io.skerry.sim.cluster.Clients;
@@ -44,6 +46,7 @@ public final class Run {
   private final Clients clients;
   private final Operator operator;
   private final Optional<Remover> remover;
+  private OneLeaderAtATime oneLeader = new OneLeaderAtATime();
   private final List<Promise> promises = new ArrayList<>(List.of(new WritesEndInTime()));
 
   private Run(long seed, Scenario scenario) {
@@ -57,7 +60,7 @@ public final class Run {
     LOG.info("{} on {}", scenario, shape);
     cluster = new SimCluster(seed, shape);
     world = cluster.world();
-    world.network().addFilter(new OneLeaderAtATime());
+    world.network().addFilter((from, to, message) -> oneLeader.allow(from, to, message));
     clients = new Clients(cluster);
     operator = new Operator(cluster);
     remover =
@@ -88,11 +91,15 @@ public final class Run {
         case CUT_FROM_GATEWAYS -> cutFromGateways();
         case TWIN_LOG_NODE -> twinLogNode();
         case LATENT_DAMAGE -> latentDamage();
+        case ROLLED_BACK_LOG -> disasters().rollBackTheLog();
+        case RESTORE -> disasters().restoreFromTheStore();
       }
       converge();
       remover.ifPresent(it -> it.finish(PATIENCE));
       restartEverything();
       remover.ifPresent(it -> it.readAll(PATIENCE));
+    } catch (IOException failure) {
+      throw world.failure("NoWayBack: " + failure);
     } catch (AssertionError stuck) {
       // A wrong answer says more than the stall that may follow from it.
       checkHistory(Promise.SAFETY);
@@ -152,6 +159,21 @@ public final class Run {
     Chaos chaos = new Chaos(cluster, clients);
     world.runFor(Duration.ofSeconds(world.random().nextInt(2, 12)));
     chaos.heal();
+  }
+
+  private Disasters disasters() {
+    warmUp();
+    operator.startMoving();
+    return new Disasters(
+        cluster,
+        clients,
+        operator,
+        flushedNanos -> {
+          checkHistory(Promise.SAFETY);
+          cluster.history().loseTheLog(flushedNanos);
+          // The log that goes on may give the same numbers again.
+          oneLeader = new OneLeaderAtATime();
+        });
   }
 
   private void moves() {

@@ -19,7 +19,11 @@ public enum Scenario {
   /** Unflushed entries are damaged on each log node in turn, and then all of them are needed. */
   LATENT_DAMAGE,
   /** Chaos, while clocks jump by years and an operator removes points. */
-  REMOVALS;
+  REMOVALS,
+  /** Every log disk goes back to one moment: nothing flushed is lost, and no read is short. */
+  ROLLED_BACK_LOG,
+  /** Every disk is lost, and a new cluster is made from a backup or from the store alone. */
+  RESTORE;
 
   /** Each other scenario gets one seed in twenty, and the rest are chaos. */
   static Scenario of(long seed) {

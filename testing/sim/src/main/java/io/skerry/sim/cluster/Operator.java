@@ -139,9 +139,13 @@ public final class Operator {
                     .allMatch(topic -> topic.replicas().size() == 3 && topic.inSync().size() == 3));
   }
 
+  public void flush(Duration limit) {
+    await(new AdminRequest.FlushAll(), limit, reply -> reply instanceof AdminReply.Done);
+  }
+
   /** Flushes everything, then waits until the log has given its space back. */
   public void awaitTrimmed(long retainedBytes, Duration limit) {
-    await(new AdminRequest.FlushAll(), limit, reply -> reply instanceof AdminReply.Done);
+    flush(limit);
     await(
         new AdminRequest.ListTopics(),
         limit,

@@ -8,6 +8,7 @@ public final class History {
   private final List<Write> writes = new ArrayList<>();
   private final List<List<Batch>> batches = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
+  private long flushedByNanos;
 
   public History(int regions) {
     for (int region = 0; region < regions; region++) {
@@ -37,6 +38,24 @@ public final class History {
         write.disturb();
       }
     }
+  }
+
+  /**
+   * Notes that the log is lost, so that only what was acknowledged before a moment must survive.
+   * Later writes become ones that may or may not be stored, and the reads so far prove nothing.
+   */
+  public void loseTheLog(long flushedNanos) {
+    flushedByNanos = flushedNanos;
+    reads.clear();
+    writes.stream()
+        .filter(write -> write.outcome() == Write.Outcome.ACKNOWLEDGED)
+        .filter(write -> write.answeredNanos() >= flushedNanos)
+        .forEach(Write::forgetAnswer);
+  }
+
+  /** The moment given to {@link #loseTheLog}, or 0. */
+  public long flushedByNanos() {
+    return flushedByNanos;
   }
 
   public int regions() {

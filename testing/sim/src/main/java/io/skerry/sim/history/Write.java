@@ -67,6 +67,12 @@ public final class Write {
     gatewayDisturbed = true;
   }
 
+  void forgetAnswer() {
+    outcome = Outcome.UNANSWERED;
+    answeredNanos = NEVER;
+    disturb();
+  }
+
   public void answer(Outcome answer, long nowNanos) {
     if (outcome != Outcome.UNANSWERED) {
       throw new IllegalStateException(this + " was answered again: " + answer);

@@ -10,6 +10,7 @@ public interface Promise {
       List.of(
           new OnlyWrittenPointsShow(),
           new RefusedWritesLeaveNoTrace(),
+          new FlushedWritesSurvive(),
           new LeadersShowEveryAcknowledgedWrite(),
           new ReadsShowWholeBatchesWithoutGaps(),
           new WritesApplyOnceAndInOrder());

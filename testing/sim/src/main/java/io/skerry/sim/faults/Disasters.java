@@ -1,0 +1,188 @@
+package io.skerry.sim.faults;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.log.ForcedRecovery;
+import io.skerry.sim.cluster.Clients;
+import io.skerry.sim.cluster.Operator;
+import io.skerry.sim.cluster.SimCluster;
+import io.skerry.storage.StoredRegion;
+import io.skerry.storage.backup.Backup;
+import io.skerry.storage.backup.Copier;
+import io.skerry.storage.backup.DataLossException;
+import io.skerry.storage.backup.Restore;
+import io.skerry.storage.backup.Workforce;
+import io.skerry.testkit.SimDisk;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimStore;
+import io.skerry.testkit.SimWorld;
+import io.skerry.testkit.WatchedStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Losses that the log cannot survive, under load and moves, and the runbook's ways out of them. */
+public final class Disasters {
+  private static final Logger LOG = LoggerFactory.getLogger(Disasters.class);
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+
+  /** Longer than any message or failed upload takes to arrive. */
+  private static final Duration QUIET = Duration.ofSeconds(10);
+
+  private final SimCluster cluster;
+  private final SimWorld world;
+  private final Clients clients;
+  private final Operator operator;
+  private final LongConsumer onLoss;
+
+  /** Tells {@code onLoss} when only the writes acknowledged before some moment need survive. */
+  public Disasters(SimCluster cluster, Clients clients, Operator operator, LongConsumer onLoss) {
+    this.cluster = cluster;
+    this.clients = clients;
+    this.operator = operator;
+    this.onLoss = onLoss;
+    world = cluster.world();
+  }
+
+  /** Puts every log disk back to one earlier moment. */
+  public void rollBackTheLog() throws IOException {
+    Chaos chaos = new Chaos(cluster, clients);
+    runUpTo(4);
+    Map<SimHost, SimDisk.Image> old = logDisks();
+    runUpTo(4);
+    chaos.heal();
+    long flushedNanos = flushEveryRegion();
+    runUpTo(3);
+    if (world.chance(0.3)) {
+      rollBackAndRepent(old);
+      return;
+    }
+    stopEverything();
+    onLoss.accept(flushedNanos);
+    LOG.info("ROLL BACK every log disk");
+    old.forEach((host, image) -> host.disk().restore(image));
+    if (world.chance(0.2)) {
+      old.keySet().forEach(host -> host.disk().wipe());
+    }
+    if (world.chance(0.7)) {
+      world.hosts().forEach(cluster::start);
+      world.runFor(QUIET);
+      stopEverything();
+    }
+    LOG.info("FORCE every topic");
+    for (Map.Entry<Integer, List<String>> topic : ForcedRecovery.voters(world.store()).entrySet()) {
+      List<String> voters = topic.getValue();
+      ForcedRecovery.force(
+          world.store(),
+          topic.getKey(),
+          world.chance(0.7) ? voters : List.of(world.pick(voters)),
+          StoredRegion.baseline(world.store(), world.cluster(), topic.getKey()));
+    }
+    world.hosts().forEach(cluster::start);
+  }
+
+  /** The other nodes run on, and the right disks are put back in the end, so nothing may be lost. */
+  private void rollBackAndRepent(Map<SimHost, SimDisk.Image> old) {
+    old.keySet().forEach(SimHost::losePower);
+    Map<SimHost, SimDisk.Image> right = logDisks();
+    for (Map<SimHost, SimDisk.Image> disks : List.of(old, right)) {
+      LOG.info("REPLACE every log disk");
+      disks.keySet().forEach(SimHost::losePower);
+      disks.forEach((host, image) -> host.disk().restore(image));
+      disks.keySet().forEach(cluster::start);
+      world.runFor(QUIET);
+    }
+  }
+
+  /** Loses every disk, and starts again on a store restored from a backup or from the old store. */
+  public void restoreFromTheStore() throws IOException {
+    world.cluster().format(world.store());
+    SimStore backups = emptyStore();
+    boolean fromBackup = world.chance(0.5);
+    long flushedNanos = 0;
+    for (int round = world.random().nextInt(1, 3); round > 0; round--) {
+      runUpTo(3);
+      flushedNanos = flushEveryRegion();
+      if (fromBackup) {
+        backUpSlowly(backups);
+      }
+      Chaos chaos = new Chaos(cluster, clients);
+      runUpTo(5);
+      chaos.heal();
+    }
+    stopEverything();
+    onLoss.accept(flushedNanos);
+    ObjectStore source = fromBackup ? backups : world.store().copy();
+    SimStore restored = emptyStore();
+    try {
+      restore(source, restored, false);
+    } catch (DataLossException uncommitted) {
+      // A manifest that failed to upload may land after its files were deleted.
+      if (fromBackup) {
+        throw uncommitted;
+      }
+      restore(source, restored, true);
+    }
+    world.store().list("").forEach(world.store()::delete);
+    for (String key : restored.list("")) {
+      world.store().put(key, Slice.of(restored.get(key).orElseThrow()));
+    }
+    world.hosts().forEach(host -> host.disk().wipe());
+    world.hosts().forEach(cluster::start);
+  }
+
+  /** Files are merged and deleted between its calls. */
+  private void backUpSlowly(SimStore backups) throws IOException {
+    LOG.info("BACK UP");
+    int longestMillis = world.pick(List.of(5, 50, 200));
+    ObjectStore slow =
+        new WatchedStore(
+            world.store(),
+            _ -> world.runFor(Duration.ofMillis(world.random().nextInt(longestMillis))));
+    Backup backup = new Backup(new Copier(slow, backups, Workforce.SERIAL));
+    backup.run(0);
+    backup.prune(world.random().nextInt(1, 3));
+  }
+
+  private void restore(ObjectStore source, ObjectStore target, boolean acceptLoss)
+      throws IOException {
+    LOG.info("RESTORE, accepting a loss: {}", acceptLoss);
+    new Restore(new Copier(source, target, Workforce.SERIAL), OptionalLong.empty(), acceptLoss)
+        .run(world.cluster().id(), world.cluster().founders());
+  }
+
+  private SimStore emptyStore() {
+    return new SimWorld(0, world.cluster()).store();
+  }
+
+  /** Returns a moment, after a new write to each region, up to which all is flushed. */
+  private long flushEveryRegion() {
+    cluster.awaitReady(PATIENCE);
+    clients.writeEveryRegion(PATIENCE);
+    long startNanos = world.nowNanos();
+    operator.flush(PATIENCE);
+    return startNanos;
+  }
+
+  private Map<SimHost, SimDisk.Image> logDisks() {
+    Map<SimHost, SimDisk.Image> images = new LinkedHashMap<>();
+    world.hosts(Role.LOG).forEach(host -> images.put(host, host.disk().image()));
+    return images;
+  }
+
+  private void stopEverything() {
+    world.hosts().forEach(SimHost::losePower);
+    world.runFor(QUIET);
+  }
+
+  private void runUpTo(int seconds) {
+    world.runFor(Duration.ofMillis(world.random().nextInt(seconds * 1_000)));
+  }
+}
