@@ -1,5 +1,7 @@
 package io.skerry.cli;
 
+import io.skerry.cli.admin.RestoreCommand;
+import io.skerry.cli.admin.BackupCommand;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.bench.BenchCommand;
 import io.skerry.cli.admin.DrainCommand;
@@ -58,6 +60,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ExportCommand.class,
       RetentionCommand.class,
       UpgradeCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       ForceRecoveryCommand.class,
       BenchCommand.class
     })

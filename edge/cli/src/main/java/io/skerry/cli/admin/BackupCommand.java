@@ -45,7 +45,7 @@ public final class BackupCommand extends AdminCommand {
     Backup backup = new Backup(copier);
     postWithProgress(client, admin + "/flush", () -> "waiting for every region to flush");
     Catalog catalog =
-        ProgressLines.during(
+        withProgress(
             () -> backup.run(startedMillis),
             () -> CopyThreads.describe(copier.progress().counts()));
     int deleted = keep == null ? 0 : backup.prune(keep);

@@ -67,7 +67,7 @@ public final class RestoreCommand implements Callable<Integer> {
     ClusterSpec cluster;
     try {
       cluster =
-          ProgressLines.during(
+          AdminCommand.withProgress(
               () -> restore.run(UUID.randomUUID().toString(), founders),
               () -> CopyThreads.describe(copier.progress().counts()));
     } catch (DataLossException loss) {

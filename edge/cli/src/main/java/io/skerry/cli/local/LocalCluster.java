@@ -1,5 +1,6 @@
 package io.skerry.cli.local;
 
+import io.skerry.log.ForcedRecovery;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.ObjectStore;
@@ -80,7 +81,17 @@ final class LocalCluster implements Closeable {
       throw new StartupException(
           options.directory + " belongs to a cluster that is not in " + options.storeLocation());
     }
-    options.format.loadOrFormat(store, logZones);
+    ClusterSpec cluster = options.format.loadOrFormat(store, logZones);
+    for (List<String> founders : cluster.founders()) {
+      if (!used
+          && !logZones.keySet().containsAll(founders)
+          && ForcedRecovery.voters(store).isEmpty()) {
+        throw new StartupException(
+            ("the cluster in %s must first start with the log nodes %s; raise --log, or restore it"
+                    + " with --log-nodes l1,l2,l3")
+                .formatted(options.storeLocation(), founders));
+      }
+    }
     return !used;
   }
 
@@ -187,7 +198,7 @@ final class LocalCluster implements Closeable {
   private void failIfLogIsBehind(List<LocalNode> waiting) throws IOException {
     for (LocalNode node : waiting) {
       Optional<String> complaint =
-          node.role() == Role.LOG ? node.logged(RollbackGuard.BEHIND) : Optional.empty();
+          node.role() == Role.LOG ? node.logged(RollbackGuard.PUT_BACK) : Optional.empty();
       if (complaint.isPresent()) {
         throw StartupException.passing(complaint.get().replace("STORE", options.storeLocation()));
       }

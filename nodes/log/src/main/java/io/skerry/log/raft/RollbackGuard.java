@@ -26,6 +26,9 @@ public final class RollbackGuard {
   /** How a replica's {@code waiting} starts while its topic is held. */
   public static final String BEHIND = "its log is behind the object store";
 
+  /** Is in every complaint that only an operator can end. */
+  public static final String PUT_BACK = "Put back the log nodes' latest directories.";
+
   private static final Logger LOG = LoggerFactory.getLogger(RollbackGuard.class);
   private static final int TICKS_AFTER_FAILURE = 5;
   private static final int TICKS_BETWEEN_READS_WHILE_HELD = 100;
@@ -128,15 +131,17 @@ public final class RollbackGuard {
     } else if (ticksUntilReading == 0 && !reading) {
       ticksUntilReading = TICKS_BETWEEN_READS_WHILE_HELD;
       int topic = replica.log().topic();
-      complaint =
-          ("%s, which holds %s. Put back the log nodes' latest directories. Or, to keep all that"
-               + " was flushed and give up the rest, stop the storage nodes, controllers and"
-               + " gateways and run: skerry force-recovery --store STORE --topic %d --survivors %s"
-               + " --accept-data-loss")
-              .formatted(
-                  BEHIND, proof.key(), topic, String.join(",", replica.membership().voters()));
+      complaint = BEHIND + ", which holds " + proof.key() + wayOut(replica);
       LOG.error("topic {} serves nothing: {}", topic, complaint);
     }
+  }
+
+  /** What to do about a topic whose log is lost, or older than it should be. */
+  static String wayOut(Replica replica) {
+    return (". %s Or, to keep all that was flushed and give up the rest, stop the storage nodes,"
+            + " controllers and gateways and run: skerry force-recovery --store STORE --topic %d"
+            + " --survivors %s --accept-data-loss")
+        .formatted(PUT_BACK, replica.log().topic(), String.join(",", replica.membership().voters()));
   }
 
   private void read() {
