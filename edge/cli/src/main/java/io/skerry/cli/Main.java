@@ -1,14 +1,14 @@
 package io.skerry.cli;
 
-import io.skerry.cli.admin.RestoreCommand;
-import io.skerry.cli.admin.BackupCommand;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.bench.BenchCommand;
+import io.skerry.cli.admin.BackupCommand;
 import io.skerry.cli.admin.DrainCommand;
 import io.skerry.cli.admin.ExportCommand;
 import io.skerry.cli.admin.ForceRecoveryCommand;
 import io.skerry.cli.admin.ImportCommand;
 import io.skerry.cli.admin.MoveCommand;
+import io.skerry.cli.admin.RestoreCommand;
 import io.skerry.cli.admin.RetentionCommand;
 import io.skerry.cli.admin.StatusCommand;
 import io.skerry.cli.admin.UpgradeCommand;

@@ -1,7 +1,5 @@
 package io.skerry.sim;
 
-import io.skerry.sim.faults.Disasters;
-import java.io.IOException;
 import io.skerry.base.cluster.Role;
 import io.skerry.log.LogSettings;
 import io.skerry.sim.cluster.Clients;
@@ -10,6 +8,7 @@ import io.skerry.sim.cluster.Remover;
 import io.skerry.sim.cluster.Shape;
 import io.skerry.sim.cluster.SimCluster;
 import io.skerry.sim.faults.Chaos;
+import io.skerry.sim.faults.Disasters;
 import io.skerry.sim.faults.Doubles;
 import io.skerry.sim.faults.LatentDamage;
 import io.skerry.sim.history.History;
@@ -22,6 +21,7 @@ import io.skerry.sim.promises.WritesEndInTime;
 import io.skerry.sim.promises.WritesPauseBriefly;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -3,6 +3,7 @@ package io.skerry.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.Minio;
 import io.skerry.systemtests.harness.Programs;
 import io.skerry.testkit.Installed;
 import java.io.IOException;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the deploying guide: nodes started one by one, on S3, with a secret, tokens and TLS. */
 class DeploymentTest {
-  private static final String S3_KEY = "deployment-test";
   private static final String WRITE = "write-token-for-a-test";
   private static final String READ = "read-token-for-a-test";
   private static final String ADMIN = "admin-token-for-a-test";
@@ -25,6 +25,7 @@ class DeploymentTest {
   @TempDir Path dir;
 
   private final List<Programs.Running> running = new ArrayList<>();
+  private String skerry = "";
 
   @AfterEach
   void stop() {
@@ -34,7 +35,10 @@ class DeploymentTest {
   @Test
   void aSecuredClusterOnS3KeepsPointsWhenItsStorageNodeIsReplaced() throws Exception {
     Installed.require("minio", "openssl", "curl");
-    writeSettings(startMinio());
+    Minio minio = Minio.start(dir);
+    running.add(minio.server());
+    skerry = minio.skerry();
+    writeSettings(minio.url());
     Programs.run(skerry("init", "--log-nodes=l1@a,l2@b,l3@c", "--regions=4"));
     start("log", "l1", "--zone=a");
     start("log", "l2", "--zone=b");
@@ -62,28 +66,6 @@ class DeploymentTest {
         "s2 serves the point", () -> curl(export, "--oauth2-bearer=" + READ).contains("[230.5]"));
     assertThat(Programs.run(skerry("status", "--url=" + gateway, "--token=" + ADMIN)))
         .containsPattern("l2 +log +up +b");
-  }
-
-  private String startMinio() throws Exception {
-    Files.createDirectories(dir.resolve("s3/bucket"));
-    String address = "127.0.0.1:" + Programs.freePort();
-    List<String> command =
-        List.of(
-            "env",
-            "MINIO_ROOT_USER=" + S3_KEY,
-            "MINIO_ROOT_PASSWORD=" + S3_KEY,
-            "MINIO_UPDATE=off",
-            "MINIO_BROWSER=off",
-            "MINIO_CALLHOME_ENABLE=off",
-            "minio",
-            "server",
-            "--certs-dir=" + dir.resolve("minio-certs"),
-            "--address=" + address,
-            dir.resolve("s3").toString());
-    running.add(Programs.start(dir.resolve("minio.log"), command));
-    String url = "http://" + address;
-    Await.until("MinIO is up", () -> curl(url + "/minio/health/cluster").endsWith("200"));
-    return url;
   }
 
   private void writeSettings(String s3Endpoint) throws Exception {
@@ -128,12 +110,7 @@ class DeploymentTest {
 
   private String[] skerry(String... arguments) {
     return Stream.concat(
-            Stream.of(
-                "env",
-                "AWS_ACCESS_KEY_ID=" + S3_KEY,
-                "AWS_SECRET_ACCESS_KEY=" + S3_KEY,
-                "SKERRY_CONFIG=" + dir.resolve("skerry.conf"),
-                Programs.skerry()),
+            Stream.of("env", "SKERRY_CONFIG=" + dir.resolve("skerry.conf"), skerry),
             Stream.of(arguments))
         .toArray(String[]::new);
   }

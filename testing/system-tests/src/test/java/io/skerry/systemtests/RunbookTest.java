@@ -1,13 +1,12 @@
 package io.skerry.systemtests;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,36 +38,35 @@ class RunbookTest {
   }
 
   @Test
-  void backUpAndRestore() throws Exception {
-    try (var cluster = LocalCluster.start(dir, SHAPE)) {
+  void logDirectoriesOlderThanTheStore() throws Exception {
+    try (var cluster = LocalCluster.start(dir, SHAPE + " --deletion-delay 1s")) {
+      cluster.killAll();
+      for (NodeProcess node : cluster.nodes("log")) {
+        Programs.run("cp", "-a", node.dir().toString(), node.dir() + ".old");
+      }
+      cluster.reopen();
       var load = new SteadyLoad(cluster, LOAD);
-      cluster.client().post("/admin/flush");
-      Thread.sleep(500);
       load.finish();
-      cluster.killAll();
-      List<Path> state = new ArrayList<>(List.of(cluster.dataDir().resolve("store")));
-      cluster.nodes("log").forEach(node -> state.add(node.dir()));
-      for (Path path : state) {
-        Programs.run("cp", "-a", path.toString(), path + ".backup");
-      }
-
-      cluster.reopen();
-      assertThat(cluster.write("later value=1").statusCode()).isEqualTo(204);
       cluster.client().post("/admin/flush");
       cluster.killAll();
+      for (NodeProcess node : cluster.nodes("log")) {
+        Programs.run("rm", "-rf", node.dir().toString());
+        Programs.run("mv", node.dir() + ".old", node.dir().toString());
+      }
 
-      for (NodeProcess node : cluster.nodes()) {
-        node.wipe();
-      }
-      for (Path path : state) {
-        Programs.run("rm", "-rf", path.toString());
-        Programs.run("mv", path + ".backup", path.toString());
-      }
+      String store = cluster.dataDir().resolve("store").toString();
+      assertThatThrownBy(cluster::reopen)
+          .hasMessageContaining("its log is behind the object store")
+          .hasMessageContaining("skerry force-recovery --store " + store);
+      Programs.run(
+          Programs.skerry(),
+          "force-recovery",
+          "--store=" + store,
+          "--all-topics",
+          "--accept-data-loss");
       cluster.reopen();
-      load.check();
-      assertThat(cluster.client().get("/api/v1/series?match%5B%5D=later_value").path("data"))
-          .isEmpty();
       new SteadyLoad(cluster, LOAD).finish();
+      load.check();
     }
   }
 

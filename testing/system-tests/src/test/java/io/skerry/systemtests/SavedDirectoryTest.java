@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -60,6 +61,20 @@ class SavedDirectoryTest {
           .hasSize(POINTS.size() + 1)
           .containsAll(POINTS)
           .contains("feeder_hertz b 1 50.5");
+    }
+  }
+
+  @Test
+  void theStoreOfTheLastReleaseAloneRestoresWhatWasFlushed(@TempDir Path dir) throws Exception {
+    Programs.run("tar", "-xzf", archives().getLast().toString(), "-C", dir.toString());
+    String store = dir.resolve("restored").toString();
+    Programs.run(
+        Programs.skerry(), "restore", "--from=" + dir.resolve("cluster/store"), "--store=" + store);
+    try (var cluster = LocalCluster.start(dir.resolve("new"), "--small --store " + store)) {
+      for (String line : Files.readAllLines(Path.of("src/test/resources/saved/lines-logged.txt"))) {
+        assertThat(cluster.write(line).statusCode()).isEqualTo(204);
+      }
+      assertThat(points(cluster)).containsExactlyInAnyOrderElementsOf(POINTS);
     }
   }
 

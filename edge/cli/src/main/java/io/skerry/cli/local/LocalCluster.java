@@ -1,12 +1,12 @@
 package io.skerry.cli.local;
 
-import io.skerry.log.ForcedRecovery;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.admin.ClusterClient;
 import io.skerry.cli.node.NodeFolder;
 import io.skerry.cli.node.RoleOptions;
+import io.skerry.log.ForcedRecovery;
 import io.skerry.log.raft.RollbackGuard;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.net.Ports;

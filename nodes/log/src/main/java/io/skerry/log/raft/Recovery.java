@@ -132,9 +132,15 @@ final class Recovery implements Phase {
     if (stored == null) {
       giveBirth(blank);
     } else if (blank.size() > 1 && !stored.forced()) {
-      obstacle = "the disks of " + String.join(" and ", blank) + " are empty or damaged" + RollbackGuard.wayOut(replica);
+      obstacle =
+          "the disks of "
+              + String.join(" and ", blank)
+              + " are empty or damaged"
+              + RollbackGuard.wayOut(replica);
     } else if (!witnesses.isEmpty() && best.isBefore(stored.committed())) {
-      obstacle = "every replica's disk is older than the last change of members" + RollbackGuard.wayOut(replica);
+      obstacle =
+          "every replica's disk is older than the last change of members"
+              + RollbackGuard.wayOut(replica);
     } else {
       adopt(source);
     }

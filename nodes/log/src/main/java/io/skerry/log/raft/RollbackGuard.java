@@ -141,7 +141,8 @@ public final class RollbackGuard {
     return (". %s Or, to keep all that was flushed and give up the rest, stop the storage nodes,"
             + " controllers and gateways and run: skerry force-recovery --store STORE --topic %d"
             + " --survivors %s --accept-data-loss")
-        .formatted(PUT_BACK, replica.log().topic(), String.join(",", replica.membership().voters()));
+        .formatted(
+            PUT_BACK, replica.log().topic(), String.join(",", replica.membership().voters()));
   }
 
   private void read() {

@@ -88,7 +88,9 @@ public final class Disasters {
     world.hosts().forEach(cluster::start);
   }
 
-  /** The other nodes run on, and the right disks are put back in the end, so nothing may be lost. */
+  /**
+   * The other nodes run on, and the right disks are put back in the end, so nothing may be lost.
+   */
   private void rollBackAndRepent(Map<SimHost, SimDisk.Image> old) {
     old.keySet().forEach(SimHost::losePower);
     Map<SimHost, SimDisk.Image> right = logDisks();
