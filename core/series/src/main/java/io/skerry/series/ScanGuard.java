@@ -39,4 +39,13 @@ public interface ScanGuard {
   default int batchBytes() {
     return 2 << 20;
   }
+
+  /** Hears that a file or buffer adds this many keys to the scan, before they are read. */
+  default void admitKeys(int count) {}
+
+  /**
+   * Hears that the calling thread is about to wait for the object store. It may throw instead, and
+   * the scan must then be abandoned.
+   */
+  default void beforeFetch() {}
 }

@@ -1,5 +1,7 @@
 package io.skerry.series;
 
+import java.util.List;
+
 /**
  * One region's data at one moment. Immutable and safe to read from several threads. Reads may block
  * on the object store, so they never run on a deciding loop.
@@ -18,6 +20,17 @@ public interface SeriesSnapshot extends AutoCloseable {
   /** Reports the values that one label has among the selected series, maybe repeatedly. */
   default void labelValues(String name, Selection selection, ScanGuard guard, LabelSink values) {
     DistinctLabels.values(this, name, selection, guard, values);
+  }
+
+  /** A blocking job that brings into the caches what some scans will read from one file. */
+  @FunctionalInterface
+  interface Prefetch {
+    void run(ScanGuard guard);
+  }
+
+  /** Jobs, to be run side by side, after which these scans seldom wait for the object store. */
+  default List<Prefetch> prefetches(List<Selection> selections) {
+    return List.of();
   }
 
   /** Releases the buffers and files that this snapshot pins. Called once, from any thread. */

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.Timer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -53,7 +54,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
           case IO -> Math.clamp(4L * cores, 8, 16);
           case FLUSH -> Math.clamp(cores, 4, 8);
           case BACKGROUND -> Math.clamp(cores / 2, 2, 4);
-          case QUERY -> Math.clamp(cores, 2, 16);
+          // The scans' scheduler decides how many of these compute at once.
+          case QUERY, FETCH -> 64;
         };
     // Callers bound their own jobs, as the Loop contract says.
     ThreadPoolExecutor executor =

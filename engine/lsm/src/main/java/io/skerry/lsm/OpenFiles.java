@@ -3,7 +3,6 @@ package io.skerry.lsm;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.cache.CachedObjects;
-import io.skerry.lsm.cache.KeyedLocks;
 import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.cache.MemoryCache.Slot;
 import io.skerry.lsm.file.FileIndex;
@@ -11,21 +10,29 @@ import io.skerry.lsm.file.FileMerge;
 import io.skerry.lsm.file.PageSource;
 import io.skerry.lsm.migration.OldFileIndexes;
 import io.skerry.lsm.scan.Source;
+import io.skerry.lsm.scan.SourceScan;
+import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.skerry.series.Selection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads files through the caches. Every failure is an exception that names the file. */
 final class OpenFiles {
+  /**
+   * The most heap that decoding an index takes for each of its bytes: a metric can have just ten.
+   */
+  private static final int HEAP_PER_INDEX_BYTE = 30;
+
   private final CachedObjects objects;
   private final MemoryCache memory;
-  private final KeyedLocks loads = new KeyedLocks();
+
   private final Map<String, Slot<OpenFile>> open = new ConcurrentHashMap<>();
 
   OpenFiles(CachedObjects objects, MemoryCache memory) {
@@ -33,10 +40,43 @@ final class OpenFiles {
     this.memory = memory;
   }
 
-  Source source(FileInfo file, ScanGuard guard) {
-    OpenFile cached = cached(open.get(file.name()));
-    return (cached != null ? cached : loads.inTurn(file.name(), () -> load(file, guard)))
-        .source(guard);
+  /**
+   * The file as scans see it. Each call opens it anew, so nothing keeps its index from being
+   * evicted but a scan that selects something in it.
+   */
+  Source source(FileInfo file) {
+    return new Source() {
+      @Override
+      public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
+        OpenFile cached = cached(open.get(file.name()));
+        OpenFile opened = cached != null ? cached : load(file, guard);
+        Optional<SourceScan> scan = opened.source(guard).scan(selection, guard);
+        if (scan.isPresent() && cached == null) {
+          // An index that had to be loaded may well be evicted again while the scan holds it.
+          guard.reserve(opened.index.heapBytes());
+        }
+        return scan;
+      }
+
+      @Override
+      public void metrics(ScanGuard guard, LabelSink names) {
+        load(file, guard).source(guard).metrics(guard, names);
+      }
+
+      @Override
+      public void labelNames(ScanGuard guard, LabelSink names) {
+        load(file, guard).source(guard).labelNames(guard, names);
+      }
+
+      @Override
+      public void labelValues(byte[] name, ScanGuard guard, LabelSink values) {
+        load(file, guard).source(guard).labelValues(name, guard, values);
+      }
+    };
+  }
+
+  boolean isLocal(FileInfo file) {
+    return objects.isLocal(file.name(), file.bytes());
   }
 
   private static <T> @Nullable T cached(@Nullable Slot<T> slot) {
@@ -50,8 +90,19 @@ final class OpenFiles {
     }
     guard.check();
     int offset = (int) file.bytes() - file.indexBytes();
+    long decodingBytes = (long) HEAP_PER_INDEX_BYTE * file.indexBytes();
+    guard.reserve(decodingBytes);
     OpenFile loaded =
-        new OpenFile(file, read(file, offset, file.indexBytes(), bytes -> index(file, bytes)));
+        new OpenFile(
+            file,
+            read(
+                file,
+                offset,
+                file.indexBytes(),
+                miss(guard, () -> false),
+                bytes -> index(file, bytes)));
+    guard.release(decodingBytes);
+
     Runnable dropEntry = () -> open.computeIfPresent(file.name(), (_, s) -> s.isEmpty() ? null : s);
     Slot<OpenFile> added = memory.add(loaded, loaded.index.heapBytes(), dropEntry);
     Slot<OpenFile> replaced = open.put(file.name(), added);
@@ -64,7 +115,7 @@ final class OpenFiles {
 
   FileMerge.Input mergeInput(FileInfo file) {
     OpenFile opened = load(file, ScanGuard.NONE);
-    return new FileMerge.Input(opened.index, opened.pages(ScanGuard.NONE));
+    return new FileMerge.Input(opened.index, opened.pages(ScanGuard.NONE, _ -> true));
   }
 
   void forget(String name) {
@@ -85,11 +136,17 @@ final class OpenFiles {
         (int) file.bytes() - file.indexBytes());
   }
 
-  private <T> T read(FileInfo file, int offset, int length, Function<Slice, T> check) {
+  private static CachedObjects.Miss miss(ScanGuard guard, BooleanSupplier wantsSegments) {
+    return () -> {
+      guard.beforeFetch();
+      return wantsSegments.getAsBoolean();
+    };
+  }
+
+  private <T> T read(
+      FileInfo file, int offset, int length, CachedObjects.Miss miss, Function<Slice, T> check) {
     try {
-      return objects.read(file.name(), (int) file.bytes(), offset, length, check);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read file " + file.name() + ": " + e, e);
+      return objects.read(file.name(), (int) file.bytes(), offset, length, miss, check);
     } catch (MalformedException e) {
       throw damaged(file, String.valueOf(e.getMessage()));
     }
@@ -112,14 +169,14 @@ final class OpenFiles {
     }
 
     Source source(ScanGuard guard) {
-      return index.source(pages(guard));
+      return index.source(pages(guard, new ReadAhead()::wantsSegments));
     }
 
-    PageSource pages(ScanGuard guard) {
+    PageSource pages(ScanGuard guard, IntPredicate wantsSegments) {
       return new PageSource() {
         @Override
         public Slice page(int number) {
-          return OpenFile.this.page(number, guard);
+          return OpenFile.this.page(number, guard, wantsSegments);
         }
 
         @Override
@@ -127,7 +184,8 @@ final class OpenFiles {
           OversizedPage.Reader reader =
               (from, count, check) -> {
                 guard.check();
-                return read(info, index.pageOffset(number) + from, count, check);
+                return read(
+                    info, index.pageOffset(number) + from, count, miss(guard, () -> true), check);
               };
           OversizedPage page = oversized.get(number);
           if (page == null) {
@@ -152,16 +210,7 @@ final class OpenFiles {
       throw damaged(info, "the checksum of page " + number + " does not match");
     }
 
-    private Slice page(int number, ScanGuard guard) {
-      Slice cached = cached(pages.get(number));
-      if (cached != null) {
-        return cached;
-      }
-      Object segment = CachedObjects.segmentAt(info.name(), index.pageOffset(number));
-      return loads.inTurn(segment, () -> loadPage(number, guard));
-    }
-
-    private Slice loadPage(int number, ScanGuard guard) {
+    private Slice page(int number, ScanGuard guard, IntPredicate wantsSegments) {
       Slice cached = cached(pages.get(number));
       if (cached != null) {
         return cached;
@@ -169,8 +218,16 @@ final class OpenFiles {
       guard.check();
       int length = index.pageLength(number);
       Slice page =
-          read(info, index.pageOffset(number), length, bytes -> index.checkPage(number, bytes));
-      pages.set(number, memory.add(page, length, MemoryCache.NOTHING));
+          read(
+              info,
+              index.pageOffset(number),
+              length,
+              miss(guard, () -> wantsSegments.test(number)),
+              bytes -> index.checkPage(number, bytes));
+      Slot<Slice> replaced = pages.getAndSet(number, memory.add(page, length, MemoryCache.NOTHING));
+      if (replaced != null) {
+        memory.release(replaced);
+      }
       return page;
     }
 

@@ -68,7 +68,7 @@ record RegionView(
     if (from <= to) {
       for (FileInfo file : files) {
         if (file.overlaps(from, to)) {
-          sources.add(opener.source(file, guard));
+          sources.add(opener.source(file));
         }
       }
       for (BufferSnapshot buffer : buffers) {
@@ -78,6 +78,11 @@ record RegionView(
       }
     }
     return sources;
+  }
+
+  @Override
+  public List<Prefetch> prefetches(List<Selection> selections) {
+    return FilePrefetch.of(opener, files, selections);
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.skerry.series.SeriesCursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -97,7 +98,7 @@ final class FileFaultsTest {
     assertThat(fetches()).isZero();
     fixtures.diskFiles.values().forEach(bytes -> bytes[bytes.length / 2]++);
     assertThat(readAll(store, files)).isEqualTo(expected);
-    assertThat(fetches()).isOne();
+    assertThat(fetches()).isPositive();
     fixtures.diskFiles.clear();
     fixtures.diskFull = true;
     assertThat(readAll(store, files)).isEqualTo(expected);
@@ -124,13 +125,33 @@ final class FileFaultsTest {
   }
 
   @Test
-  void aColdReadOfOneSeriesFetchesTheIndexAndOneSegment() throws IOException {
+  void theDiskCacheOutlivesTheProcess() throws IOException {
+    List<FileInfo> files =
+        List.of(
+            write(fixtures.start(UNCACHED), "regions/1/a.data", 300, 1000),
+            write(fixtures.start(UNCACHED), "b", 1, 1));
+
+    var expected = readAll(fixtures.start(DISK_ONLY), files);
+    int fetched = fetches();
+    assertThat(fetched).as("a scan of everything soon fetches whole segments").isBetween(1, 12);
+    assertThat(readAll(fixtures.start(DISK_ONLY), files)).isEqualTo(expected);
+    assertThat(fetches()).isEqualTo(fetched);
+
+    fixtures.diskFiles.replaceAll((_, bytes) -> Arrays.copyOf(bytes, bytes.length / 2));
+    assertThat(readAll(fixtures.start(DISK_ONLY), files)).isEqualTo(expected);
+  }
+
+  @Test
+  void aColdReadOfOneSeriesFetchesAFewPagesAndAllInItsPrefetch() throws IOException {
     List<FileInfo> files = List.of(write(fixtures.start(UNCACHED), "a", 800, 1000));
     assertThat(files.getFirst().bytes()).isGreaterThan(6 << 20);
     var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});
-    assertThat(Model.read(view, Selection.of(Matcher.equal("device", "d300")))).hasSize(1);
-    assertThat(fetches()).isEqualTo(2);
-    assertThat(fixtures.metrics.sum("skerry_file_fetched_bytes_total")).isLessThan(2 << 20);
+    Selection selection = Selection.of(Matcher.equal("device", "d300"));
+    view.prefetches(List.of(selection)).forEach(job -> job.run(ScanGuard.NONE));
+    int fetched = fetches();
+    assertThat(Model.read(view, selection)).hasSize(1);
+    assertThat(fetches()).isEqualTo(fetched).isLessThan(8);
+    assertThat(fixtures.metrics.sum("skerry_file_fetched_bytes_total")).isLessThan(150 << 10);
   }
 
   private int fetches() {

@@ -184,7 +184,7 @@ class ClusterReadTest {
     var test = new ReadWorld(1);
     test.unreadable.add(5);
     ReadWorld.Outcome outcome =
-        test.read(new ReadTask.ListLabels(EXPORT_ALL.filters(), Optional.of("id")));
+        test.read(new ReadTask.ListLabels(EXPORT_ALL.filters(), Optional.of("id"), 0));
     test.await(outcome);
     assertThat(outcome.failure).hasMessageContaining("a file is corrupt");
     assertThat(test.openSnapshots()).isZero();

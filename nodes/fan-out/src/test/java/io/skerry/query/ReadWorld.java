@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 
 /** A gateway and storage nodes with the real read code, over regions that the test hands around. */
 final class ReadWorld {
@@ -47,7 +48,13 @@ final class ReadWorld {
     boolean keepUp = true;
     boolean complete;
     QueryException failure;
+    boolean wasQueued;
     Read read;
+
+    @Override
+    public void onWorking(boolean queued, long scanNanos) {
+      wasQueued |= queued;
+    }
 
     @Override
     public boolean onChunk(Slice chunk) {
@@ -77,6 +84,12 @@ final class ReadWorld {
   final List<SimHost> nodes = new ArrayList<>();
   final Map<Labels, Points> series = new TreeMap<>();
   final Set<Integer> unreadable = new TreeSet<>();
+
+  /** The regions whose prefetch has run. */
+  final Set<Integer> prefetched = new TreeSet<>();
+
+  /** Runs when a scan opens a region. */
+  BiConsumer<Integer, ScanGuard> onOpen = (_, _) -> {};
 
   private final SimHost gateway;
   private final ClusterReader reader;
@@ -200,7 +213,13 @@ final class ReadWorld {
                   if (unreadable.contains(region)) {
                     throw new UncheckedIOException(new IOException("a file is corrupt"));
                   }
+                  onOpen.accept(region, guard);
                   return regions.get(region).open(selection, guard);
+                }
+
+                @Override
+                public List<Prefetch> prefetches(List<Selection> selections) {
+                  return List.of(_ -> prefetched.add(region));
                 }
 
                 @Override

@@ -45,6 +45,12 @@ final class RevocableSnapshot implements SeriesSnapshot {
     valid(snapshot).labelValues(name, selection, guard, values);
   }
 
+  @Override
+  public List<Prefetch> prefetches(List<Selection> selections) {
+    SeriesSnapshot open = snapshot;
+    return open == null ? List.of() : open.prefetches(selections);
+  }
+
   /** Also revokes: a call that is under way finishes, and later ones fail. */
   @Override
   public synchronized void close() {

@@ -4,19 +4,26 @@ package io.skerry.query;
  * Limits on reads, for gateways and storage nodes alike.
  *
  * @param memoryBytes for all of a process's queries together; one query may use half
- * @param parallelism how many long scans a storage node runs at once
+ * @param parallelism how many threads of a storage node work on long scans at once
+ * @param spareLongScans how many more long scans than that take turns. Others wait to begin
  * @param pageBytes the most data in one message. Two pages stay under the size at which the
  *     collector gives an array regions of its own, which is slow
  * @param sliceWork about how many points a scan reads before it lets others run
  */
-public record ReadSettings(long memoryBytes, int parallelism, int pageBytes, int sliceWork) {
+public record ReadSettings(
+    long memoryBytes, int parallelism, int spareLongScans, int pageBytes, int sliceWork) {
   public static ReadSettings defaults() {
-    return new ReadSettings(256 << 20, 4, 120 << 10, 1 << 22);
+    return new ReadSettings(256 << 20, 4, 6, 120 << 10, 1 << 22);
   }
 
   /** An export holds a series whole up to this many points, which is about a page of values. */
   public int partPoints() {
     return pageBytes / Long.BYTES;
+  }
+
+  /** The most that a scan reads on one node, in points, and still counts as short. */
+  public long shortScanWork() {
+    return sliceWork / 8;
   }
 
   /** How large one scan thread's aggregates may grow before it hands them on. */
@@ -25,15 +32,15 @@ public record ReadSettings(long memoryBytes, int parallelism, int pageBytes, int
   }
 
   public ReadSettings withMemoryBytes(long bytes) {
-    return new ReadSettings(bytes, parallelism, pageBytes, sliceWork);
+    return new ReadSettings(bytes, parallelism, spareLongScans, pageBytes, sliceWork);
   }
 
   public ReadSettings withParallelism(int scans) {
-    return new ReadSettings(memoryBytes, scans, pageBytes, sliceWork);
+    return new ReadSettings(memoryBytes, scans, spareLongScans, pageBytes, sliceWork);
   }
 
   /** Tiny pages and slices, so that a simulation with little data still pages and yields. */
   public static ReadSettings tiny() {
-    return new ReadSettings(64 << 20, 2, 512, 200);
+    return new ReadSettings(64 << 20, 2, 0, 512, 200);
   }
 }

@@ -56,6 +56,8 @@ public interface Loop {
     /** Compaction and clean-up. */
     BACKGROUND,
     /** Scans for queries. */
-    QUERY
+    QUERY,
+    /** Reads ahead from the object store for queries. They mostly wait, so there are many. */
+    FETCH
   }
 }

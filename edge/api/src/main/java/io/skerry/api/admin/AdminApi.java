@@ -1,15 +1,18 @@
 package io.skerry.api.admin;
 
+import io.skerry.api.read.Lookback;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.format.LevelStore;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.promql.syntax.Durations;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -48,6 +51,8 @@ public final class AdminApi {
             "/admin/nodes/{id}/forget", http -> new AdminRequest.Forget(http.pathVariable("id"))),
         listing(RetentionApi.PATH, RetentionApi.SHOW),
         action(RetentionApi.PATH, RetentionApi::change),
+        Route.get("/admin/lookback", Access.ADMIN, this::showLookback),
+        action("/admin/lookback", AdminApi::setLookback),
         action("/admin/flush", _ -> new AdminRequest.FlushAll()));
   }
 
@@ -66,6 +71,20 @@ public final class AdminApi {
       return new AdminRequest.Move(Integer.parseInt(region), to);
     } catch (NumberFormatException _) {
       throw new HttpException(404, "there is no region " + region + "; a region's id is a number");
+    }
+  }
+
+  private void showLookback(HttpExchange exchange) {
+    respond(exchange, Map.of("lookback_ms", link.settings().get(Lookback.SETTING)));
+  }
+
+  private static AdminRequest setLookback(HttpExchange exchange) {
+    String period = required(exchange, "period", "a time such as 20m");
+    try {
+      return AdminRequest.Configure.of(
+          Lookback.SETTING, Lookback.millisOf(Duration.ofMillis(Durations.parseMillis(period))));
+    } catch (IllegalArgumentException _) {
+      throw new HttpException(400, "period must be a time such as 20m, and at most a year");
     }
   }
 

@@ -63,7 +63,10 @@ final class LabelEndpoints {
 
   /** The values of a label, or else the labels' names. */
   static SortedSet<String> find(Request request, Optional<String> label) throws IOException {
-    var task = new ReadTask.ListLabels(filters(request.parameters(), true), label);
+    int limit = request.parameters().limit();
+    // One more than the limit shows whether the answer is cut short.
+    int needed = limit == Integer.MAX_VALUE ? 0 : limit + 1;
+    var task = new ReadTask.ListLabels(filters(request.parameters(), true), label, needed);
     return Chunks.readTexts(request.fetch(task), request.budget());
   }
 

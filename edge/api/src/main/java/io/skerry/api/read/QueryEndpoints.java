@@ -2,7 +2,6 @@ package io.skerry.api.read;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.Query;
-import io.skerry.promql.plan.Planner;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.Chunks;
@@ -36,7 +35,7 @@ final class QueryEndpoints {
         parameters
             .durationMillis("lookback_delta")
             .or(() -> parameters.durationMillis("max_lookback"))
-            .orElse(Planner.LOOKBACK_DEFAULT_MILLIS);
+            .orElse(request.defaultLookbackMillis());
     int limit = parameters.limit();
     long startNanos = request.nowNanos();
     Query query = Query.plan(text, times, lookback, request.budget());

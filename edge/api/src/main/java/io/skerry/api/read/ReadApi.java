@@ -3,7 +3,7 @@ package io.skerry.api.read;
 import io.skerry.api.write.InfluxHandshake;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
-import io.skerry.control.RouteTable;
+import io.skerry.control.GatewayLink;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.ReadSettings;
@@ -19,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,8 @@ public final class ReadApi {
   private final NodeContext context;
   private final ClusterReader reader;
   private final QueryMemory memory;
+  private final RunningQueries running;
+  private volatile long lookbackMillis;
   private final Semaphore queries = new Semaphore(QUERIES_MAX);
   private final Semaphore exports = new Semaphore(EXPORTS_MAX);
   private final Executor threads =
@@ -50,20 +53,28 @@ public final class ReadApi {
           1, Thread.ofPlatform().daemon().name("read-deadlines").factory());
 
   /** Call it on the gateway's loop. */
-  public ReadApi(NodeContext context, RouteTable routes, ReadSettings settings) {
+  public ReadApi(NodeContext context, GatewayLink link, ReadSettings settings) {
     this.context = context;
-    reader = new ClusterReader(context, routes, settings);
+    reader = new ClusterReader(context, link.routes(), settings);
+    running = new RunningQueries(context);
+    lookbackMillis = link.settings().get(Lookback.SETTING);
+    link.watchSettings(changed -> lookbackMillis = changed.get(Lookback.SETTING));
     memory = new QueryMemory(settings.memoryBytes());
     deadlines.setRemoveOnCancelPolicy(true);
   }
 
   public List<Route> routes() {
+    return Stream.concat(readRoutes().stream(), running.routes().stream()).toList();
+  }
+
+  private List<Route> readRoutes() {
     HttpHandler influxQuery = handler("influxql", InfluxQueryEndpoint::serve);
     return List.of(
         route("export", ExportEndpoint::serve),
         route("query", QueryEndpoints::instant),
         route("query_range", QueryEndpoints::range),
         route("series", LabelEndpoints::series),
+        route("status/tsdb", CardinalityEndpoint::serve),
         route("labels", LabelEndpoints::names),
         route("label/{name}/values", LabelEndpoints::values),
         Route.get(
@@ -126,8 +137,9 @@ public final class ReadApi {
   }
 
   private void serve(HttpExchange exchange, Endpoint endpoint, boolean export) {
-    var request = new Request(exchange, context, reader, memory.newBudget());
+    var request = new Request(exchange, context, reader, memory.newBudget(), lookbackMillis);
     try (request;
+        var _ = running.add(exchange, request, export);
         var response =
             new JsonResponse(
                 exchange,

@@ -51,13 +51,22 @@ final class Request implements AutoCloseable {
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
 
   private volatile @Nullable QueryException stopCause;
-  private @Nullable Future<?> deadline;
+  private final QueryProgress progress = new QueryProgress();
+  private final long defaultLookbackMillis;
+  private volatile Runnable onQueued = () -> {};
+  private volatile @Nullable Future<?> deadline;
   private boolean reading;
 
   /** Used on the loop only. */
   private @Nullable Read read;
 
-  Request(HttpExchange exchange, NodeContext context, ClusterReader reader, QueryBudget budget) {
+  Request(
+      HttpExchange exchange,
+      NodeContext context,
+      ClusterReader reader,
+      QueryBudget budget,
+      long defaultLookbackMillis) {
+    this.defaultLookbackMillis = defaultLookbackMillis;
     parameters = new Parameters(exchange);
     this.context = context;
     this.reader = reader;
@@ -73,6 +82,20 @@ final class Request implements AutoCloseable {
     return budget;
   }
 
+  QueryProgress progress() {
+    return progress;
+  }
+
+  /** The cluster's lookback. */
+  long defaultLookbackMillis() {
+    return defaultLookbackMillis;
+  }
+
+  /** Has the loop run this each time that a node says the read is queued. */
+  void whenQueued(Runnable action) {
+    onQueued = action;
+  }
+
   long nowNanos() {
     return context.loop().nowNanos();
   }
@@ -81,7 +104,10 @@ final class Request implements AutoCloseable {
     return context.loop().wallMillis();
   }
 
-  /** An unbounded read has a deadline only if it asks for one. */
+  /**
+   * An unbounded read has a deadline only if it asks for one. The default deadline does not count
+   * time in a queue, up to the longest that may be asked for.
+   */
   void startDeadline(ScheduledExecutorService timers, boolean unbounded) {
     Optional<Long> asked = parameters.durationMillis("timeout");
     if (unbounded && asked.isEmpty()) {
@@ -90,11 +116,28 @@ final class Request implements AutoCloseable {
     long millis =
         Math.min(
             unbounded ? Long.MAX_VALUE : TIMEOUT_MAX_MILLIS, asked.orElse(TIMEOUT_DEFAULT_MILLIS));
-    deadline =
-        timers.schedule(
-            () -> stop(QueryException.Kind.TIMEOUT, "the query took more than " + millis + " ms"),
-            millis,
-            TimeUnit.MILLISECONDS);
+    stopAfter(timers, millis, 0, asked.isPresent() ? millis : TIMEOUT_MAX_MILLIS);
+  }
+
+  private void stopAfter(
+      ScheduledExecutorService timers, long millis, long elapsedMillis, long maxMillis) {
+    long allowed = Math.min(maxMillis, millis + progress.queuedNanos() / 1_000_000);
+    if (elapsedMillis >= allowed) {
+      stop(
+          QueryException.Kind.TIMEOUT,
+          "the query took more than "
+              + allowed
+              + " ms"
+              + (progress.isQueued(nowNanos())
+                  ? ", and was still queued behind other long queries"
+                  : ""));
+    } else if (!budget.isStopped()) {
+      deadline =
+          timers.schedule(
+              () -> stopAfter(timers, millis, allowed, maxMillis),
+              allowed - elapsedMillis,
+              TimeUnit.MILLISECONDS);
+    }
   }
 
   /** The real reason for a failure, which a stopped budget can only call a cancellation. */
@@ -153,7 +196,8 @@ final class Request implements AutoCloseable {
     context.loop().post(() -> Objects.requireNonNull(read).cancel());
   }
 
-  private void stop(QueryException.Kind kind, String reason) {
+  /** Ends the read with this error. For any thread. */
+  void stop(QueryException.Kind kind, String reason) {
     var cause = new QueryException(kind, reason);
     stopCause = cause;
     budget.cancel();
@@ -176,6 +220,14 @@ final class Request implements AutoCloseable {
       public boolean onChunk(Slice chunk) {
         events.add(new Chunk(chunk));
         return false;
+      }
+
+      @Override
+      public void onWorking(boolean queued, long scanNanos) {
+        progress.onWorking(queued, scanNanos, nowNanos());
+        if (queued) {
+          onQueued.run();
+        }
       }
 
       @Override

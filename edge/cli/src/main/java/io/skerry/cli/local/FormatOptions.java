@@ -1,6 +1,8 @@
 package io.skerry.cli.local;
 
+import io.skerry.api.read.Lookback;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
@@ -45,8 +47,16 @@ final class FormatOptions {
       description = "Keep points for this long, as in 90d (default: forever). Never shortens it.")
   @Nullable TimeSpan retention;
 
+  @Option(
+      names = "--lookback",
+      paramLabel = "TIME",
+      description = "How old a series' latest point may be to count in queries (at first 5m).")
+  @Nullable TimeSpan lookback;
+
   /** Formats the store unless it holds a cluster, which must then agree with these options. */
   ClusterSpec loadOrFormat(ObjectStore store, Map<String, String> logZones) throws IOException {
+    Optional<Long> lookbackMillis =
+        Optional.ofNullable(lookback).map(FormatOptions::lookbackMillis);
     Optional<ClusterSpec> stored = ClusterSpec.load(store);
     if (stored.isEmpty()) {
       ClusterSpec planned = plan(logZones);
@@ -64,7 +74,18 @@ final class FormatOptions {
     if (retention != null) {
       new RetentionFlag(retention).lengthen(store);
     }
+    if (lookbackMillis.isPresent()) {
+      SettingsStore.update(store, old -> old.with(Lookback.SETTING, lookbackMillis.get()));
+    }
     return cluster;
+  }
+
+  private static long lookbackMillis(TimeSpan lookback) {
+    try {
+      return Lookback.millisOf(lookback.duration());
+    } catch (IllegalArgumentException bad) {
+      throw new StartupException(String.valueOf(bad.getMessage()), bad);
+    }
   }
 
   private ClusterSpec plan(Map<String, String> logZones) {

@@ -87,7 +87,7 @@ public final class GatewayOptions implements RoleOptions {
         ReadSettings.defaults()
             .withMemoryBytes(
                 queryMemory != null ? queryMemory.bytes() : Runtime.getRuntime().maxMemory() / 4);
-    routes.addAll(new ReadApi(context, gateway.routes(), reads).routes());
+    routes.addAll(new ReadApi(context, gateway.controlLink(), reads).routes());
     routes.addAll(new UpgradeApi(context).routes());
     routes.addAll(ConsoleApi.routes());
     return new Built(gateway, routes);

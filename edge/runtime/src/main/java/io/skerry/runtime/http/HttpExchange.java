@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -68,6 +69,12 @@ public final class HttpExchange {
   /** Who sent it, as far as can be told: the same for one program on one host with one token. */
   public int sender() {
     return Objects.hash(connection.remoteHost(), header("authorization"), header("user-agent"));
+  }
+
+  /** The address that the request came from. */
+  public String remoteHost() {
+    InetAddress host = connection.remoteHost();
+    return host == null ? "" : host.getHostAddress();
   }
 
   /** The path as sent, without the query. */

@@ -31,6 +31,11 @@ public record Route(
     return of(List.of("POST"), path, access, false, handler);
   }
 
+  /** Serves DELETE. */
+  public static Route delete(String path, Access access, HttpHandler handler) {
+    return of(List.of("DELETE"), path, access, false, handler);
+  }
+
   /** Serves GET and POST, with parameters from the URL and from a form of up to 1 MiB. */
   public static Route getOrForm(String path, Access access, HttpHandler handler) {
     return of(List.of("GET", "POST"), path, access, true, handler);

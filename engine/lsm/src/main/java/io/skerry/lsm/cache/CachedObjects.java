@@ -4,17 +4,31 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.lsm.cache.DiskCache.Segment;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Immutable objects in the store, read through the disk cache. Calls block. */
 public final class CachedObjects {
-  /** A request to S3 costs about the same for any size up to this. */
+  /** A request to S3 takes about as long for any size up to this. */
   private static final int SEGMENT_BYTES = 1 << 20;
+
+  /** A reader's part in a miss. */
+  @FunctionalInterface
+  public interface Miss {
+    /**
+     * Called before each wait for the store. Returns whether the reader is going through the
+     * object, so that whole segments are worth fetching, and not just the bytes that it asks for.
+     */
+    boolean wantsSegments();
+  }
+
+  private record Fetch(String object, int start, int end) {}
 
   private final ObjectStore store;
   private final DiskCache disk;
+  private final KeyedLocks fetches = new KeyedLocks();
   private final Metrics.Counter requests;
   private final Metrics.Counter fetchedBytes;
 
@@ -35,59 +49,66 @@ public final class CachedObjects {
 
   /**
    * Reads a range and returns what {@code check} makes of it. If that throws {@link
-   * MalformedException} for a local copy, the store is asked instead.
+   * MalformedException} for a local copy, the store is asked instead. A failure of the store is an
+   * {@link UncheckedIOException}.
    */
-  public <T> T read(String object, int size, int offset, int length, Function<Slice, T> check)
-      throws IOException {
+  public <T> T read(
+      String object, int size, int offset, int length, Miss miss, Function<Slice, T> check) {
     byte[] bytes = new byte[length];
-    if (readLocally(object, offset, bytes)) {
+    return readLocally(object, offset, bytes, check)
+        .orElseGet(
+            () -> {
+              int unit = miss.wantsSegments() ? SEGMENT_BYTES : 1;
+              int end = (int) Math.min(size, Math.ceilDiv((long) offset + length, unit) * unit);
+              Fetch fetch = new Fetch(object, offset - offset % unit, end);
+              return fetches.inTurn(
+                  fetch,
+                  () ->
+                      readLocally(object, offset, bytes, check)
+                          .orElseGet(() -> fetch(fetch, offset, bytes, check)));
+            });
+  }
+
+  private <T> Optional<T> readLocally(
+      String object, int offset, byte[] into, Function<Slice, T> check) {
+    if (disk.read(object, offset, into)) {
       try {
-        return check.apply(Slice.of(bytes));
+        return Optional.of(check.apply(Slice.of(into)));
       } catch (MalformedException _) {
         forget(object);
       }
     }
-    int start = offset - offset % SEGMENT_BYTES;
-    int end =
-        (int) Math.min(size, Math.ceilDiv((long) offset + length, SEGMENT_BYTES) * SEGMENT_BYTES);
-    byte[] fetched = store.getRange(object, start, end - start);
+    return Optional.empty();
+  }
+
+  private <T> T fetch(Fetch range, int offset, byte[] into, Function<Slice, T> check) {
+    byte[] fetched;
+    try {
+      fetched = store.getRange(range.object, range.start, range.end - range.start);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read file " + range.object + ": " + e, e);
+    }
     requests.increment();
     fetchedBytes.add(fetched.length);
-    System.arraycopy(fetched, offset - start, bytes, 0, length);
-    T result = check.apply(Slice.of(bytes));
-    keep(object, start, Slice.of(fetched));
+    System.arraycopy(fetched, offset - range.start, into, 0, into.length);
+    T result = check.apply(Slice.of(into));
+    keep(range.object, range.start, Slice.of(fetched));
     return result;
   }
 
-  /** The segment that holds a byte of an object. */
-  public static Segment segmentAt(String object, int offset) {
-    return new Segment(object, offset / SEGMENT_BYTES);
+  public boolean isLocal(String object, long size) {
+    return disk.hasWhole(object, size);
   }
 
   public void forget(String object) {
-    for (int number = disk.segmentsEnd() - 1; number >= 0; number--) {
-      disk.remove(new Segment(object, number));
-    }
-  }
-
-  private boolean readLocally(String object, int offset, byte[] into) {
-    int done = 0;
-    while (done < into.length) {
-      int position = (offset + done) % SEGMENT_BYTES;
-      int length = Math.min(into.length - done, SEGMENT_BYTES - position);
-      Segment segment = segmentAt(object, offset + done);
-      if (!disk.read(segment, position, into, done, length)) {
-        return false;
-      }
-      done += length;
-    }
-    return true;
+    disk.forget(object);
   }
 
   private void keep(String object, int start, Slice content) {
     for (int done = 0; done < content.length(); done += SEGMENT_BYTES) {
       disk.put(
-          segmentAt(object, start + done),
+          object,
+          start + done,
           content.slice(done, Math.min(SEGMENT_BYTES, content.length() - done)));
     }
   }

@@ -1,41 +1,71 @@
 package io.skerry.lsm.cache;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import io.skerry.base.env.Metrics;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Segments of objects as local files, the least recently used going first. Nothing is synced or
- * trusted: readers check what they get, a failing disk is only a miss, and a start begins empty.
+ * Ranges of objects as local files, the least recently used going first. A file's name says what it
+ * holds, so the cache outlives the process. Nothing is synced or trusted: readers check what they
+ * get, and a failing disk is only a miss.
  */
 public final class DiskCache {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
   private static final String PREFIX = "cache-";
+  private static final Pattern FILE_NAME =
+      Pattern.compile(PREFIX + "([\\w-]*)\\.(\\d{1,10})\\.(\\d{1,9})");
 
-  /** Each segment is charged at least this much, which bounds their number and so the heap. */
-  private static final int CHARGE_MIN = 64 * 1024;
+  /** Each range is charged at least this much, which bounds their number and so the heap. */
+  private static final int CHARGE_MIN = 32 * 1024;
 
-  /** A numbered part of an object. */
-  public record Segment(String object, int number) {}
+  /** No cached range of an object lies within another, so their ends ascend with their offsets. */
+  private record Range(String object, long offset, int length) {
+    long end() {
+      return offset + length;
+    }
 
-  private record Entry(String fileName, int charge) {}
+    String fileName() {
+      String coded = Base64.getUrlEncoder().withoutPadding().encodeToString(object.getBytes(UTF_8));
+      return PREFIX + coded + "." + offset + "." + length;
+    }
+
+    static Optional<Range> named(String fileName) {
+      var parts = FILE_NAME.matcher(fileName);
+      if (!parts.matches() || parts.group(1).length() % 4 == 1) {
+        return Optional.empty();
+      }
+      String object = new String(Base64.getUrlDecoder().decode(parts.group(1)), UTF_8);
+      return Optional.of(
+          new Range(object, Long.parseLong(parts.group(2)), Integer.parseInt(parts.group(3))));
+    }
+  }
 
   private final Disk disk;
   private final long capacityBytes;
   private final Metrics.Gauge gauge;
-  private final LinkedHashMap<Segment, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedSet<Range> byUse = new LinkedHashSet<>();
+  private final Map<String, NavigableMap<Long, Range>> byObject = new HashMap<>();
   private long usedBytes;
-  private long nextFile;
-  private int segmentsEnd;
-  private boolean cleaned;
+  private boolean loaded;
 
   public DiskCache(Disk disk, long capacityBytes, Metrics.Gauge gauge) {
     this.disk = disk;
@@ -43,75 +73,131 @@ public final class DiskCache {
     this.gauge = gauge;
   }
 
-  /** Fills a range from a segment, or returns false. */
-  public boolean read(Segment segment, int position, byte[] into, int offset, int length) {
-    Entry entry = find(segment);
-    if (entry == null) {
-      return false;
+  /** Fills an array with an object's bytes from an offset on, or returns false. */
+  public boolean read(String object, int offset, byte[] into) {
+    for (int done = 0; done < into.length; ) {
+      Range range = use(object, offset + done);
+      if (range == null) {
+        return false;
+      }
+      int length = (int) Math.min(into.length - done, range.end() - offset - done);
+      try (DiskFile file = disk.open(range.fileName())) {
+        file.read(offset + done - range.offset, into, done, length);
+      } catch (IOException e) {
+        LOG.debug("cannot read {} from the disk cache", range, e);
+        withdraw(range);
+        delete(range); // Opening made it again if it had just been evicted.
+        return false;
+      }
+      done += length;
     }
-    try (DiskFile file = disk.open(entry.fileName)) {
-      file.read(position, into, offset, length);
-      return true;
-    } catch (IOException e) {
-      LOG.debug("cannot read {} from the disk cache", segment, e);
-      remove(segment);
-      delete(entry); // Opening made it again if it had just been evicted.
-      return false;
-    }
+    return true;
   }
 
-  public void put(Segment segment, Slice content) {
-    int charge = (int) Math.max(content.length(), Math.min(CHARGE_MIN, capacityBytes / 16));
-    if (charge > capacityBytes) {
+  /** Keeps the bytes that an object has at an offset. */
+  public void put(String object, int offset, Slice content) {
+    Range range = new Range(object, offset, content.length());
+    if (charge(range) > capacityBytes || isCovered(range)) {
       return;
     }
-    List<Entry> evicted = new ArrayList<>();
-    Entry entry = reserve(charge, evicted);
-    evicted.forEach(this::delete);
-    try (DiskFile file = disk.open(entry.fileName)) {
+    reserve(range).forEach(this::delete);
+    try (DiskFile file = disk.open(range.fileName())) {
       file.write(0, content.array(), content.offset(), content.length());
     } catch (IOException e) {
-      LOG.debug("cannot write {} to the disk cache", segment, e);
-      discard(entry);
+      LOG.debug("cannot write {} to the disk cache", range, e);
+      delete(range);
+      account(-charge(range));
       return;
     }
-    discard(publish(segment, entry));
+    publish(range).forEach(this::delete);
   }
 
-  public void remove(Segment segment) {
-    discard(withdraw(segment));
-  }
-
-  /** A number above that of every segment here. */
-  public synchronized int segmentsEnd() {
-    return segmentsEnd;
-  }
-
-  private synchronized @Nullable Entry find(Segment segment) {
-    return entries.get(segment);
-  }
-
-  private synchronized @Nullable Entry publish(Segment segment, Entry entry) {
-    segmentsEnd = Math.max(segmentsEnd, segment.number + 1);
-    return entries.put(segment, entry);
-  }
-
-  private synchronized @Nullable Entry withdraw(Segment segment) {
-    return entries.remove(segment);
-  }
-
-  private synchronized Entry reserve(int charge, List<Entry> evicted) {
-    if (!cleaned) {
-      cleaned = true;
-      deleteLeftovers();
+  /** Whether all of an object of this size is here. */
+  public synchronized boolean hasWhole(String object, long size) {
+    long end = 0;
+    for (Range range = holder(object, 0); range != null; range = holder(object, end)) {
+      end = range.end();
     }
-    account(charge);
-    while (usedBytes > capacityBytes && !entries.isEmpty()) {
-      Entry oldest = entries.pollFirstEntry().getValue();
-      account(-oldest.charge);
-      evicted.add(oldest);
+    return end >= size;
+  }
+
+  public void forget(String object) {
+    withdrawAll(object).forEach(this::delete);
+  }
+
+  private long charge(Range range) {
+    return Math.max(range.length, Math.min(CHARGE_MIN, capacityBytes / 16));
+  }
+
+  private synchronized NavigableMap<Long, Range> rangesOf(String object) {
+    if (!loaded) {
+      loaded = true;
+      load();
     }
-    return new Entry(PREFIX + nextFile++, charge);
+    return byObject.getOrDefault(object, Collections.emptyNavigableMap());
+  }
+
+  /** The range that reaches furthest of those that hold a byte. */
+  private synchronized @Nullable Range holder(String object, long offset) {
+    Map.Entry<Long, Range> before = rangesOf(object).floorEntry(offset);
+    return before != null && before.getValue().end() > offset ? before.getValue() : null;
+  }
+
+  private synchronized @Nullable Range use(String object, long offset) {
+    Range range = holder(object, offset);
+    if (range != null) {
+      byUse.addLast(range);
+    }
+    return range;
+  }
+
+  private boolean isCovered(Range range) {
+    Range holder = holder(range.object, range.offset);
+    return holder != null && holder.end() >= range.end();
+  }
+
+  /** Charges for a range, and returns those that make way for it. */
+  private synchronized List<Range> reserve(Range range) {
+    account(charge(range));
+    List<Range> evicted = new ArrayList<>();
+    while (usedBytes > capacityBytes && !byUse.isEmpty()) {
+      evicted.add(byUse.getFirst());
+      withdraw(evicted.getLast());
+    }
+    return evicted;
+  }
+
+  /** Lists a range that was reserved, and returns those whose files are no longer needed. */
+  private synchronized List<Range> publish(Range range) {
+    if (isCovered(range)) {
+      account(-charge(range));
+      return byUse.contains(range) ? List.of() : List.of(range);
+    }
+    List<Range> within =
+        rangesOf(range.object).subMap(range.offset, range.end()).values().stream()
+            .filter(other -> other.end() <= range.end())
+            .toList();
+    within.forEach(this::withdraw);
+    byObject.computeIfAbsent(range.object, _ -> new TreeMap<>()).put(range.offset, range);
+    byUse.add(range);
+    return within;
+  }
+
+  private synchronized void withdraw(Range range) {
+    if (byUse.remove(range)) {
+      NavigableMap<Long, Range> ranges = rangesOf(range.object);
+      ranges.remove(range.offset);
+      if (ranges.isEmpty()) {
+        byObject.remove(range.object);
+      }
+      account(-charge(range));
+    }
+  }
+
+  private synchronized List<Range> withdrawAll(String object) {
+    List<Range> all = List.copyOf(rangesOf(object).values());
+    all.forEach(this::withdraw);
+    return all;
   }
 
   private synchronized void account(long bytes) {
@@ -119,30 +205,32 @@ public final class DiskCache {
     gauge.set((double) usedBytes);
   }
 
-  private void discard(@Nullable Entry entry) {
-    if (entry != null) {
-      delete(entry);
-      account(-entry.charge);
-    }
+  private void delete(Range range) {
+    delete(range.fileName());
   }
 
-  private void delete(Entry entry) {
+  private void delete(String fileName) {
     try {
-      disk.delete(entry.fileName);
+      disk.delete(fileName);
     } catch (IOException e) {
-      LOG.debug("cannot delete {}", entry.fileName, e);
+      LOG.debug("cannot delete {}", fileName, e);
     }
   }
 
-  private void deleteLeftovers() {
+  /** Takes over what an earlier process left. Its order of use is lost. */
+  private void load() {
     try {
       for (String name : disk.list()) {
-        if (name.startsWith(PREFIX)) {
-          disk.delete(name);
+        Optional<Range> range = Range.named(name).filter(named -> charge(named) <= capacityBytes);
+        if (range.isPresent()) {
+          reserve(range.get()).forEach(this::delete);
+          publish(range.get()).forEach(this::delete);
+        } else if (name.startsWith(PREFIX)) {
+          delete(name);
         }
       }
     } catch (IOException e) {
-      LOG.warn("cannot empty the disk cache: {}", e.toString());
+      LOG.warn("cannot list the disk cache: {}", e.toString());
     }
   }
 }

@@ -8,10 +8,10 @@ import java.util.function.Supplier;
  * Lets threads that all miss the same thing take turns, so that the first loads it and the rest
  * find it cached. It saves work and guards nothing: two may now and then load at once.
  */
-public final class KeyedLocks {
+final class KeyedLocks {
   private final Map<Object, Object> locks = new ConcurrentHashMap<>();
 
-  public <T> T inTurn(Object key, Supplier<T> work) {
+  <T> T inTurn(Object key, Supplier<T> work) {
     Object lock = locks.computeIfAbsent(key, _ -> new Object());
     try {
       synchronized (lock) {

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +70,11 @@ public final class MergingCursor implements SeriesCursor {
   public static SeriesCursor open(List<Source> sources, Selection selection, ScanGuard guard) {
     List<SourceScan> scans = new ArrayList<>();
     for (Source source : sources) {
-      source.scan(selection, guard).ifPresent(scans::add);
+      Optional<SourceScan> scan = source.scan(selection, guard);
+      if (scan.isPresent()) {
+        guard.admitKeys(scan.get().keyCount());
+        scans.add(scan.get());
+      }
     }
     return scans.isEmpty() ? EMPTY : new MergingCursor(scans, selection.need(), guard);
   }

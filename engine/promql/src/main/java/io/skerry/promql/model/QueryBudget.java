@@ -38,7 +38,7 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
   }
 
   /** Accounts for memory about to be allocated, or throws. */
-  public synchronized void reserve(long bytes) {
+  @Override public synchronized void reserve(long bytes) {
     check();
     if (whole != null) {
       whole.reserve(bytes);
@@ -53,7 +53,7 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
     reservedBytes += bytes;
   }
 
-  public synchronized void release(long bytes) {
+  @Override public synchronized void release(long bytes) {
     long released = Math.min(bytes, reservedBytes);
     reservedBytes -= released;
     if (whole != null) {
@@ -67,6 +67,11 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
   public double[] doubles(long count) {
     reserve(16 + Double.BYTES * count);
     return new double[Math.toIntExact(count)];
+  }
+
+  /** Whether it was cancelled or closed. */
+  public boolean isStopped() {
+    return closed;
   }
 
   /** Stops whatever work remains. The memory stays counted until {@link #close}. */

@@ -7,7 +7,7 @@ public final class QueryMemory {
   /** Kept back from large queries, so that they cannot starve small ones. */
   private static final int HEADROOM_DIVISOR = 4;
 
-  private static final long SMALL_QUERY_BYTES = 1 << 20;
+  private static final int SMALL_QUERY_DIVISOR = 32;
 
   private final long totalBytes;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -21,6 +21,11 @@ public final class QueryMemory {
     return totalBytes / 2;
   }
 
+  /** Only queries up to this size may use the last quarter. */
+  public long smallQueryBytes() {
+    return totalBytes / SMALL_QUERY_DIVISOR;
+  }
+
   public long usedBytes() {
     return usedBytes.get();
   }
@@ -31,7 +36,7 @@ public final class QueryMemory {
 
   boolean tryTake(long bytes, long queryBytes) {
     long ceiling =
-        totalBytes - (queryBytes > SMALL_QUERY_BYTES ? totalBytes / HEADROOM_DIVISOR : 0);
+        totalBytes - (queryBytes > smallQueryBytes() ? totalBytes / HEADROOM_DIVISOR : 0);
     if (usedBytes.addAndGet(bytes) > ceiling) {
       usedBytes.addAndGet(-bytes);
       return false;

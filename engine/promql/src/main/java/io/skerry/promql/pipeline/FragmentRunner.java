@@ -6,6 +6,7 @@ import io.skerry.promql.function.Window;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
 import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,12 +49,19 @@ public final class FragmentRunner {
   }
 
   private final QueryBudget budget;
+  private final ScanGuard guard;
   private final List<Lane> lanes = new ArrayList<>();
   private final Samples samples = new Samples();
   private final Window window = new Window();
   private final SeriesKey current = new SeriesKey();
 
   public FragmentRunner(List<Pipeline> pipelines, QueryBudget budget) {
+    this(pipelines, budget, budget);
+  }
+
+  /** The guard is asked now and then within a long series. */
+  public FragmentRunner(List<Pipeline> pipelines, QueryBudget budget, ScanGuard guard) {
+    this.guard = guard;
     this.budget = budget;
     pipelines.forEach(pipeline -> lanes.add(new Lane(pipeline)));
   }
@@ -73,7 +81,7 @@ public final class FragmentRunner {
     }
     current.set(lane.erasesName ? "" : key.metric(), key.bytes(), key.offset(), key.length());
     double[] values = lane.sourceValues;
-    source.evaluate(samples, window, values, budget);
+    source.evaluate(samples, window, values, guard);
     for (int i = 0; i < lane.stages.size(); i++) {
       values = lane.stages.get(i).apply(values);
     }

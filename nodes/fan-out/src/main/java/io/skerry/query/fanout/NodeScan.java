@@ -35,6 +35,7 @@ final class NodeScan {
   private final List<Slice> held = new ArrayList<>();
   private final List<Slice> chunkPieces = new ArrayList<>();
   private long heldBytes;
+  private long scanNanos;
 
   /** The run that page 0 came from. */
   private long run;
@@ -68,6 +69,10 @@ final class NodeScan {
         } else {
           read.fail(new QueryException(failed.kind(), failed.message()));
         }
+      }
+      case ReadMessage.Working working -> {
+        read.listener.onWorking(working.queued(), Math.max(0, working.scanNanos() - scanNanos));
+        scanNanos = working.scanNanos();
       }
       default -> {}
     }

@@ -51,7 +51,7 @@ public final class Read {
   final ReadRequest request;
   final QueryBudget budget;
   final Turns<NodeScan> turns = new Turns<>();
-  private final ReadListener listener;
+  final ReadListener listener;
 
   /** By the node that is to be asked. Nodes take turns. */
   private final SequencedMap<Address, Deque<Integer>> ready = new LinkedHashMap<>();

@@ -13,6 +13,14 @@ public interface ReadListener {
    */
   boolean onChunk(Slice chunk);
 
+  /**
+   * Comes a few times a second from each node that is slow to answer.
+   *
+   * @param queued whether the read waits there behind other long ones
+   * @param scanNanos the time that the node's threads have spent on it since the last call
+   */
+  default void onWorking(boolean queued, long scanNanos) {}
+
   /** Every region has been answered for exactly once. */
   void onComplete();
 

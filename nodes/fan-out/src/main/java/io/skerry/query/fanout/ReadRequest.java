@@ -28,7 +28,8 @@ public record ReadRequest(
     var regions = new BitSet();
     task.filters().forEach(filter -> addRegions(filter, cluster, regions));
     boolean splitsSeries = task instanceof ReadTask.StreamPoints;
-    boolean streaming = splitsSeries || task instanceof ReadTask.ListSeries;
+    boolean streaming =
+        splitsSeries || task instanceof ReadTask.ListSeries || task instanceof ReadTask.CountSeries;
     return new ReadRequest(
         Slice.of(ReadTask.CODEC.encode(task)),
         regions.stream().toArray(),

@@ -1,14 +1,12 @@
 package io.skerry.query.node;
 
 import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.bytes.Slice;
 import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
+import io.skerry.query.protocol.Cardinality;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.SeriesStreamWriter;
-import io.skerry.series.ByteKeyTable;
-import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -20,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the series that one worker scans into the entries of chunks. */
 sealed interface Collector {
-  static Collector of(ScanJob job, ByteWriter out) {
+  static Collector of(ScanJob job, ScanGuard guard, ByteWriter out) {
     return switch (job.decoded().task()) {
       case ReadTask.Evaluate evaluate ->
           new Evaluating(
               job,
-              new FragmentRunner(evaluate.pipelines(), job.budget),
+              new FragmentRunner(evaluate.pipelines(), job.budget, guard),
               (fragment, partial) -> Chunks.writePartial(fragment, partial, out));
       case ReadTask.ListSeries _ -> new ListingSeries(job.decoded().selections(), out);
       case ReadTask.StreamPoints points ->
@@ -33,7 +31,9 @@ sealed interface Collector {
               job.decoded().selections(),
               new SeriesStreamWriter(out, job.settings.pageBytes(), points.timestampsFirst()));
       case ReadTask.ListLabels list ->
-          new Listing(list.label(), new ByteKeyTable(), new Reservation(job.budget), out);
+          new Listing(list.label(), LabelTexts.of(list.limit(), job.budget, out));
+      case ReadTask.CountSeries _ ->
+          new Counting(job.decoded().selections(), new Cardinality(job.budget), out);
     };
   }
 
@@ -131,26 +131,36 @@ sealed interface Collector {
     }
   }
 
-  record Listing(Optional<String> label, ByteKeyTable found, Reservation memory, ByteWriter out)
+  record Counting(List<Selection> selections, Cardinality counts, ByteWriter out)
       implements Collector {
+    @Override
+    public void accept(int filter, SeriesCursor series) {
+      if (!seenBefore(selections, filter, series.key())) {
+        counts.add(series.key());
+      }
+    }
+
+    @Override
+    public void finish() {
+      counts.write(out);
+    }
+  }
+
+  record Listing(Optional<String> label, LabelTexts texts) implements Collector {
     @Override
     public @Nullable SeriesCursor open(
         SeriesSnapshot region, Selection selection, ScanGuard guard) {
       if (label.isPresent()) {
-        region.labelValues(label.get(), selection, guard, this::add);
+        region.labelValues(label.get(), selection, guard, texts);
       } else {
-        region.labelNames(selection, guard, this::add);
+        region.labelNames(selection, guard, texts);
       }
       return null;
     }
 
-    private boolean add(byte[] bytes, int from, int to) {
-      int known = found.size();
-      memory.growTo(found.heapBytesToAdd(to - from));
-      if (found.intern(bytes, from, to) == known) {
-        out.writeSized(new Slice(bytes, from, to - from));
-      }
-      return true;
+    @Override
+    public void finish() {
+      texts.finish();
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.skerry.query.node;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.promql.model.QueryBudget;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.ReadMessage.Page;
 import io.skerry.query.protocol.ReadMessage.Progress;
@@ -11,24 +10,25 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Cuts a run's chunks into pages, and keeps each until the gateway confirms it. */
 final class PageSender {
   private final long scan;
   private final long run;
   private final int pageBytes;
-  private final QueryBudget budget;
+  private final LongConsumer release;
   private final Consumer<ReadMessage> send;
   private final Deque<Page> unconfirmed = new ArrayDeque<>();
   private int created;
   private int sent;
   private int limit = ReadMessage.WINDOW_PAGES;
 
-  PageSender(long scan, long run, int pageBytes, QueryBudget budget, Consumer<ReadMessage> send) {
+  PageSender(long scan, long run, int pageBytes, LongConsumer release, Consumer<ReadMessage> send) {
     this.scan = scan;
     this.run = run;
     this.pageBytes = pageBytes;
-    this.budget = budget;
+    this.release = release;
     this.send = send;
   }
 
@@ -65,15 +65,14 @@ final class PageSender {
     flush();
   }
 
-  void onPull(int received, int newLimit, boolean resend) {
+  /** Returns whether it sent a page. */
+  boolean onPull(int received, int newLimit, boolean resend) {
     while (!unconfirmed.isEmpty() && unconfirmed.element().number() < received) {
-      budget.release(unconfirmed.remove().bytes().length());
+      release.accept(unconfirmed.remove().bytes().length());
     }
     limit = Math.max(limit, newLimit);
     sent = resend ? Math.min(sent, received) : sent;
-    if (!flush() && resend) {
-      send.accept(new ReadMessage.Working(scan));
-    }
+    return flush();
   }
 
   private boolean flush() {

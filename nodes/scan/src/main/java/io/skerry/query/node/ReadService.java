@@ -5,7 +5,6 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.promql.model.QueryException;
-import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.protocol.ReadMessage;
 import java.time.Duration;
@@ -19,8 +18,7 @@ public final class ReadService {
   static final int SILENT_SECONDS_MAX = 10;
   static final int STALLED_SECONDS_MAX = 300;
 
-  private final RegionSource regions;
-  private final ScanRun.Shared shared;
+  private final ScanServices shared;
   private final Network.Channel<ReadMessage> channel;
   private final Map<Long, ScanRun> runs = new LinkedHashMap<>();
   private final Metrics.Counter started;
@@ -28,14 +26,7 @@ public final class ReadService {
   private boolean ticking;
 
   public ReadService(NodeContext context, RegionSource regions, ReadSettings settings) {
-    this.regions = regions;
-    shared =
-        new ScanRun.Shared(
-            context.loop(),
-            settings,
-            new SliceScheduler(settings.parallelism()),
-            new QueryMemory(settings.memoryBytes()),
-            new Allowance(settings.parallelism() - 1));
+    shared = ScanServices.of(context, regions, settings);
     started = context.metrics().counter("skerry_storage_scans_total", "Scans started");
     active = context.metrics().gauge("skerry_storage_scans_running", "Scans in progress");
     channel = context.network().open(ReadMessage.PROTOCOL, this::onMessage);
@@ -71,7 +62,7 @@ public final class ReadService {
     started.increment();
     active.set(runs.size());
     keepTicking();
-    regions.pin(open.regions(), open.followerWillDo(), run::onPinned);
+    run.begin();
   }
 
   private void refuse(Address to, long scan, long run, String reason) {
@@ -93,6 +84,7 @@ public final class ReadService {
               () -> {
                 ticking = false;
                 List.copyOf(runs.values()).forEach(ScanRun::onSecond);
+                shared.longScans().admitNext();
                 keepTicking();
               });
     }

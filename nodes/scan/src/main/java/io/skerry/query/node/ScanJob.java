@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** What the workers of one scan share. Thread-safe. */
+/** What the workers of one attempt at a scan share. Thread-safe. */
 final class ScanJob {
   /**
    * The task, decoded by whichever worker starts first, since that compiles regular expressions.
@@ -29,15 +29,47 @@ final class ScanJob {
 
   private final Slice codedTask;
   private final AtomicInteger unfinishedWorkers = new AtomicInteger();
-  private @Nullable Decoded decoded;
+  private volatile @Nullable Decoded decoded;
 
   /** The aggregates of workers that finished or grew too large, so that the node sends one set. */
   private @Nullable FragmentRunner combined;
 
-  ScanJob(Slice codedTask, QueryBudget budget, ReadSettings settings) {
+  private final LongScans longScans;
+  private final long shortBytes;
+
+  /** Whether the scan holds a place among the {@link LongScans}. */
+  volatile boolean admitted;
+
+  /** Whether part of the answer is on its way, so that the scan cannot begin again. */
+  volatile boolean sent;
+
+  /** Whether the scan's files are fetched, or being fetched. */
+  volatile boolean prefetched;
+
+  ScanJob(Slice codedTask, ScanServices services) {
     this.codedTask = codedTask;
-    this.budget = budget;
-    this.settings = settings;
+    budget = services.memory().newBudget();
+    settings = services.settings();
+    longScans = services.longScans();
+    shortBytes = services.memory().smallQueryBytes();
+  }
+
+  /**
+   * Admits the scan or puts it off, if it is no longer short. Until then it has a single worker.
+   * Exports go at their clients' pace, so they take no place: gateways limit their number.
+   */
+  void checkLength(long work) {
+    if (admitted
+        || (work <= settings.shortScanWork() && budget.reservedBytes() <= shortBytes)
+        || streamsPoints()) {
+      return;
+    }
+    if (sent) {
+      longScans.admitAnyway();
+    } else if (!longScans.tryAdmit()) {
+      throw new ScanPutOff(ScanPutOff.Reason.LONG);
+    }
+    admitted = true;
   }
 
   /** Counts a worker in. Only while another is unfinished, or before the first starts. */
@@ -45,7 +77,13 @@ final class ScanJob {
     unfinishedWorkers.incrementAndGet();
   }
 
-  synchronized Decoded decoded() {
+  /** Takes no lock once decoded, since the loop asks too, and {@link #absorb} can be slow. */
+  Decoded decoded() {
+    Decoded known = decoded;
+    return known != null ? known : decode();
+  }
+
+  private synchronized Decoded decode() {
     if (decoded == null) {
       ReadTask task = ReadTask.CODEC.decode(codedTask);
       decoded = new Decoded(task, task.filters().stream().map(ReadTask.Filter::compile).toList());

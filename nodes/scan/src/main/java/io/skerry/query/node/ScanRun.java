@@ -1,110 +1,119 @@
 package io.skerry.query.node;
 
 import io.skerry.base.Invariant;
-import io.skerry.base.env.Loop;
-import io.skerry.promql.model.QueryBudget;
+import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryException;
-import io.skerry.promql.model.QueryMemory;
-import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadMessage;
-import io.skerry.query.protocol.Turns;
-import io.skerry.series.SeriesSnapshot;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One run of a scan on a storage node, from pinning its regions to its last confirmed page. */
-final class ScanRun {
+/**
+ * One run of a scan on a storage node, from pinning its regions to its last confirmed page.
+ *
+ * <p>Until it has sent data, a run can drop its {@link ScanAttempt} and begin again on new
+ * snapshots. So it holds neither memory nor buffers while it waits behind other long scans.
+ */
+final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
   private static final Logger LOG = LoggerFactory.getLogger(ScanRun.class);
 
-  /**
-   * What the runs of one node share.
-   *
-   * @param exportHelpers the workers that exports may have beyond one each. They keep their memory
-   *     while clients read, so there are no more than could run at once
-   */
-  record Shared(
-      Loop loop,
-      ReadSettings settings,
-      SliceScheduler scheduler,
-      QueryMemory memory,
-      Allowance exportHelpers) {}
-
-  private final Shared shared;
+  private final ScanServices services;
   private final ReadMessage.Open request;
   private final long token;
   private final Consumer<ReadMessage> send;
   private final Runnable onEnd;
-  private final QueryBudget budget;
   private final PageSender pages;
-  private final Map<Integer, SeriesSnapshot> snapshots = new LinkedHashMap<>();
-  private final ScanJob job;
-  private final List<ScanWorker> workers = new ArrayList<>();
 
-  /** Workers that wait for the gateway to take pages. */
-  private final Deque<ScanWorker> paused = new ArrayDeque<>();
+  /** Those that the run has not refused. */
+  private int[] regions;
 
-  private final Turns<ScanWorker> turns = new Turns<>();
-  private int exportHelpers;
-  private int runningJobs;
+  private @Nullable ScanAttempt attempt;
+  private boolean prefetched;
   private int silentSeconds;
   private int stalledSeconds;
   private boolean ended;
 
-  ScanRun(Shared shared, ReadMessage.Open request, Consumer<ReadMessage> send, Runnable onEnd) {
-    this.shared = shared;
+  ScanRun(
+      ScanServices services, ReadMessage.Open request, Consumer<ReadMessage> send, Runnable onEnd) {
+    this.services = services;
     this.request = request;
     this.send = send;
     this.onEnd = onEnd;
-    token = shared.loop.random().nextLong();
-    budget = shared.memory.newBudget();
-    job = new ScanJob(request.task(), budget, shared.settings);
-    pages = new PageSender(request.scan(), token, shared.settings.pageBytes(), budget, send);
+    regions = request.regions();
+    token = services.loop().random().nextLong();
+    pages =
+        new PageSender(request.scan(), token, services.settings().pageBytes(), this::release, send);
   }
 
   long token() {
     return token;
   }
 
-  void onPinned(List<RegionSource.Answer> answers) {
+  void begin() {
+    begin(false);
+  }
+
+  @Override
+  public void onAdmitted() {
+    services.loop().post(() -> begin(true));
+  }
+
+  private void begin(boolean admitted) {
+    services
+        .regions()
+        .pin(regions, request.followerWillDo(), answers -> onPinned(answers, admitted));
+  }
+
+  private void onPinned(List<RegionSource.Answer> answers, boolean admitted) {
+    Invariant.check(answers.size() == regions.length, "one answer for each region");
+    List<Pinned> pinned = new ArrayList<>();
     List<ReadMessage.Refusal> refused = new ArrayList<>();
     for (RegionSource.Answer answer : answers) {
       switch (answer) {
-        case Pinned pinned -> {
-          snapshots.put(pinned.region(), pinned.snapshot());
-          job.unscanned.add(pinned);
-        }
+        case Pinned here -> pinned.add(here);
         case RegionSource.NotHere away ->
             refused.add(new ReadMessage.Refusal(away.region(), away.leader()));
       }
     }
-    Invariant.check(answers.size() == request.regions().length, "one answer for each region");
+    regions = pinned.stream().mapToInt(Pinned::region).toArray();
+    var job = new ScanJob(request.task(), services);
+    job.admitted = admitted;
+    job.prefetched = prefetched;
+    attempt = new ScanAttempt(services, job, pinned, this);
     if (ended) {
-      releaseIfIdle();
-    } else if (snapshots.isEmpty()) {
+      attempt.end();
+    } else if (pinned.isEmpty()) {
       pages.refuse(refused, true);
-      end();
+      endIfOnePage();
+      attempt.end();
     } else {
       if (!refused.isEmpty()) {
         pages.refuse(refused, false);
       }
-      schedule(newWorker(), true);
+      attempt.start();
     }
   }
 
   void onPull(int received, int limit, boolean resend) {
     silentSeconds = 0;
-    pages.onPull(received, limit, resend);
-    while (!pages.full() && !paused.isEmpty()) {
-      schedule(paused.remove(), false);
+    if (!pages.onPull(received, limit, resend) && resend) {
+      long scanNanos = attempt == null ? 0 : attempt.scanNanos();
+      send.accept(
+          new ReadMessage.Working(request.scan(), services.longScans().isQueued(this), scanNanos));
+    }
+    if (attempt != null) {
+      attempt.resume();
+    }
+  }
+
+  private void release(long pageBytes) {
+    if (attempt != null) {
+      attempt.job.budget.release(pageBytes);
     }
   }
 
@@ -118,123 +127,90 @@ final class ScanRun {
       end();
     } else if (stalledSeconds > ReadService.STALLED_SECONDS_MAX) {
       fail(
-          new QueryException(
-              QueryException.Kind.TIMEOUT,
-              "a scan sent nothing for " + ReadService.STALLED_SECONDS_MAX + " s"));
+          QueryException.Kind.TIMEOUT,
+          "a scan sent nothing for " + ReadService.STALLED_SECONDS_MAX + " s");
     }
   }
 
   void end() {
     if (!ended) {
       ended = true;
-      budget.close();
-      turns.clear();
-      shared.exportHelpers.giveBack(exportHelpers);
+      services.longScans().cancel(this);
       onEnd.run();
-      releaseIfIdle();
-    }
-  }
-
-  private ScanWorker newWorker() {
-    var worker = new ScanWorker(job, shared.loop::nowNanos);
-    workers.add(worker);
-    return worker;
-  }
-
-  private void schedule(ScanWorker worker, boolean first) {
-    long sliceNanos = first ? SliceScheduler.FIRST_SLICE_NANOS : SliceScheduler.LATER_SLICE_NANOS;
-    shared.scheduler.submit(
-        first,
-        onJobEnd -> {
-          if (ended) {
-            onJobEnd.run();
-            return;
-          }
-          runningJobs++;
-          shared.loop.offload(
-              Loop.Pool.QUERY,
-              () -> worker.step(sliceNanos),
-              step -> afterJob(onJobEnd, () -> onStep(worker, step, first)),
-              failure -> afterJob(onJobEnd, () -> fail(failure)));
-        });
-  }
-
-  private void afterJob(Runnable onJobEnd, Runnable outcome) {
-    runningJobs--;
-    if (ended) {
-      releaseIfIdle();
-    } else {
-      outcome.run();
-    }
-    onJobEnd.run();
-  }
-
-  private void onStep(ScanWorker worker, ScanWorker.Step step, boolean first) {
-    step.released().forEach(region -> Objects.requireNonNull(snapshots.remove(region)).close());
-    if (step.chunk() == null) {
-      proceed(worker, step, first);
-    } else {
-      turns.add(worker, step.insideSeries(), () -> proceed(worker, step, first));
-    }
-  }
-
-  private void proceed(ScanWorker worker, ScanWorker.Step step, boolean first) {
-    if (step.done()) {
-      workers.remove(worker);
-    }
-    if (step.chunk() != null) {
-      stalledSeconds = 0;
-      pages.add(step.chunk(), step.progress(), workers.isEmpty());
-    }
-    if (step.done()) {
-      if (workers.isEmpty() && pages.created() == 1) {
-        end();
+      if (attempt != null) {
+        attempt.end();
       }
-      return;
-    }
-    int helpers = first ? helpers() : 0;
-    resume(worker);
-    for (int i = 0; i < helpers; i++) {
-      resume(newWorker());
     }
   }
 
-  private int helpers() {
-    int wanted = Math.max(0, Math.min(shared.settings.parallelism(), snapshots.size()) - 1);
-    if (!job.streamsPoints()) {
-      return wanted;
-    }
-    exportHelpers = shared.exportHelpers.takeUpTo(wanted);
-    return exportHelpers;
-  }
-
-  private void resume(ScanWorker worker) {
-    if (pages.full()) {
-      paused.add(worker);
-    } else {
-      schedule(worker, false);
+  @Override
+  public void onChunk(Slice chunk, ReadMessage.Progress progress, boolean last) {
+    stalledSeconds = 0;
+    pages.add(chunk, progress, last);
+    if (last) {
+      endIfOnePage();
     }
   }
 
-  private void fail(Exception failure) {
-    var kind = QueryException.Kind.UNAVAILABLE;
-    String message = "stored data cannot be read: " + failure;
-    if (failure instanceof QueryException known) {
-      kind = known.kind();
-      message = known.getMessage();
-    } else {
-      LOG.warn("A scan of regions {} failed", snapshots.keySet(), failure);
+  private void endIfOnePage() {
+    if (pages.created() == 1) {
+      end();
     }
+  }
+
+  @Override
+  public boolean isFull() {
+    return pages.full();
+  }
+
+  @Override
+  public void onFailure(Exception failure) {
+    ScanAttempt failed = Objects.requireNonNull(attempt);
+    if (failure instanceof ScanPutOff putOff) {
+      Invariant.check(
+          !failed.job.sent && !failed.job.admitted,
+          "only a short scan that sent nothing is put off");
+      switch (putOff.reason) {
+        case LONG -> waitForTurn(failed);
+        case COLD -> failed.abandonAndPrefetch(() -> onPrefetched(failed));
+      }
+    } else if (!(failure instanceof QueryException known)) {
+      LOG.warn("A scan of regions {} failed", regions, failure);
+      fail(QueryException.Kind.UNAVAILABLE, "stored data cannot be read: " + failure);
+    } else if (known.kind() != QueryException.Kind.UNAVAILABLE || !waitForMemory(failed)) {
+      fail(known.kind(), known.getMessage());
+    }
+  }
+
+  private void waitForTurn(ScanAttempt failed) {
+    failed.end();
+    services.longScans().enqueue(this);
+  }
+
+  /** Returns whether the scan can begin again once others have given back memory. */
+  private boolean waitForMemory(ScanAttempt failed) {
+    if (failed.job.sent || failed.job.streamsPoints()) {
+      return false;
+    } else if (!failed.job.admitted) {
+      waitForTurn(failed);
+      return true;
+    } else if (services.longScans().stepBack(this)) {
+      failed.endWithoutPlace();
+      return true;
+    }
+    return false;
+  }
+
+  private void onPrefetched(ScanAttempt abandoned) {
+    abandoned.end();
+    prefetched = true;
+    if (!ended) {
+      begin();
+    }
+  }
+
+  private void fail(QueryException.Kind kind, String message) {
     send.accept(new ReadMessage.Failed(request.scan(), token, kind, message));
     end();
-  }
-
-  private void releaseIfIdle() {
-    if (runningJobs == 0) {
-      workers.forEach(ScanWorker::close);
-      workers.clear();
-      snapshots.values().forEach(SeriesSnapshot::close);
-      snapshots.clear();
-    }
   }
 }

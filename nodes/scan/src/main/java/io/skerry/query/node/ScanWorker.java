@@ -1,5 +1,7 @@
 package io.skerry.query.node;
 
+import io.skerry.query.protocol.Cardinality;
+
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryBudget;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class ScanWorker implements ScanGuard {
   /** What a series costs beyond its points, counted in points. */
   private static final int SERIES_WORK = 16;
+
+  /** What it costs to match up a key of one file or buffer, counted in points. */
+  private static final int KEY_WORK = 8;
 
   private static final int WORK_BETWEEN_CLOCK_READS = 16_384;
 
@@ -58,6 +63,17 @@ final class ScanWorker implements ScanGuard {
   private @Nullable Collector collector;
   private @Nullable Pinned region;
   private int filter;
+
+  /** The work so far, without the collector's arithmetic. */
+  private long readWork;
+
+  /** What the store has reserved for the open cursor. */
+  private long cursorBytes;
+
+  /** Tells the scheduler that the running slice waits for the object store. */
+  private Runnable onFetch = () -> {};
+
+  private boolean fetched;
   private long admittedPoints = 1024;
   private int partPoints = Integer.MAX_VALUE;
 
@@ -77,14 +93,16 @@ final class ScanWorker implements ScanGuard {
     job.addWorker();
   }
 
-  /** Scans for about this long, or until a chunk is complete. */
-  Step step(long sliceNanos) {
+  /** Scans for about this long, or until a chunk is complete or it has waited for the store. */
+  Step step(long sliceNanos, Runnable onWait) {
+    onFetch = onWait;
+    fetched = false;
     Collector into = collector();
     long deadline = clock.getAsLong() + sliceNanos;
     List<Integer> released = new ArrayList<>();
     long work = 0;
     do {
-      budget.check();
+      check();
       if (region == null) {
         region = regions.poll();
         filter = 0;
@@ -104,7 +122,7 @@ final class ScanWorker implements ScanGuard {
       if (chunkIsComplete(into)) {
         return endChunk(released, false);
       }
-    } while ((work < settings.sliceWork() && clock.getAsLong() < deadline)
+    } while ((work < settings.sliceWork() && !fetched && clock.getAsLong() < deadline)
         || (region == null && regions.isEmpty()));
     return new Step(released, null, Progress.NONE, false, false);
   }
@@ -122,6 +140,44 @@ final class ScanWorker implements ScanGuard {
   @Override
   public void check() {
     budget.check();
+    job.checkLength(readWork + (collector == null ? 0 : collector.work()));
+  }
+
+  @Override
+  public void admitKeys(int count) {
+    readWork += (long) KEY_WORK * count;
+    check();
+  }
+
+  @Override
+  public void reserve(long bytes) {
+    budget.reserve(bytes);
+    cursorBytes += bytes;
+    check();
+  }
+
+  @Override
+  public void release(long bytes) {
+    budget.release(bytes);
+    cursorBytes -= bytes;
+  }
+
+  /** Every worker of every long scan holds a batch, and together they should leave room. */
+  @Override
+  public int batchBytes() {
+    int wanted = collector instanceof Collector.Counting ? Cardinality.BATCH_BYTES : ScanGuard.super.batchBytes();
+return (int) Math.min(wanted, settings.memoryBytes() / 128);
+  }
+
+  @Override
+  public void beforeFetch() {
+    if (!job.prefetched && !job.admitted && !job.sent && !job.streamsPoints()) {
+      throw new ScanPutOff(ScanPutOff.Reason.COLD);
+    }
+    if (!fetched) {
+      fetched = true;
+      onFetch.run();
+    }
   }
 
   @Override
@@ -145,13 +201,14 @@ final class ScanWorker implements ScanGuard {
       cursor.close();
       cursor = null;
     }
+    release(cursorBytes);
   }
 
   private Collector collector() {
     if (collector == null) {
       selections = job.decoded().selections();
       partPoints = job.streamsPoints() ? settings.partPoints() : Integer.MAX_VALUE;
-      collector = Collector.of(job, out);
+      collector = Collector.of(job, this, out);
     }
     return collector;
   }
@@ -166,8 +223,9 @@ final class ScanWorker implements ScanGuard {
     int workMax = Math.min(WORK_BETWEEN_CLOCK_READS, settings.sliceWork());
     while (series != null && (into.insideSeries() || series.next())) {
       work += SERIES_WORK + series.points().size();
+      readWork += SERIES_WORK + series.points().size();
       into.accept(filter, series);
-      if (work + into.work() >= workMax || chunkIsComplete(into)) {
+      if (work + into.work() >= workMax || fetched || chunkIsComplete(into)) {
         return work + into.work();
       }
     }

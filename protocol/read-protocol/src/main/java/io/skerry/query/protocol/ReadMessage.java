@@ -41,14 +41,19 @@ public sealed interface ReadMessage {
   @Tag(3)
   record Close(long scan) implements ReadMessage {}
 
-  /** The scan is alive and has nothing new to send. */
+  /**
+   * The scan is alive and has nothing new to send.
+   *
+   * @param queued whether it waits behind other long scans
+   * @param scanNanos how long the node's threads have worked on it
+   */
   @Tag(4)
-  record Working(long scan) implements ReadMessage {}
+  record Working(long scan, boolean queued, long scanNanos) implements ReadMessage {}
 
   /**
    * The next bytes of the answer.
    *
-   * @param refused regions that this run leaves out; only in page 0
+   * @param refused regions that this run leaves out
    * @param chunkEnd present if these bytes complete a chunk, which can be decoded on its own
    */
   @Tag(5)

@@ -31,9 +31,13 @@ public sealed interface ReadTask {
   @Tag(2)
   record ListSeries(List<Filter> filters) implements ReadTask {}
 
-  /** Returns the values of a label, or the label names if none is given. */
+  /**
+   * Returns the values of a label, or the label names if none is given.
+   *
+   * @param limit if not zero, only this many of the lowest are needed
+   */
   @Tag(3)
-  record ListLabels(List<Filter> filters, Optional<String> label) implements ReadTask {}
+  record ListLabels(List<Filter> filters, Optional<String> label, int limit) implements ReadTask {}
 
   /**
    * Returns each series that passes any filter, once, as a {@link SeriesStream}. The filters share
@@ -47,6 +51,12 @@ public sealed interface ReadTask {
       return new StreamPoints(Stream.of(selections).map(Filter::of).toList(), false);
     }
   }
+
+  /**
+   * Returns one {@link Cardinality} for each chunk's regions, of the series that pass any filter.
+   */
+  @Tag(5)
+  record CountSeries(List<Filter> filters) implements ReadTask {}
 
   /** A {@link Selection} whose regular expressions are not compiled. */
   record Filter(List<Condition> conditions, long minNanos, long maxNanos, Selection.Need need) {

@@ -1,0 +1,52 @@
+package io.skerry.lsm;
+
+import io.skerry.lsm.scan.MergingCursor;
+import io.skerry.lsm.scan.Source;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesSnapshot;
+import java.util.List;
+
+/**
+ * Reads from one file what some scans will, and drops it, so that it is cached. Of a scan with many
+ * keys it reads only what selects them: that scan fetches whole segments, and could flush the
+ * cache.
+ */
+record FilePrefetch(OpenFiles opener, FileInfo file, List<Selection> selections)
+    implements SeriesSnapshot.Prefetch {
+  private static final int KEYS_MAX = 1024;
+  private static final int POINTS_MAX = 1 << 18;
+
+  /** One job for each file that is not all on the local disk and that a selection's times touch. */
+  static List<SeriesSnapshot.Prefetch> of(
+      OpenFiles opener, List<FileInfo> files, List<Selection> selections) {
+    return files.stream()
+        .filter(file -> selections.stream().anyMatch(selection -> touches(selection, file)))
+        .filter(file -> !opener.isLocal(file))
+        .<SeriesSnapshot.Prefetch>map(file -> new FilePrefetch(opener, file, selections))
+        .toList();
+  }
+
+  private static boolean touches(Selection selection, FileInfo file) {
+    return file.overlaps(selection.minNanos(), selection.maxNanos());
+  }
+
+  @Override
+  public void run(ScanGuard guard) {
+    Source source = opener.source(file);
+    for (Selection selection : selections) {
+      if (touches(selection, file)
+          && source
+              .scan(selection, guard)
+              .filter(scan -> scan.keyCount() <= KEYS_MAX)
+              .isPresent()) {
+        try (SeriesCursor cursor = MergingCursor.open(List.of(source), selection, guard)) {
+          for (int points = 0; points < POINTS_MAX && cursor.next(); ) {
+            points += 1 + cursor.points().size();
+          }
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.skerry.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.promql.Query;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.plan.Result;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Selection;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** How the scans of many queries share a storage node. */
+class SharingTest {
+  private static final String FLEET = "sum(m)";
+  private static final double FLEET_SUM = ReadWorld.SERIES * (ReadWorld.SERIES - 1) / 2.0;
+
+  /** One point of one series in one region, which is short even under the tiny limits. */
+  private static final String ONE = "sum(m{site=\"s40\",id=\"40\"})";
+
+  private record Asked(Query query, QueryBudget budget, ReadWorld.Outcome outcome) {
+    static Asked of(ReadWorld test, String text) {
+      QueryBudget budget = new QueryMemory(64 << 20).newBudget();
+      Query query = Query.plan(text, QueryTimes.instant(50_000), 300_000, budget);
+      return new Asked(query, budget, test.read(ReadTask.Evaluate.of(query.fragments())));
+    }
+
+    double await(ReadWorld test) {
+      test.await(outcome);
+      assertThat(outcome.failure).isNull();
+      Result result = query.finish(Chunks.readPartials(outcome.chunks, 1, budget));
+      return ((Result.Vector) result).series().getFirst().values()[0];
+    }
+  }
+
+  private static List<Asked> storm(ReadWorld test, int queries) {
+    return Stream.generate(() -> Asked.of(test, FLEET)).limit(queries).toList();
+  }
+
+  private static long finished(List<Asked> queries) {
+    return queries.stream().filter(asked -> asked.outcome.over()).count();
+  }
+
+  @Test
+  void longQueriesQueueWithoutSnapshotsAndShortOnesPassThem() {
+    var test = new ReadWorld(1);
+    test.world.setSlowJobChance(0.05);
+    List<Asked> storm = storm(test, 300);
+    test.world.await("the first 60", Duration.ofMinutes(1), () -> finished(storm) >= 60);
+    assertThat(test.openSnapshots()).isLessThanOrEqualTo(2 * ReadWorld.REGIONS);
+
+    assertThat(Asked.of(test, ONE).await(test)).isEqualTo(40);
+    assertThat(finished(storm)).isLessThan(100);
+    storm.forEach(asked -> assertThat(asked.await(test)).isEqualTo(FLEET_SUM));
+    assertThat(storm).anyMatch(asked -> asked.outcome.wasQueued);
+    test.world.runFor(Duration.ofSeconds(1));
+    assertThat(test.openSnapshots()).isZero();
+  }
+
+  @Test
+  void queriesThatFitOnlyOneAtATimeAllFinishThroughMovesAndCancellations() {
+    for (long seed = 0; seed < 30; seed++) {
+      var test = new ReadWorld(seed);
+      SimWorld world = test.world;
+      test.onOpen = (_, guard) -> guard.reserve(15 << 20);
+      List<Asked> storm = storm(test, 20);
+      for (Asked doomed : storm(test, 10)) {
+        world.after(
+            Duration.ofMillis(1 + world.random().nextInt(30)),
+            () -> {
+              test.gateway().post(() -> doomed.outcome.read.cancel());
+              test.move(
+                  world.random().nextInt(ReadWorld.REGIONS),
+                  world.pick(test.nodes),
+                  Duration.ofMillis(5));
+            });
+      }
+      storm.forEach(asked -> assertThat(asked.await(test)).isEqualTo(FLEET_SUM));
+      world.runFor(Duration.ofSeconds(12));
+      assertThat(test.openSnapshots()).as("seed %d", seed).isZero();
+    }
+  }
+
+  @Test
+  void aShortQueryWaitsForTheStoreOutsideItsSlices() {
+    var test = new ReadWorld(1);
+    List<Integer> waitedInSlice = new ArrayList<>();
+    test.onOpen =
+        (region, guard) -> {
+          if (!test.prefetched.contains(region)) {
+            guard.beforeFetch();
+            waitedInSlice.add(region);
+          }
+        };
+    assertThat(Asked.of(test, ONE).await(test)).isEqualTo(40);
+    assertThat(test.prefetched).hasSize(1);
+    assertThat(waitedInSlice).isEmpty();
+    assertThat(Asked.of(test, FLEET).await(test)).isEqualTo(FLEET_SUM);
+  }
+
+  @Test
+  void nodesSendOnlyTheLowestLabelValues() {
+    var test = new ReadWorld(1);
+    var all = List.of(ReadTask.Filter.of(Selection.of()));
+    ReadWorld.Outcome lowest = test.read(new ReadTask.ListLabels(all, Optional.of("id"), 3));
+    test.await(lowest);
+    var texts = Chunks.readTexts(lowest.chunks, new QueryMemory(1 << 20).newBudget());
+    assertThat(texts).startsWith("0", "1", "10").hasSizeLessThanOrEqualTo(3 * ReadWorld.REGIONS);
+  }
+}

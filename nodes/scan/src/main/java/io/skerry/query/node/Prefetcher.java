@@ -1,0 +1,110 @@
+package io.skerry.query.node;
+
+import io.skerry.base.env.Loop;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.SeriesSnapshot.Prefetch;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs scans' {@link Prefetch} jobs many at a time. Scans take turns. Used on the loop. */
+final class Prefetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Prefetcher.class);
+  private static final int RUNNING_MAX = 64;
+
+  /** One scan's jobs. */
+  private static final class Batch {
+    final Iterator<SeriesSnapshot> regions;
+    final List<Selection> selections;
+    final QueryBudget budget;
+    final Runnable onDone;
+    Iterator<Prefetch> ofRegion = Collections.emptyIterator();
+
+    /** The jobs that run, and one for those that are yet to start. */
+    int unfinished = 1;
+
+    Batch(
+        List<SeriesSnapshot> regions,
+        List<Selection> selections,
+        QueryBudget budget,
+        Runnable onDone) {
+      this.regions = regions.iterator();
+      this.selections = selections;
+      this.budget = budget;
+      this.onDone = onDone;
+    }
+
+    boolean hasNext() {
+      while (!budget.isStopped() && !ofRegion.hasNext() && regions.hasNext()) {
+        ofRegion = regions.next().prefetches(selections).iterator();
+      }
+      return !budget.isStopped() && ofRegion.hasNext();
+    }
+
+    void finishOne() {
+      if (--unfinished == 0) {
+        onDone.run();
+      }
+    }
+  }
+
+  private final Loop loop;
+  private final Deque<Batch> batches = new ArrayDeque<>();
+  private int running;
+
+  Prefetcher(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Ends early once the budget is stopped. Failures are left for the scan itself to meet. */
+  void start(
+      List<SeriesSnapshot> regions,
+      List<Selection> selections,
+      QueryBudget budget,
+      Runnable onDone) {
+    batches.add(new Batch(regions, selections, budget, onDone));
+    fill();
+  }
+
+  private void fill() {
+    while (running < RUNNING_MAX && !batches.isEmpty()) {
+      Batch batch = batches.remove();
+      if (batch.hasNext()) {
+        batches.add(batch);
+        run(batch, batch.ofRegion.next());
+      } else {
+        batch.finishOne();
+      }
+    }
+  }
+
+  private void run(Batch batch, Prefetch job) {
+    running++;
+    batch.unfinished++;
+    loop.offload(
+        Loop.Pool.FETCH,
+        () -> {
+          try (QueryBudget part = batch.budget.newPart()) {
+            job.run(part);
+          }
+          return batch;
+        },
+        this::onEnd,
+        failure -> {
+          LOG.debug("Cannot read ahead", failure);
+          onEnd(batch);
+        });
+  }
+
+  private void onEnd(Batch batch) {
+    running--;
+    batch.finishOne();
+    fill();
+  }
+}

@@ -1,0 +1,222 @@
+package io.skerry.query.node;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Loop;
+import io.skerry.query.node.RegionSource.Pinned;
+import io.skerry.query.protocol.ReadMessage;
+import io.skerry.query.protocol.Turns;
+import io.skerry.series.SeriesSnapshot;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The work on one set of snapshots for a {@link ScanRun}. Used on the loop. */
+final class ScanAttempt {
+  /** Hears how it goes, until the attempt is ended. */
+  interface Listener {
+    void onChunk(Slice chunk, ReadMessage.Progress progress, boolean last);
+
+    /** Whether the workers should pause until {@link #resume}. */
+    boolean isFull();
+
+    void onFailure(Exception failure);
+  }
+
+  final ScanJob job;
+  private final ScanServices services;
+  private final Listener listener;
+  private final Map<Integer, SeriesSnapshot> snapshots = new LinkedHashMap<>();
+  private final List<ScanWorker> workers = new ArrayList<>();
+
+  /** Workers that wait for the gateway to take pages. */
+  private final Deque<ScanWorker> paused = new ArrayDeque<>();
+
+  private final Turns<ScanWorker> turns = new Turns<>();
+  private @Nullable Allowance helperSource;
+  private int helpers;
+  private int runningJobs;
+  private long scanNanos;
+  private boolean ended;
+  private boolean placeTakenBack;
+
+  ScanAttempt(ScanServices services, ScanJob job, List<Pinned> regions, Listener listener) {
+    this.services = services;
+    this.job = job;
+    this.listener = listener;
+    regions.forEach(pinned -> snapshots.put(pinned.region(), pinned.snapshot()));
+    job.unscanned.addAll(regions);
+  }
+
+  void start() {
+    SliceScheduler.Job first = slice(newWorker(), SliceScheduler.FIRST_SLICE_NANOS);
+    if (job.admitted) {
+      services.scheduler().submitLong(first);
+    } else {
+      services.scheduler().submitFirst(first);
+    }
+  }
+
+  /** How long its slices have taken. */
+  long scanNanos() {
+    return scanNanos;
+  }
+
+  void resume() {
+    while (!listener.isFull() && !paused.isEmpty()) {
+      schedule(paused.remove());
+    }
+  }
+
+  /** Drops the work of its one worker, which is not running, and reads ahead for a new attempt. */
+  void abandonAndPrefetch(Runnable onDone) {
+    workers.forEach(ScanWorker::close);
+    workers.clear();
+    job.budget.release(job.budget.reservedBytes());
+    prefetch(onDone);
+  }
+
+  /** Reads ahead for the regions that are not finished. */
+  private void prefetch(Runnable onDone) {
+    job.prefetched = true;
+    services
+        .prefetcher()
+        .start(List.copyOf(snapshots.values()), job.decoded().selections(), job.budget, onDone);
+  }
+
+  /** Ends an attempt whose place among the long scans was already taken back. */
+  void endWithoutPlace() {
+    placeTakenBack = true;
+    end();
+  }
+
+  /** Stops the work. All that it holds is given back once no slice is running. */
+  void end() {
+    if (!ended) {
+      ended = true;
+      job.budget.cancel();
+      turns.clear();
+      releaseIfIdle();
+    }
+  }
+
+  private ScanWorker newWorker() {
+    var worker = new ScanWorker(job, services.loop()::nowNanos);
+    workers.add(worker);
+    return worker;
+  }
+
+  private boolean isLong() {
+    return job.admitted || job.streamsPoints();
+  }
+
+  private void schedule(ScanWorker worker) {
+    SliceScheduler.Job slice = slice(worker, SliceScheduler.LATER_SLICE_NANOS);
+    if (listener.isFull()) {
+      paused.add(worker);
+    } else if (isLong()) {
+      services.scheduler().submitLong(slice);
+    } else {
+      services.scheduler().submitShort(slice);
+    }
+  }
+
+  private SliceScheduler.Job slice(ScanWorker worker, long sliceNanos) {
+    Loop loop = services.loop();
+    return place -> {
+      if (ended) {
+        place.end();
+        return;
+      }
+      runningJobs++;
+      long startNanos = loop.nowNanos();
+      loop.offload(
+          Loop.Pool.QUERY,
+          () -> worker.step(sliceNanos, () -> loop.post(() -> onWaitForStore(place))),
+          step -> afterSlice(place, startNanos, () -> onStep(worker, step)),
+          failure -> afterSlice(place, startNanos, () -> listener.onFailure(failure)));
+    };
+  }
+
+  private void onWaitForStore(SliceScheduler.Place place) {
+    place.giveUp();
+    if (!ended && !job.prefetched) {
+      prefetch(() -> {});
+    }
+  }
+
+  private void afterSlice(SliceScheduler.Place place, long startNanos, Runnable outcome) {
+    runningJobs--;
+    scanNanos += services.loop().nowNanos() - startNanos;
+    if (ended) {
+      releaseIfIdle();
+    } else {
+      outcome.run();
+    }
+    place.end();
+  }
+
+  private void onStep(ScanWorker worker, ScanWorker.Step step) {
+    step.released().forEach(region -> Objects.requireNonNull(snapshots.remove(region)).close());
+    if (step.chunk() == null) {
+      proceed(worker, step);
+    } else {
+      job.sent = true;
+      turns.add(worker, step.insideSeries(), () -> proceed(worker, step));
+    }
+  }
+
+  private void proceed(ScanWorker worker, ScanWorker.Step step) {
+    if (step.done()) {
+      workers.remove(worker);
+      if (workers.isEmpty()) {
+        giveBackPlaces();
+      }
+    }
+    if (step.chunk() != null) {
+      listener.onChunk(step.chunk(), step.progress(), workers.isEmpty());
+    }
+    if (!step.done()) {
+      addHelpers();
+      schedule(worker);
+    }
+  }
+
+  /** Called between two slices of a worker, which is therefore unfinished. */
+  private void addHelpers() {
+    if (isLong()) {
+      helperSource = job.streamsPoints() ? services.exportHelpers() : services.helpers();
+      int added = helperSource.takeUpTo(Math.max(0, snapshots.size() - workers.size()));
+      helpers += added;
+      for (int i = 0; i < added; i++) {
+        schedule(newWorker());
+      }
+    }
+  }
+
+  private void giveBackPlaces() {
+    if (helperSource != null) {
+      helperSource.giveBack(helpers);
+      helpers = 0;
+    }
+    if (job.admitted && !placeTakenBack) {
+      job.admitted = false;
+      services.longScans().leave();
+    }
+  }
+
+  private void releaseIfIdle() {
+    if (runningJobs == 0) {
+      workers.forEach(ScanWorker::close);
+      workers.clear();
+      snapshots.values().forEach(SeriesSnapshot::close);
+      snapshots.clear();
+      job.budget.close();
+      giveBackPlaces();
+    }
+  }
+}
