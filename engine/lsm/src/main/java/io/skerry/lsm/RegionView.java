@@ -27,7 +27,7 @@ record RegionView(
         asked.minNanos() >= retainFromNanos
             ? asked
             : new Selection(asked.matchers(), retainFromNanos, asked.maxNanos(), asked.need());
-    return MergingCursor.open(sources(selection, guard), selection, guard);
+    return MergingCursor.open(sources(selection), selection, guard);
   }
 
   /** With no matchers, names come from the indexes, and time is judged a file at a time. */
@@ -37,7 +37,7 @@ record RegionView(
       SeriesSnapshot.super.labelNames(selection, guard, names);
       return;
     }
-    for (Source source : sources(selection, guard)) {
+    for (Source source : sources(selection)) {
       guard.check();
       names.accept(Labels.METRIC_NAME);
       source.labelNames(guard, names);
@@ -50,7 +50,7 @@ record RegionView(
       SeriesSnapshot.super.labelValues(name, selection, guard, values);
       return;
     }
-    for (Source source : sources(selection, guard)) {
+    for (Source source : sources(selection)) {
       guard.check();
       if (name.equals(Labels.METRIC_NAME)) {
         source.metrics(guard, values);
@@ -61,7 +61,7 @@ record RegionView(
   }
 
   /** Those that may have a retained point in the selection's time range, oldest first. */
-  private List<Source> sources(Selection selection, ScanGuard guard) {
+  private List<Source> sources(Selection selection) {
     long from = Math.max(selection.minNanos(), retainFromNanos);
     long to = selection.maxNanos();
     List<Source> sources = new ArrayList<>();

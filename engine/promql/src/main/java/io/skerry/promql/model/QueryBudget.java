@@ -38,7 +38,8 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
   }
 
   /** Accounts for memory about to be allocated, or throws. */
-  @Override public synchronized void reserve(long bytes) {
+  @Override
+  public synchronized void reserve(long bytes) {
     check();
     if (whole != null) {
       whole.reserve(bytes);
@@ -53,7 +54,8 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
     reservedBytes += bytes;
   }
 
-  @Override public synchronized void release(long bytes) {
+  @Override
+  public synchronized void release(long bytes) {
     long released = Math.min(bytes, reservedBytes);
     reservedBytes -= released;
     if (whole != null) {

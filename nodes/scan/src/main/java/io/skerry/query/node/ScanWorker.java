@@ -1,13 +1,12 @@
 package io.skerry.query.node;
 
-import io.skerry.query.protocol.Cardinality;
-
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
+import io.skerry.query.protocol.Cardinality;
 import io.skerry.query.protocol.ReadMessage.Progress;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -165,8 +164,11 @@ final class ScanWorker implements ScanGuard {
   /** Every worker of every long scan holds a batch, and together they should leave room. */
   @Override
   public int batchBytes() {
-    int wanted = collector instanceof Collector.Counting ? Cardinality.BATCH_BYTES : ScanGuard.super.batchBytes();
-return (int) Math.min(wanted, settings.memoryBytes() / 128);
+    int wanted =
+        collector instanceof Collector.Counting
+            ? Cardinality.BATCH_BYTES
+            : ScanGuard.super.batchBytes();
+    return (int) Math.min(wanted, settings.memoryBytes() / 128);
   }
 
   @Override

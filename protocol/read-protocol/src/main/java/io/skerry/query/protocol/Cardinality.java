@@ -24,9 +24,9 @@ public final class Cardinality {
   public static final int LIMIT_MAX = 10_000;
 
   /** A scan's batches of keys should be no larger, so that each key's labels are counted once. */
-public static final int BATCH_BYTES = Tally.BYTES_MAX / 2;
+  public static final int BATCH_BYTES = Tally.BYTES_MAX / 2;
 
-/** Further label names have no count of values. */
+  /** Further label names have no count of values. */
   private static final int NAMES_MAX = 2048;
 
   private final ScanGuard guard;

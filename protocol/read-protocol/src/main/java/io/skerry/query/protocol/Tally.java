@@ -21,9 +21,9 @@ public final class Tally {
   static final int BYTES_MAX = 384 << 10;
 
   /** A count, and the entry that ranks it. */
-private static final long HEAP_PER_COUNT = 72;
+  private static final long HEAP_PER_COUNT = 72;
 
-/** A string and its count. */
+  /** A string and its count. */
   public record Entry(Slice text, long count) {}
 
   private final Reservation memory;
