@@ -68,6 +68,7 @@ public final class Chaos {
     for (SimHost host : world.hosts()) {
       host.disk().setCapacity(ROOMY_BYTES);
       host.losePowerAtCall(0);
+      mendStoreLink(host);
       host.resume();
       if (host.running() && stopping.contains(cluster.node(host))) {
         host.kill();
@@ -184,12 +185,23 @@ public final class Chaos {
         world.store().setErrorChance(world.chance(0.3) ? 1 : random.nextDouble(0.5));
         afterOutage(() -> world.store().setErrorChance(0));
       }
+      case BAD_STORE_LINK -> {
+        LOG.info("BAD STORE LINK {}", host.id());
+        world.store().cutOff(host.id(), random.nextBoolean());
+        world.store().limitUploads(host.id(), random.nextInt(50_000, 500_000));
+        afterOutage(() -> mendStoreLink(host));
+      }
       case SLOW_JOBS -> {
         LOG.info("SLOW JOBS");
         world.setSlowJobChance(random.nextDouble(0.5));
         afterOutage(() -> world.setSlowJobChance(0));
       }
     }
+  }
+
+  private void mendStoreLink(SimHost host) {
+    world.store().cutOff(host.id(), false);
+    world.store().limitUploads(host.id(), 0);
   }
 
   private void stopInOrder(SimHost host) {

@@ -29,5 +29,7 @@ public enum Fault {
   FULL_DISK,
   CLOCK_JUMP,
   STORE_ERRORS,
+  /** One host loses the object store, or reaches it through a slow link. */
+  BAD_STORE_LINK,
   SLOW_JOBS
 }

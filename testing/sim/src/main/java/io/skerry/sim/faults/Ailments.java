@@ -1,0 +1,96 @@
+package io.skerry.sim.faults;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.gateway.GatewayNode;
+import io.skerry.query.node.RegionSource;
+import io.skerry.sim.cluster.SimCluster;
+import io.skerry.storage.StorageNode;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Faults of one storage node or region that must not spread, each dealt to a running cluster. */
+public final class Ailments {
+  private static final int REGION = 0;
+  private static final Duration STEP = Duration.ofMillis(100);
+
+  /** Two to suspect a region, three trials among six regions, and one retry. */
+  private static final int MOST_DEATHS = 6;
+
+  private final SimCluster cluster;
+  private final SimWorld world;
+
+  public Ailments(SimCluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world();
+  }
+
+  /** A leader loses the object store, or all but a trickle of it. */
+  public void spoilOneLinkToTheStore() {
+    String node = leader();
+    world.store().cutOff(node, world.chance(0.5));
+    world.store().limitUploads(node, world.random().nextInt(100, 2_000));
+    world.runFor(Duration.ofSeconds(40));
+    world.store().cutOff(node, false);
+    world.store().limitUploads(node, 0);
+  }
+
+  /** No successor can read a manifest, so the regions must stay with the leader that wakes. */
+  public void pauseALeaderWhileTheStoreIsDown() {
+    call(new AdminRequest.FlushAll());
+    SimHost leader = world.host(leader());
+    world.store().setErrorChance(1);
+    leader.pause();
+    world.runFor(Duration.ofSeconds(2));
+    leader.resume();
+    world.runFor(Duration.ofSeconds(4));
+    world.store().setErrorChance(0);
+  }
+
+  /** Any node dies as soon as it can show one region's data, and is restarted within a second. */
+  public void poisonARegion() {
+    List<SimHost> dead = new ArrayList<>();
+    for (int step = 1; step <= 400; step++) {
+      for (SimHost host : world.hosts(Role.STORAGE)) {
+        if (step % 10 == 0) {
+          cluster.start(host);
+        }
+        RegionSource source = ((StorageNode) cluster.node(host)).regionSource();
+        host.post(
+            () ->
+                source.pin(
+                    new int[] {REGION},
+                    true,
+                    answers -> {
+                      if (answers.getFirst() instanceof RegionSource.Pinned && host.running()) {
+                        dead.add(host);
+                        host.kill();
+                      }
+                    }));
+      }
+      world.runFor(STEP);
+    }
+    if (dead.size() > MOST_DEATHS + cluster.shape().followers()) {
+      throw world.failure("PassedRound: one region killed " + dead.size() + " processes");
+    }
+    world.hosts().forEach(cluster::start);
+    world.runFor(Duration.ofSeconds(2));
+    call(new AdminRequest.Move(REGION, leader()));
+  }
+
+  private String leader() {
+    return ((AdminReply.Regions) call(new AdminRequest.ListRegions())).regions().get(REGION).leader();
+  }
+
+  private AdminReply call(AdminRequest request) {
+    SimHost host = world.hosts(Role.GATEWAY).getFirst();
+    List<AdminReply> replies = new ArrayList<>();
+    host.post(() -> ((GatewayNode) cluster.node(host)).controlLink().call(request, replies::add));
+    world.await("an answer to " + request, Duration.ofSeconds(20), () -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+}
