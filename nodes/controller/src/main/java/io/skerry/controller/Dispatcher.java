@@ -46,7 +46,9 @@ final class Dispatcher {
         order(leader, new Lead(region.id, move.epoch() - 1, Optional.empty(), region.held));
       }
       Optional<Address> from = region.held ? Optional.empty() : Optional.of(leader.address());
-      order(roster.get(move.target()), new Lead(region.id, move.epoch(), from, region.held));
+      order(
+          roster.get(move.target()),
+          new Lead(region.id, move.epoch(), from, region.held, region.rateAtMove));
     }
     keepCaretaker(region);
     List<Integer> caughtUp = new ArrayList<>();

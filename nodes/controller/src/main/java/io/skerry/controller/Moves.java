@@ -81,6 +81,7 @@ final class Moves {
     if (reason == Reason.OPERATOR) {
       ration.onOperatorMove();
     }
+    region.rateAtMove = reason == Reason.BALANCE ? Math.max(0, region.bytesPerSecond) : 0;
     track(region, target, reason);
     regions.place(
         region, region.placement.withMove(new Move(target.id(), region.epoch + 1, reason, callId)));

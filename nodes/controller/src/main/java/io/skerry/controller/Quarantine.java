@@ -172,6 +172,12 @@ final class Quarantine {
         .set(suspects.size());
   }
 
+  /** What has killed a leader would kill a new follower too. One death alone is little evidence. */
+  static boolean safeToFollow(Region region) {
+    Case known = region.crashes;
+    return known == null || (known.deaths.size() == 1 && !known.inherited && region.replayed());
+  }
+
   /** Why a region is held; empty if it is not. */
   static String cause(Region region) {
     Case known = region.crashes;

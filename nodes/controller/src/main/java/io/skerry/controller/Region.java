@@ -47,6 +47,9 @@ final class Region {
 
   long bufferBytes;
 
+  /** The rate on which the balancer planned the latest move; 0 after any other move. */
+  long rateAtMove;
+
   Region(int id, int topic) {
     this.id = id;
     this.topic = topic;

@@ -144,8 +144,7 @@ final class RegionKeeper {
         }
       }
     }
-    // Entries that have killed a leader would kill a new follower too.
-    boolean safe = region.crashes == null || region.replayed();
+    boolean safe = Quarantine.safeToFollow(region);
     while (safe && followers.size() < wanted) {
       Member next = placer.followerFor(placement, followers, leader.zone());
       if (next == null) {

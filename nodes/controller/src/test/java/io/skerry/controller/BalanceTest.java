@@ -128,6 +128,19 @@ class BalanceTest {
     assertThat(cluster.epochs()).isEqualTo(epochs);
   }
 
+  /** Were its rate to start afresh, a moved region would weigh nothing while the senders rest. */
+  @Test
+  void aNodeThatIsFilledAsTrafficStopsIsNotOverfilled() {
+    var cluster = ModelCluster.running(15, 48, 2, ControllerSettings.defaults());
+    IntStream.range(0, 48).forEach(region -> cluster.setRate(region, 200_000));
+    cluster.run(60_000);
+    long epochs = cluster.epochs();
+    IntStream.range(0, 48).forEach(region -> cluster.setRate(region, 0));
+    cluster.addStorage(1);
+    cluster.run(300_000);
+    assertThat(cluster.epochs() - epochs).isBetween(15L, 17L);
+  }
+
   @Test
   void givesAReturningNodeFollowersAgain() {
     var cluster = ModelCluster.running(11, 80, 4, ControllerSettings.defaults().withFollowers(1));

@@ -51,10 +51,18 @@ final class LoadMeter {
     this.usage = usage;
   }
 
-  /** Starts to measure a region, ahead of those that have a rate already. */
-  void add(int region, long nowNanos) {
+  /**
+   * Starts to measure a region, ahead of those that have a rate already.
+   *
+   * @param inherited its rate on the node that it came from, or 0 if that is not known
+   */
+  void add(int region, long inherited, long nowNanos) {
     if (!rates.containsKey(region)) {
-      rates.putFirst(region, new Rate(usage.apply(region).writtenBytes(), nowNanos, 0, 0));
+      double seconds = inherited > 0 ? MEMORY_SECONDS : 0;
+      long count = usage.apply(region).writtenBytes();
+      Rate rate = new Rate(count, nowNanos, (double) inherited * seconds, seconds);
+      rates.putFirst(region, rate);
+      bytesPerSecond += rate.perSecond();
     }
   }
 

@@ -74,8 +74,8 @@ public final class StorageLink extends ControlLink {
   /** Tells the controller of a region's new phase. A drop needs no report. */
   public void report(RegionReport report) {
     boolean wanted = report.blank() || orders.containsKey(report.region());
-    if (wanted && report.holdsEpoch()) {
-      meter.add(report.region(), context.loop().nowNanos());
+    if (report.holdsEpoch() && orders.get(report.region()) instanceof RegionOrder.Lead lead) {
+      meter.add(report.region(), lead.bytesPerSecond(), context.loop().nowNanos());
     } else {
       meter.remove(report.region());
     }

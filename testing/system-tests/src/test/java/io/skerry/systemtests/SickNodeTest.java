@@ -73,10 +73,12 @@ class SickNodeTest {
   }
 
   private static boolean is(JsonNode view, NodeProcess node, String state) {
-    return view.path("id").asString().equals(node.id()) && view.path("state").asString().equals(state);
+    return view.path("id").asString().equals(node.id())
+        && view.path("state").asString().equals(state);
   }
 
-  private static boolean anyNode(LocalCluster cluster, Predicate<JsonNode> test) throws IOException {
+  private static boolean anyNode(LocalCluster cluster, Predicate<JsonNode> test)
+      throws IOException {
     return cluster.client().get("/admin/nodes").valueStream().anyMatch(test);
   }
 }

@@ -24,11 +24,17 @@ public sealed interface RegionOrder extends Fact {
    * @param from in a move, the leader to catch up with first; empty to claim as soon as the
    *     region's manifest is loaded
    * @param held whether only to log writes, since replaying or reading the region may end the node
+   * @param bytesPerSecond the region's smoothed write rate so far, or 0 if it is not known
    */
   @Tag(1)
-  record Lead(int region, long epoch, Optional<Address> from, boolean held) implements RegionOrder {
+  record Lead(int region, long epoch, Optional<Address> from, boolean held, long bytesPerSecond)
+      implements RegionOrder {
     public Lead(int region, long epoch, Optional<Address> from) {
       this(region, epoch, from, false);
+    }
+
+    public Lead(int region, long epoch, Optional<Address> from, boolean held) {
+      this(region, epoch, from, held, 0);
     }
   }
 

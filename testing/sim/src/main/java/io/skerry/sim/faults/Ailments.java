@@ -83,7 +83,10 @@ public final class Ailments {
   }
 
   private String leader() {
-    return ((AdminReply.Regions) call(new AdminRequest.ListRegions())).regions().get(REGION).leader();
+    return ((AdminReply.Regions) call(new AdminRequest.ListRegions()))
+        .regions()
+        .get(REGION)
+        .leader();
   }
 
   private AdminReply call(AdminRequest request) {
