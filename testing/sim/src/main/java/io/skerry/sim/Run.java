@@ -11,6 +11,8 @@ import io.skerry.sim.faults.Chaos;
 import io.skerry.sim.faults.Disasters;
 import io.skerry.sim.faults.Doubles;
 import io.skerry.sim.faults.LatentDamage;
+import io.skerry.sim.faults.LogLosses;
+import io.skerry.sim.faults.VoterChurn;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Write;
 import io.skerry.sim.promises.MemoryPressureLeavesNoDoubt;
@@ -28,6 +30,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +59,9 @@ public final class Run {
         && scenario != Scenario.REMOVALS
         && scenario != Scenario.STORE_OUTAGE) {
       shape = shape.withWriteBufferBytes(1 << 20);
+    }
+    if (scenario == Scenario.TWO_LOG_NODES_LOST) {
+      shape = shape.withLog(5);
     }
     LOG.info("{} on {}", scenario, shape);
     cluster = new SimCluster(seed, shape);
@@ -91,6 +97,9 @@ public final class Run {
         case CUT_FROM_GATEWAYS -> cutFromGateways();
         case TWIN_LOG_NODE -> twinLogNode();
         case LATENT_DAMAGE -> latentDamage();
+        case RESTART_BESIDE_DEAD_LOG_NODE -> loseLogNodes(LogLosses::restartBesideTheDead);
+        case TWO_LOG_NODES_LOST -> loseLogNodes(LogLosses::loseBoth);
+        case VOTER_CHURN -> voterChurn();
         case ROLLED_BACK_LOG -> disasters().rollBackTheLog();
         case RESTORE -> disasters().restoreFromTheStore();
       }
@@ -257,6 +266,18 @@ public final class Run {
     world.hosts(Role.STORAGE).forEach(SimHost::losePower);
     world.store().failPuts(_ -> false);
     world.hosts().forEach(cluster::start);
+  }
+
+  private void loseLogNodes(Function<LogLosses, Promise> script) {
+    warmUp();
+    promises.add(script.apply(new LogLosses(cluster)));
+  }
+
+  private void voterChurn() {
+    warmUp();
+    operator.startMoving();
+    operator.startDraining();
+    new VoterChurn(cluster).run();
   }
 
   private void converge() {

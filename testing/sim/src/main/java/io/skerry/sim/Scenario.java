@@ -23,7 +23,13 @@ public enum Scenario {
   /** Every log disk goes back to one moment: nothing flushed is lost, and no read is short. */
   ROLLED_BACK_LOG,
   /** Every disk is lost, and a new cluster is made from a backup or from the store alone. */
-  RESTORE;
+  RESTORE,
+  /** One log node has been dead for 5 s, and another restarts on any disk: 5 s at most. */
+  RESTART_BESIDE_DEAD_LOG_NODE,
+  /** Two of five log nodes are lost for good, 10 s apart: 10 s at most, with no operator. */
+  TWO_LOG_NODES_LOST,
+  /** Faults are aimed at the log's changes of voters. Only safety is required until they end. */
+  VOTER_CHURN;
 
   /** Each other scenario gets one seed in twenty, and the rest are chaos. */
   static Scenario of(long seed) {

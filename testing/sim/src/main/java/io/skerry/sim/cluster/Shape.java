@@ -26,6 +26,11 @@ public record Shape(
         (32 << 10) << random.nextInt(4));
   }
 
+  public Shape withLog(int nodes) {
+    return new Shape(
+        nodes, storage, gateways, controllers, regions, topics, followers, writeBufferBytes);
+  }
+
   public Shape withWriteBufferBytes(long bytes) {
     return new Shape(log, storage, gateways, controllers, regions, topics, followers, bytes);
   }
