@@ -18,7 +18,7 @@ import java.util.Optional;
  */
 public record ClusterSpec(
     String id, int regions, List<String> partitionBy, List<List<String>> founders) {
-  public static final int REPLICAS = 5;
+  public static final int REPLICAS = 3;
 
   private static final String KEY = "cluster/spec";
   private static final StoredFormat<ClusterSpec> FORMAT =
@@ -32,7 +32,7 @@ public record ClusterSpec(
   public static ClusterSpec plan(
       String id, int regions, int topics, List<String> partitionBy, Map<String, String> logZones) {
     if (logZones.size() < REPLICAS) {
-      throw new IllegalArgumentException("five copies need at least 5 log nodes");
+      throw new IllegalArgumentException("three copies need at least 3 log nodes");
     }
     if (topics < 1 || regions < topics) {
       throw new IllegalArgumentException("there must be a topic, and a region for each topic");

@@ -88,9 +88,22 @@ final class Reconfiguration {
       leader.configure(current);
     } else if (current.hasVacancy() && learnerInSync(current)) {
       leader.configure(current.promotingLearner());
-    } else if ( !wanted.isEmpty()) {
+    } else if (!removeSilentVoter(current) && !wanted.isEmpty()) {
       stepTowardWanted(stored, current);
     }
+  }
+
+  /** Returns whether one is being removed. */
+  private boolean removeSilentVoter(Membership current) {
+    for (String voter : replica.othersAmong(current.voters())) {
+      Progress progress = leader.progressOf(voter);
+      if (!progress.present() && canDoWithout(current, voter) && progress.givenUp()) {
+        leader.configure(
+            learnerInSync(current) ? current.replacing(voter) : current.demoting(voter));
+        return true;
+      }
+    }
+    return false;
   }
 
   private void stepTowardWanted(StoredMembership stored, Membership current) {

@@ -114,9 +114,7 @@ final class Recovery implements Phase {
   }
 
   private void decide() {
-    // Each promise was made to a quorum, so all but one of its other members may stay silent.
-    int mayBeSilent = stored == null ? 0 : Math.max(0, stored.membership().quorum() - 2);
-    if (responses.size() < witnesses.size() - mayBeSilent) {
+    if (responses.size() < witnesses.size()) {
       return;
     }
     List<String> blank = new ArrayList<>(log.whole() ? List.of() : List.of(replica.id()));
