@@ -7,6 +7,8 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.LevelStore;
+import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
@@ -95,11 +97,13 @@ class BackupTest {
   }
 
   @Test
-  void aRestoreKeepsTheSettings() throws IOException {
+  void aRestoreKeepsTheSettingsAndTheFormatLevel() throws IOException {
+    new LevelStore(source).format(new Levels(1, 2));
     SettingsStore.update(source, settings -> settings.withCoded("any", new byte[] {7}));
     backUp(source);
     restore(backups);
     assertThat(SettingsStore.load(restored).values().get("any")).containsExactly(7);
+    assertThat(new LevelStore(restored).level()).isEqualTo(2);
   }
 
   @Test

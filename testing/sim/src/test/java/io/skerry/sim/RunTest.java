@@ -64,6 +64,16 @@ final class RunTest {
   }
 
   @Test
+  void whatWasFlushedSurvivesARollbackOfEveryLogDisk() {
+    assertThat(run(Scenario.ROLLED_BACK_LOG, 20).reads()).isGreaterThan(100);
+  }
+
+  @Test
+  void whatWasFlushedOrBackedUpSurvivesARestore() {
+    assertThat(run(Scenario.RESTORE, 20).reads()).isGreaterThan(40);
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     for (long seed = 0; seed < 10; seed++) {
       assertThat(Run.of(seed)).isEqualTo(Run.of(seed));

@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.systemtests.harness.Await;
@@ -7,6 +8,7 @@ import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +36,40 @@ class RunbookTest {
       cluster.node("l2").kill();
       load.time("dead log node replaced", () -> awaitInSync(cluster, "l1", "l3", "l4"));
       load.finish();
+    }
+  }
+
+  @Test
+  void copyAStoppedClusterAndPutItBack() throws Exception {
+    try (var cluster = LocalCluster.start(dir, SHAPE)) {
+      var load = new SteadyLoad(cluster, LOAD);
+      cluster.client().post("/admin/flush");
+      Thread.sleep(500);
+      load.finish();
+      cluster.killAll();
+      List<Path> state = new ArrayList<>(List.of(cluster.dataDir().resolve("store")));
+      cluster.nodes("log").forEach(node -> state.add(node.dir()));
+      for (Path path : state) {
+        Programs.run("cp", "-a", path.toString(), path + ".backup");
+      }
+
+      cluster.reopen();
+      assertThat(cluster.write("later value=1").statusCode()).isEqualTo(204);
+      cluster.client().post("/admin/flush");
+      cluster.killAll();
+
+      for (NodeProcess node : cluster.nodes()) {
+        node.wipe();
+      }
+      for (Path path : state) {
+        Programs.run("rm", "-rf", path.toString());
+        Programs.run("mv", path + ".backup", path.toString());
+      }
+      cluster.reopen();
+      load.check();
+      assertThat(cluster.client().get("/api/v1/series?match%5B%5D=later_value").path("data"))
+          .isEmpty();
+      new SteadyLoad(cluster, LOAD).finish();
     }
   }
 

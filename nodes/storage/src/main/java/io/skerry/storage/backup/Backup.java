@@ -6,6 +6,7 @@ import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.LevelStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
 import io.skerry.storage.StoredManifest;
@@ -67,7 +68,8 @@ public final class Backup {
               key -> Optional.of(copy(key, Optional.ofNullable(before.get(key.region())))));
       // After the manifests, so that no region has dropped what the settings would still show.
       ClusterSettings settings = SettingsStore.load(copier.source());
-      Catalog catalog = new Catalog(last + 1, startedMillis, cluster, settings, manifests);
+      int level = new LevelStore(copier.source()).level();
+      Catalog catalog = new Catalog(last + 1, startedMillis, cluster, settings, manifests, level);
       if (Catalog.numbers(target).equals(numbers) && catalog.store(target)) {
         return catalog;
       }

@@ -21,7 +21,8 @@ public record Catalog(
     long startedMillis,
     ClusterSpec cluster,
     ClusterSettings settings,
-    List<ManifestKey> manifests) {
+    List<ManifestKey> manifests,
+    int formatLevel) {
   /** Holds all that is not a data file. */
   static final String FOLDER = "backup/";
 

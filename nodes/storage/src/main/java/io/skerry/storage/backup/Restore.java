@@ -5,6 +5,8 @@ import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.LevelStore;
+import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
@@ -23,9 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes a new cluster in an empty store, from a backup or from a cluster's own store. It takes the
- * files, the manifests and the settings, and nothing that names a node. Each topic's {@link
- * Baseline} starts its empty log at those manifests. The spec goes last, so an interrupted restore
- * is no cluster, and can be run again.
+ * files, the manifests, the settings and the format level, and nothing that names a node. Each
+ * topic's {@link Baseline} starts its empty log at those manifests. The spec goes last, so an
+ * interrupted restore is no cluster, and can be run again.
  */
 public final class Restore {
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
@@ -88,16 +90,20 @@ public final class Restore {
     }
     List<ManifestKey> manifests;
     ClusterSettings settings;
+    int level;
     if (backup == null) {
       manifests = copier.forNewestManifests(original, key -> copy(usable(key)));
       settings = SettingsStore.load(source);
+      level = new LevelStore(source).level();
     } else {
       manifests =
           copier.forRegions(backup.manifests(), key -> copy(Optional.of(key))).stream()
               .flatMap(Optional::stream)
               .toList();
       settings = backup.settings();
+      level = backup.formatLevel();
     }
+    new LevelStore(target).format(new Levels(level, level));
     SettingsStore.update(target, _ -> settings);
     long epoch = manifests.stream().mapToLong(ManifestKey::epoch).max().orElse(0);
     for (int topic = 0; topic < cluster.topics(); topic++) {
