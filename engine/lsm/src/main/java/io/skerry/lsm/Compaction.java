@@ -1,9 +1,11 @@
 package io.skerry.lsm;
 
 import io.skerry.base.Invariant;
+import io.skerry.series.retention.Erasure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A plan to replace files with their merge.
@@ -11,8 +13,10 @@ import java.util.List;
  * @param inputs neighbours in a region's list of files, oldest first. Merging across a file that is
  *     left out could lift an old value over that file's correction of it.
  * @param retainFromNanos earlier points are dropped
+ * @param erasures what else is dropped, for each input
  */
-public record Compaction(List<FileInfo> inputs, long retainFromNanos, Coding coding) {
+public record Compaction(
+    List<FileInfo> inputs, long retainFromNanos, Coding coding, List<Erasure> erasures) {
   /** How much CPU the output's size is worth. */
   public enum Coding {
     /** For files that a later merge will replace. */
@@ -25,6 +29,21 @@ public record Compaction(List<FileInfo> inputs, long retainFromNanos, Coding cod
 
   public Compaction {
     inputs = List.copyOf(inputs);
+    Invariant.check(erasures.size() == inputs.size(), "each input has an erasure");
+  }
+
+  public Compaction(List<FileInfo> inputs, long retainFromNanos, Coding coding) {
+    this(inputs, retainFromNanos, coding, Collections.nCopies(inputs.size(), Erasure.NONE));
+  }
+
+  /** The same merge, of some of a region's files, without the points that are gone from them. */
+  public Compaction erasing(List<FileInfo> files, Erasures ofRegion) {
+    int first = files.indexOf(inputs.getFirst());
+    List<Erasure> each =
+        IntStream.range(0, inputs.size())
+            .mapToObj(at -> ofRegion.of(inputs.get(at), first + at, Long.MIN_VALUE, Long.MAX_VALUE))
+            .toList();
+    return new Compaction(inputs, retainFromNanos, coding, each);
   }
 
   /**

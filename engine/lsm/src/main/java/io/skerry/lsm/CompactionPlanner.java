@@ -97,9 +97,20 @@ public final class CompactionPlanner {
 
   private static List<Group> groups(List<FileInfo> files, LsmSettings settings) {
     List<Group> groups = new ArrayList<>();
+    int first = 0;
+    for (List<FileInfo> parts : groupsOf(files)) {
+      groups.add(Group.of(files, first, first + parts.size(), settings));
+      first += parts.size();
+    }
+    return groups;
+  }
+
+  /** Cuts a list of files into those that each flush or merge wrote. */
+  public static List<List<FileInfo>> groupsOf(List<FileInfo> files) {
+    List<List<FileInfo>> groups = new ArrayList<>();
     for (int first = 0, end = 1; end <= files.size(); end++) {
       if (end == files.size() || files.get(end).part() <= files.get(end - 1).part()) {
-        groups.add(Group.of(files, first, end, settings));
+        groups.add(files.subList(first, end));
         first = end;
       }
     }

@@ -7,7 +7,10 @@ import io.skerry.lsm.cache.CachedObjects;
 import io.skerry.lsm.cache.DiskCache;
 import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.file.FileImage;
+import io.skerry.lsm.scan.ErasingSource;
+import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Erasure;
 import java.io.IOException;
 import java.util.List;
 
@@ -61,6 +64,20 @@ public final class FileStore {
         compaction, objects, mergeHeapBytes, (name, image) -> store(name, image, compacted));
   }
 
+  /** Whether a compaction may drop points by its erasures. It reads indexes only. Blocks. */
+  public boolean erasesAny(Compaction compaction) {
+    for (int index = 0; index < compaction.inputs().size(); index++) {
+      Erasure erasure = compaction.erasures().get(index);
+      if (!erasure.isEmpty()) {
+        var file = new ErasingSource(files.source(compaction.inputs().get(index)), erasure);
+        if (file.holdsDeleted(ScanGuard.NONE) || file.holdsExpired(ScanGuard.NONE)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Drops the cached copies of a file. Blocks. */
   public void forget(String name) {
     files.forget(name);
@@ -77,8 +94,18 @@ public final class FileStore {
       List<BufferSnapshot> buffers,
       long retainFromNanos,
       Runnable onClose) {
+    return view(regionFiles, buffers, retainFromNanos, Erasures.NONE, onClose);
+  }
+
+  /** The same, without the points that have expired under a rule or were deleted. */
+  public SeriesSnapshot view(
+      List<FileInfo> regionFiles,
+      List<BufferSnapshot> buffers,
+      long retainFromNanos,
+      Erasures erasures,
+      Runnable onClose) {
     return new RegionView(
-        files, List.copyOf(regionFiles), List.copyOf(buffers), retainFromNanos, onClose);
+        files, List.copyOf(regionFiles), List.copyOf(buffers), retainFromNanos, erasures, onClose);
   }
 
   private void store(String name, FileImage image, Output output) throws IOException {

@@ -5,6 +5,7 @@ import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileMerge;
+import io.skerry.series.retention.Erasure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -34,7 +35,11 @@ public final class Merge {
   Merge(Compaction compaction, CachedObjects objects, long heapBytes, Sink sink) {
     long cacheBytes = heapBytes / CACHE_DIVISOR;
     OpenFiles files = new OpenFiles(objects, new MemoryCache(cacheBytes, _ -> {}));
-    compaction.inputs().forEach(file -> inputs.add(() -> files.mergeInput(file)));
+    for (int index = 0; index < compaction.inputs().size(); index++) {
+      FileInfo file = compaction.inputs().get(index);
+      Erasure erasure = compaction.erasures().get(index);
+      inputs.add(() -> files.mergeInput(file).without(erasure));
+    }
     this.compaction = compaction;
     this.heapBytes = heapBytes - cacheBytes;
     this.sink = sink;
@@ -49,7 +54,7 @@ public final class Merge {
     return List.copyOf(outputs);
   }
 
-  /** Writes the next file, unless all points that were left have expired. Blocks. */
+  /** Writes the next file, unless all points that were left are gone. Blocks. */
   public Optional<FileInfo> writeNext(String name) throws IOException {
     Optional<FileImage> image;
     try {

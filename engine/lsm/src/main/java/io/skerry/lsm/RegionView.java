@@ -1,5 +1,6 @@
 package io.skerry.lsm;
 
+import io.skerry.lsm.scan.ErasingSource;
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.lsm.scan.Source;
 import io.skerry.series.LabelSink;
@@ -18,6 +19,7 @@ record RegionView(
     List<FileInfo> files,
     List<BufferSnapshot> buffers,
     long retainFromNanos,
+    Erasures erasures,
     Runnable onClose)
     implements SeriesSnapshot {
 
@@ -66,14 +68,15 @@ record RegionView(
     long to = selection.maxNanos();
     List<Source> sources = new ArrayList<>();
     if (from <= to) {
-      for (FileInfo file : files) {
+      for (int position = 0; position < files.size(); position++) {
+        FileInfo file = files.get(position);
         if (file.overlaps(from, to)) {
-          sources.add(opener.source(file));
+          sources.add(ErasingSource.of(opener.source(file), erasures.of(file, position, from, to)));
         }
       }
       for (BufferSnapshot buffer : buffers) {
         if (buffer.contents().overlaps(from, to)) {
-          sources.add(buffer.contents());
+          sources.add(ErasingSource.of(buffer.contents(), erasures.of(buffer, from)));
         }
       }
     }

@@ -46,6 +46,15 @@ final class Model {
     series.values().forEach(points -> points.headMap(nanos).clear());
   }
 
+  void delete(Selection selection) {
+    series.forEach(
+        (labels, points) -> {
+          if (matches(selection, labels)) {
+            points.subMap(selection.minNanos(), true, selection.maxNanos(), true).clear();
+          }
+        });
+  }
+
   /** Checks all three kinds of read. */
   void check(SeriesSnapshot snapshot, Selection selection) {
     Map<Labels, NavigableMap<Long, Object>> expected = new TreeMap<>();

@@ -1,10 +1,12 @@
 package io.skerry.series.retention;
 
+import io.skerry.base.codec.Codec;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 
 /** For each series, the time before which its points have expired. Immutable and thread-safe. */
 public final class Cutoffs {
@@ -38,12 +40,16 @@ public final class Cutoffs {
   private final long clockMillis;
   private final long earliestNanos;
   private final long latestNanos;
+  private final long fingerprint;
 
   /** A point has expired only if it has under every one of the policies. */
   public Cutoffs(List<Policy> policies, long clockMillis) {
     this.policies = List.copyOf(policies);
     this.clockMillis = clockMillis;
     compiled = policies.stream().map(this::compile).toList();
+    CRC32C checksum = new CRC32C();
+    policies.forEach(policy -> checksum.update(Codec.of(Policy.class).encode(policy)));
+    fingerprint = checksum.getValue();
     earliestNanos = all().min().orElseThrow();
     latestNanos = nanosFor(policies.stream().mapToLong(Policy::shortestMillis).max().orElseThrow());
   }
@@ -59,6 +65,10 @@ public final class Cutoffs {
 
   /** The cutoff that goes with a period. */
   public long nanosFor(long periodMillis) {
+    return nanosFor(periodMillis, clockMillis);
+  }
+
+  private static long nanosFor(long periodMillis, long clockMillis) {
     return periodMillis == Policy.FOREVER || clockMillis - periodMillis <= NEVER / NANOS_PER_MILLI
         ? NEVER
         : Math.min(clockMillis - periodMillis, Long.MAX_VALUE / NANOS_PER_MILLI) * NANOS_PER_MILLI;
@@ -86,10 +96,20 @@ public final class Cutoffs {
    * Every value that {@link #of} can give, and perhaps more, in an order that time leaves alone.
    */
   public LongStream all() {
-    return policies.stream().flatMapToLong(Policy::periods).map(this::nanosFor);
+    return allAt(clockMillis);
   }
 
-  public List<Policy> policies() {
-    return policies;
+  /** What {@link #all} would be at another time. */
+  public LongStream allAt(long millis) {
+    return policies.stream().flatMapToLong(Policy::periods).map(period -> nanosFor(period, millis));
+  }
+
+  public long clockMillis() {
+    return clockMillis;
+  }
+
+  /** Tells these policies from others, in any process. */
+  public long fingerprint() {
+    return fingerprint;
   }
 }

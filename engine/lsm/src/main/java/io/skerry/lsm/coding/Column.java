@@ -4,6 +4,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
 import io.skerry.series.ByteKeyTable;
+import io.skerry.series.retention.TimeRanges;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -131,6 +132,22 @@ public final class Column {
       first++;
     }
     remove(from, first);
+  }
+
+  /** Drops the points from an index on whose times are in the ranges. Their text stays, unused. */
+  public void erase(int from, TimeRanges gone) {
+    if (gone.isEmpty()) {
+      return;
+    }
+    int kept = from;
+    for (int index = from; index < size; index++) {
+      if (!gone.contains(times[index])) {
+        times[kept] = times[index];
+        numbers[kept] = numbers[index];
+        tags[kept++] = tags[index];
+      }
+    }
+    size = kept;
   }
 
   private void remove(int from, int to) {

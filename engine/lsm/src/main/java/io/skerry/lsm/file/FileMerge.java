@@ -3,6 +3,7 @@ package io.skerry.lsm.file;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.Column;
+import io.skerry.series.retention.Erasure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -17,8 +18,16 @@ import org.jspecify.annotations.Nullable;
  * holding at most a chunk of each input. A file ends with its range, or sooner if it is full.
  */
 public final class FileMerge {
-  /** A file to merge. */
-  public record Input(FileIndex index, PageSource pages) {}
+  /** A file to merge, and which of its points to leave out. */
+  public record Input(FileIndex index, PageSource pages, Erasure erasure) {
+    public Input(FileIndex index, PageSource pages) {
+      this(index, pages, Erasure.NONE);
+    }
+
+    public Input without(Erasure gone) {
+      return new Input(index, pages, gone);
+    }
+  }
 
   private final long retainFromNanos;
   private final KeyRanges ranges;

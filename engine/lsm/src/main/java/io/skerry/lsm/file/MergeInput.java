@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One open file of a merge. For each range of keys it first gives up its keys, and is then read
- * metric by metric. It passes over chunks that have expired whole, and keys that have no others.
+ * metric by metric. It passes over chunks that are gone whole, and keys that have no others.
  */
 final class MergeInput {
   final FileIndex index;
@@ -23,6 +23,7 @@ final class MergeInput {
   private final ChunkReader chunks;
   private final KeyIndex keys;
   private final long retainFromNanos;
+  private final SurvivingChunks surviving;
   private final BitSet liveKeys = new BitSet();
   private final double bytesPerKey;
 
@@ -54,21 +55,24 @@ final class MergeInput {
     keys = new KeyIndex(index, file.pages());
     cursor = chunks.cursor(Blocks.NONE);
     bytesPerKey = (double) index.pageOffset(index.pageCount()) / Math.max(1, index.keyCount());
+    surviving = new SurvivingChunks(file, retainFromNanos);
     findLiveKeys();
     moveToKey(0);
   }
 
   /** A file that was cut within its range lists keys whose only chunks were in its neighbours. */
   private void findLiveKeys() {
-    if (retainFromNanos == Long.MIN_VALUE) {
+    if (retainFromNanos == Long.MIN_VALUE && !surviving.bySeries()) {
       liveKeys.set(0, index.keyCount());
       return;
     }
-    boolean noneExpired = index.runs().earliestEndNanos() >= retainFromNanos;
+    boolean allSurvive =
+        !surviving.bySeries() && index.runs().earliestEndNanos() >= retainFromNanos;
     while (metrics.next()) {
+      surviving.startMetric(metrics.name());
       ChunkCursor all = chunks.cursor(metrics.blocks());
       for (all.next(); all.key() != ChunkCursor.END; all.next()) {
-        if (noneExpired || all.times().maxNanos() >= retainFromNanos) {
+        if (allSurvive || surviving.survives(all)) {
           liveKeys.set(all.key());
         }
       }
@@ -137,6 +141,7 @@ final class MergeInput {
 
   /** Moves to the metric's first chunk in the range. Metrics come in ascending order. */
   void start(Slice metric) {
+    surviving.startMetric(metric);
     Blocks blocks = Blocks.NONE;
     if (metric.equals(nextMetric())) {
       blocks = metrics.blocks();
@@ -154,7 +159,7 @@ final class MergeInput {
 
   private void settle() {
     int endKey = firstKey + ranks.size();
-    while (cursor.key() < endKey && maxNanos() < retainFromNanos) {
+    while (cursor.key() < endKey && !surviving.survives(cursor)) {
       cursor.next();
     }
     if (cursor.key() < firstKey) {
@@ -184,7 +189,9 @@ final class MergeInput {
   /** Appends the chunk's points in a range of time, and moves on if it has none later. */
   void take(long from, long to, Column into) {
     if (cursor.times().minNanos() <= to) {
+      int first = into.size();
       chunks.read(cursor.run(), cursor.valuesBit(), from, to, Integer.MAX_VALUE, into);
+      into.erase(first, surviving.gone(cursor.key()));
     }
     if (maxNanos() <= to) {
       cursor.next();

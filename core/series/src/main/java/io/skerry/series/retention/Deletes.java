@@ -1,0 +1,107 @@
+package io.skerry.series.retention;
+
+import io.skerry.base.cluster.Setting;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A cluster's recent deletes. They pass through their stages in the order of their ids, so one id
+ * says how far each stage has got.
+ *
+ * @param list oldest first: the latest few that are purged, and all others
+ * @param appliedThrough every region has committed these, and no read shows their points
+ * @param purgeThrough these are to be purged from the store
+ * @param hastenedThrough for these, replaced objects are not kept for readers on other nodes
+ * @param purgedThrough the store holds nothing of these
+ */
+public record Deletes(
+    List<Delete> list,
+    long appliedThrough,
+    long purgeThrough,
+    long hastenedThrough,
+    long purgedThrough) {
+  public static final Deletes NONE = new Deletes(List.of(), 0, 0, 0, 0);
+  public static final Setting<Deletes> SETTING = Setting.of("deletes", Deletes.class, NONE);
+
+  private static final int PURGED_KEPT = 100;
+
+  /**
+   * One request.
+   *
+   * @param callId by which a repeat of the request is known
+   * @param deletion without its selectors once it is purged, as they hold label values too
+   */
+  public record Delete(long id, long callId, long startedAtMillis, Deletion deletion, Reach reach) {
+    private Delete withoutSelectors() {
+      Deletion times = new Deletion(List.of(), deletion.minNanos(), deletion.maxNanos());
+      return new Delete(id, callId, startedAtMillis, times, Reach.EVERYWHERE);
+    }
+  }
+
+  /**
+   * The regions in which a delete's series can be.
+   *
+   * @param regions those among the first {@code outOf}, ascending. Any later region counts too
+   */
+  public record Reach(List<Integer> regions, int outOf) {
+    public static final Reach EVERYWHERE = new Reach(List.of(), 0);
+
+    public boolean includes(int region) {
+      return region >= outOf || Collections.binarySearch(regions, region) >= 0;
+    }
+  }
+
+  public long lastId() {
+    return list.isEmpty() ? 0 : list.getLast().id;
+  }
+
+  public Optional<Delete> ofCall(long callId) {
+    return list.stream().filter(delete -> delete.callId == callId).findFirst();
+  }
+
+  /** The deletes after an id. */
+  public List<Delete> after(long id) {
+    return list.stream().filter(delete -> delete.id > id).toList();
+  }
+
+  /**
+   * Adds a request, unless it is there. Its id is at least the time, so that ids still rise if the
+   * settings are restored from an older copy than the manifests.
+   */
+  public Deletes with(long callId, long wallMillis, Deletion deletion, Reach reach) {
+    if (ofCall(callId).isPresent()) {
+      return this;
+    }
+    Delete added =
+        new Delete(Math.max(lastId() + 1, wallMillis), callId, wallMillis, deletion, reach);
+    return new Deletes(
+        Stream.concat(list.stream(), Stream.of(added)).toList(),
+        appliedThrough,
+        purgeThrough,
+        hastenedThrough,
+        purgedThrough);
+  }
+
+  /** Has every delete so far purged. */
+  public Deletes purging(boolean hasten) {
+    return new Deletes(
+        list, appliedThrough, lastId(), hasten ? lastId() : hastenedThrough, purgedThrough);
+  }
+
+  /** Records progress, unless more is recorded already. */
+  public Deletes reached(long applied, long purged) {
+    long nowPurged = Math.max(purgedThrough, purged);
+    List<Delete> kept = new ArrayList<>();
+    list.forEach(delete -> kept.add(delete.id <= nowPurged ? delete.withoutSelectors() : delete));
+    int excess = Math.max(0, kept.size() - after(nowPurged).size() - PURGED_KEPT);
+    return new Deletes(
+        List.copyOf(kept.subList(excess, kept.size())),
+        Math.max(appliedThrough, applied),
+        purgeThrough,
+        hastenedThrough,
+        nowPurged);
+  }
+}

@@ -1,0 +1,64 @@
+package io.skerry.lsm.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.Column;
+import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.Erasure;
+import io.skerry.series.retention.TimeRanges;
+import java.util.Arrays;
+
+/** Tells which of a merge input's chunks keep a point, one metric at a time. */
+final class SurvivingChunks {
+  private final long retainFromNanos;
+  private final Erasure erasure;
+  private final KeyIndex keys;
+  private final SeriesKey series = new SeriesKey();
+  private String metric = "";
+  private int lastKey = -1;
+  private TimeRanges lastGone = TimeRanges.NONE;
+
+  SurvivingChunks(FileMerge.Input file, long retainFromNanos) {
+    this.retainFromNanos = retainFromNanos;
+    erasure = file.erasure();
+    keys = new KeyIndex(file.index(), file.pages());
+  }
+
+  /** Whether some series lose more than the points before the merge's cutoff. */
+  boolean bySeries() {
+    return !erasure.isEmpty();
+  }
+
+  void startMetric(Slice name) {
+    if (bySeries()) {
+      metric = new String(name.array(), name.offset(), name.length(), UTF_8);
+      lastKey = -1;
+    }
+  }
+
+  /** When the metric's series with this key has no points any more. */
+  TimeRanges gone(int key) {
+    if (bySeries() && key != lastKey) {
+      StringCursor bytes = keys.key(key);
+      lastGone = erasure.of(series.set(metric, bytes.bytes(), 0, bytes.length()));
+      lastKey = key;
+    }
+    return lastGone;
+  }
+
+  /** It must be exact: a key that is kept for nothing would leave deleted labels in the output. */
+  boolean survives(ChunkCursor chunk) {
+    TimeRanges gone = gone(chunk.key());
+    TimeRuns run = chunk.times();
+    if (run.maxNanos() < retainFromNanos || gone.covers(run.minNanos(), run.maxNanos())) {
+      return false;
+    } else if (!gone.contains(run.maxNanos())) {
+      return true;
+    }
+    long[] times = new long[Column.CHUNK_POINTS];
+    run.read(times, 0);
+    return Arrays.stream(times, 0, run.count())
+        .anyMatch(time -> time >= retainFromNanos && !gone.contains(time));
+  }
+}

@@ -1,0 +1,155 @@
+package io.skerry.lsm.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.Column;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.Erasure;
+import io.skerry.series.retention.TimeRanges;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A scan of one source, without the points that its {@link Erasure} covers. */
+final class ErasingScan implements SourceScan {
+  private record Piece(int keyNumber, long handle, long maxNanos) {}
+
+  private final SourceScan scan;
+  private final Erasure erasure;
+  private final Selection selection;
+  private final SeriesKey key = new SeriesKey();
+
+  /** By handle, for those pieces of the current metric that are gone only in part. */
+  private final Map<Long, TimeRanges> partlyGone = new HashMap<>();
+
+  private String metric = "";
+  private int lastKeyNumber;
+  private TimeRanges lastGone = TimeRanges.NONE;
+
+  ErasingScan(SourceScan scan, Erasure erasure, Selection selection) {
+    this.scan = scan;
+    this.erasure = erasure;
+    this.selection = selection;
+  }
+
+  @Override
+  public int keyCount() {
+    return scan.keyCount();
+  }
+
+  @Override
+  public void key(int number, String name, SeriesKey into) {
+    scan.key(number, name, into);
+  }
+
+  @Override
+  public void sortKeys() {
+    scan.sortKeys();
+  }
+
+  @Override
+  public void startBatch(int from, int to) {
+    scan.startBatch(from, to);
+  }
+
+  @Override
+  public @Nullable Slice nextMetric() {
+    Slice name = scan.nextMetric();
+    if (name != null) {
+      metric = new String(name.array(), name.offset(), name.length(), UTF_8);
+    }
+    return name;
+  }
+
+  @Override
+  public void listPieces(PieceSink sink) {
+    partlyGone.clear();
+    lastKeyNumber = -1;
+    // A listing of labels reads no points, but must not name a series whose points were deleted.
+    boolean mustLook = selection.need() == Selection.Need.LABELS && !erasure.deleted().isEmpty();
+    List<Piece> doubtful = new ArrayList<>();
+    scan.listPieces(
+        (keyNumber, handle, maxNanos) -> {
+          TimeRanges gone = goneOf(keyNumber);
+          long last = Math.min(maxNanos, selection.maxNanos());
+          if (!gone.overlaps(selection.minNanos(), last)) {
+            sink.accept(keyNumber, handle, maxNanos);
+          } else if (!gone.covers(selection.minNanos(), last)) {
+            partlyGone.put(handle, gone);
+            if (mustLook) {
+              doubtful.add(new Piece(keyNumber, handle, maxNanos));
+            } else {
+              sink.accept(keyNumber, handle, maxNanos);
+            }
+          }
+        });
+    for (Piece piece : doubtful) {
+      if (hasPoints(piece.handle)) {
+        sink.accept(piece.keyNumber, piece.handle, piece.maxNanos);
+      }
+    }
+  }
+
+  private TimeRanges goneOf(int keyNumber) {
+    if (keyNumber != lastKeyNumber) {
+      lastKeyNumber = keyNumber;
+      scan.key(keyNumber, metric, key);
+      lastGone = erasure.of(key);
+    }
+    return lastGone;
+  }
+
+  private boolean hasPoints(long handle) {
+    Column column = new Column();
+    for (Stretch stretch : split(handle, Column.CHUNK_POINTS)) {
+      column.clear();
+      stretch.reader().read(stretch.minNanos(), stretch.maxNanos(), Integer.MAX_VALUE, column);
+      if (column.size() > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean read(long handle, int weightMax, Column into) {
+    int from = into.size();
+    boolean complete = scan.read(handle, weightMax, into);
+    into.erase(from, partlyGone.getOrDefault(handle, TimeRanges.NONE));
+    return complete;
+  }
+
+  @Override
+  public void readLatest(long handle, Column into) {
+    if (partlyGone.containsKey(handle)) {
+      read(handle, Integer.MAX_VALUE, into);
+    } else {
+      scan.readLatest(handle, into);
+    }
+  }
+
+  @Override
+  public List<Stretch> split(long handle, int points) {
+    TimeRanges gone = partlyGone.getOrDefault(handle, TimeRanges.NONE);
+    return scan.split(handle, points).stream()
+        .filter(stretch -> !gone.covers(stretch.minNanos(), stretch.maxNanos()))
+        .map(stretch -> without(stretch, gone))
+        .toList();
+  }
+
+  private static Stretch without(Stretch stretch, TimeRanges gone) {
+    return new Stretch(
+        stretch.minNanos(),
+        stretch.maxNanos(),
+        (fromNanos, toNanos, weightMax, into) -> {
+          int from = into.size();
+          boolean complete = stretch.reader().read(fromNanos, toNanos, weightMax, into);
+          into.erase(from, gone);
+          return complete;
+        });
+  }
+}

@@ -1,0 +1,88 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.series.LabelSink;
+import io.skerry.series.Labels;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Erasure;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+
+/** A source without the points that have expired under a rule, or were deleted. */
+public record ErasingSource(Source source, Erasure erasure) implements Source {
+  private static final Selection ALL_SERIES = Selection.of().withNeed(Selection.Need.LABELS);
+
+  public static Source of(Source source, Erasure erasure) {
+    return erasure.isEmpty() ? source : new ErasingSource(source, erasure);
+  }
+
+  @Override
+  public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
+    return source.scan(selection, guard).map(scan -> new ErasingScan(scan, erasure, selection));
+  }
+
+  @Override
+  public void metrics(ScanGuard guard, LabelSink names) {
+    if (holdsDeleted(guard)) {
+      remaining().labelValues(Labels.METRIC_NAME, ALL_SERIES, guard, names);
+    } else {
+      source.metrics(guard, names);
+    }
+  }
+
+  @Override
+  public void labelNames(ScanGuard guard, LabelSink names) {
+    if (holdsDeleted(guard)) {
+      remaining().labelNames(ALL_SERIES, guard, names);
+    } else {
+      source.labelNames(guard, names);
+    }
+  }
+
+  @Override
+  public void labelValues(byte[] name, ScanGuard guard, LabelSink values) {
+    if (holdsDeleted(guard)) {
+      remaining().labelValues(new String(name, StandardCharsets.UTF_8), ALL_SERIES, guard, values);
+    } else {
+      source.labelValues(name, guard, values);
+    }
+  }
+
+  /** Whether any chunk overlaps a delete of its series. It reads no points. */
+  public boolean holdsDeleted(ScanGuard guard) {
+    return erasure.deleted().stream()
+        .anyMatch(selection -> MergingCursor.open(List.of(source), selection, guard).next());
+  }
+
+  /** Whether any chunk begins before its series' cutoff. It reads no points. */
+  public boolean holdsExpired(ScanGuard guard) {
+    Cutoffs cutoffs = erasure.cutoffs();
+    for (long cutoff : cutoffs.all().filter(each -> each != Cutoffs.NEVER).distinct().toArray()) {
+      var earlier = new Selection(List.of(), Long.MIN_VALUE, cutoff - 1, Selection.Need.LABELS);
+      SeriesCursor cursor = MergingCursor.open(List.of(source), earlier, guard);
+      while (cursor.next()) {
+        if (cutoffs.of(cursor.key()) >= cutoff) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The indexes still list what was deleted, so labels must come from a scan of the series. */
+  private SeriesSnapshot remaining() {
+    return new SeriesSnapshot() {
+      @Override
+      public SeriesCursor open(Selection selection, ScanGuard guard) {
+        return MergingCursor.open(List.of(ErasingSource.this), selection, guard);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}
