@@ -19,7 +19,7 @@ public final class LatentDamage {
 
   private LatentDamage() {}
 
-  /** Goes on to the next log node as soon as all say that they are ready. */
+  /** Goes on to the next log node as soon as all say that they are ready. Ends with all of them off, so that only their disks count. */
   public static void onEachLogNodeInTurn(SimCluster cluster, Duration patience) {
     SimWorld world = cluster.world();
     boolean whileRunning = world.chance(0.5);
@@ -38,6 +38,7 @@ public final class LatentDamage {
       }
       cluster.awaitReady(patience);
     }
+    world.hosts(Role.LOG).forEach(SimHost::losePower);
   }
 
   private static void damage(SimWorld world, SimHost host) {
