@@ -34,6 +34,12 @@ The storage node, not the log, closes a region that cannot be read. It alone kno
 is stuck, whatever the cause. It also gives up the page after 3 s, because three such regions
 would otherwise hold all of a topic's replay slots.
 
+## Planted bugs
+
+`scrub-skips-entries` failed 9 of 200 mixed seeds. `scrub-skips-framing` failed none at first: under
+load, each node left its damaged segment behind before the next was damaged. With the clients stopped
+in half of the runs and a power loss at the end, it fails 34 of 100 `LATENT_DAMAGE` seeds.
+
 ## Cost
 
 One log node with 200 regions and 287 MB of unflushed rows of 600 bytes, on six cores of a busy

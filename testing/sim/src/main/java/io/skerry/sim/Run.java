@@ -262,6 +262,10 @@ public final class Run {
     warmUp();
     world.store().failPuts(key -> !key.startsWith("log/"));
     world.runFor(Duration.ofSeconds(1));
+    if (world.chance(0.5)) {
+      // An idle log keeps its open segment, so damage to what a start replays piles up too.
+      clients.stop();
+    }
     LatentDamage.onEachLogNodeInTurn(cluster, PATIENCE);
     world.hosts(Role.STORAGE).forEach(SimHost::losePower);
     world.store().failPuts(_ -> false);

@@ -19,7 +19,10 @@ public final class LatentDamage {
 
   private LatentDamage() {}
 
-  /** Goes on to the next log node as soon as all say that they are ready. Ends with all of them off, so that only their disks count. */
+  /**
+   * Goes on to the next log node as soon as all say that they are ready. Ends with all of them off,
+   * so that only their disks count.
+   */
   public static void onEachLogNodeInTurn(SimCluster cluster, Duration patience) {
     SimWorld world = cluster.world();
     boolean whileRunning = world.chance(0.5);
