@@ -7,6 +7,7 @@ import io.skerry.cli.admin.DrainCommand;
 import io.skerry.cli.admin.ExportCommand;
 import io.skerry.cli.admin.ForceRecoveryCommand;
 import io.skerry.cli.admin.ImportCommand;
+import io.skerry.cli.admin.LookbackCommand;
 import io.skerry.cli.admin.MoveCommand;
 import io.skerry.cli.admin.RestoreCommand;
 import io.skerry.cli.admin.RetentionCommand;
@@ -59,6 +60,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ImportCommand.class,
       ExportCommand.class,
       RetentionCommand.class,
+      LookbackCommand.class,
       UpgradeCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

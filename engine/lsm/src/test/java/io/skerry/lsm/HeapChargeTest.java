@@ -1,5 +1,6 @@
 package io.skerry.lsm;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -8,6 +9,7 @@ import io.skerry.lsm.Compaction.Coding;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
+import io.skerry.series.LabelSink;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -15,6 +17,7 @@ import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -173,6 +176,23 @@ final class HeapChargeTest {
     var some =
         new Matcher(Matcher.Type.REGEX, "__name__", "a|mmmmmmmmmm0_f0|mmmmmmmmmm777_f0|n|rare");
     assertThat(countPoints(view, Selection.of(some), account)).isEqualTo(17);
+  }
+
+  @Test
+  void aFileSkipsTheValuesThatAreTooHighForALimit() throws IOException {
+    List<FileInfo> files =
+        List.of(
+            store.flush(Fixtures.buffer(new Shape(20_000, 20_000, 1, 1, 1, 1, 1).batch(0)), "a"));
+    List<String> offered = new ArrayList<>();
+    LabelSink upToD10 =
+        (bytes, from, to) -> {
+          offered.add(new String(bytes, from, to - from, UTF_8));
+          return offered.getLast().compareTo("d10") < 0;
+        };
+    store
+        .view(files, List.of(), 0, () -> {})
+        .labelValues("device", Selection.of(), ScanGuard.NONE, upToD10);
+    assertThat(offered).containsExactly("d0", "d1", "d2", "d10", "d100", "d1000", "d10000");
   }
 
   private static long countPoints(SeriesSnapshot view, Selection selection, ScanGuard guard) {

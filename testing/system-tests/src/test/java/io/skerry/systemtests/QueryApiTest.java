@@ -20,6 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -203,6 +204,50 @@ class QueryApiTest {
     Await.until("the scans have stopped", () -> scans() == 0);
   }
 
+  @Test
+  void anOperatorSeesWhoRunsWhatAndStopsIt() throws Exception {
+    var running =
+        new FutureTask<>(() -> get("query?time=" + (T0 + 80_000) + "&query=" + escape(ENDLESS)));
+    Thread.ofPlatform().start(running);
+    Await.until("the query is listed", () -> !cluster.client().get("/admin/queries").isEmpty());
+    JsonNode listed = cluster.client().get("/admin/queries").get(0);
+    assertThat(listed.get("query").asString()).isEqualTo(ENDLESS);
+    assertThat(listed.get("sender").asString()).isEqualTo("127.0.0.1");
+
+    String path = "/admin/queries/" + listed.get("id").asString();
+    assertThat(send("DELETE", path + "0").statusCode()).isEqualTo(404);
+    assertThat(send("DELETE", path).statusCode()).isEqualTo(200);
+    assertThat(running.get().body()).contains("an operator stopped the query");
+    Await.until("the scans have stopped", () -> scans() == 0);
+  }
+
+  @Test
+  void theClustersLookbackAppliesUnlessAQueryHasItsOwn() throws Exception {
+    String late = "query?query=count(meter_kw)&time=" + (T0 + 540 + 900);
+    assertThat(data(late).get("result")).isEmpty();
+    assertThat(send("POST", "/admin/lookback?period=soon").statusCode()).isEqualTo(400);
+    assertThat(send("POST", "/admin/lookback?period=20m").statusCode()).isEqualTo(200);
+    try {
+      assertThat(data(late).at("/result/0/value/1").asInt()).isEqualTo(METERS);
+      assertThat(data(late + "&lookback_delta=5m").get("result")).isEmpty();
+    } finally {
+      send("POST", "/admin/lookback?period=5m");
+    }
+  }
+
+  @Test
+  void tsdbStatusRanksMetricsAndLabels() throws IOException {
+    JsonNode status = data("status/tsdb?limit=2&start=" + T0 + "&end=" + (T0 + 600));
+    assertThat(status.get("seriesCountByMetricName").toString())
+        .isEqualTo(
+            "[{\"name\":\"meter_kw\",\"value\":2000},{\"name\":\"meter_kwh\",\"value\":2000}]");
+    assertThat(status.get("labelValueCountByLabelName").toString())
+        .isEqualTo("[{\"name\":\"id\",\"value\":2000},{\"name\":\"site\",\"value\":40}]");
+    assertThat(data("status/tsdb").at("/headStats/numSeries").asInt()).isZero();
+    assertThat(data("label/id/values?limit=4").toString())
+        .isEqualTo("[\"0\",\"1\",\"10\",\"100\"]");
+  }
+
   private static double scans() throws IOException {
     double scans = 0;
     for (NodeProcess node : cluster.nodes("storage")) {
@@ -228,9 +273,15 @@ class QueryApiTest {
   }
 
   private static HttpResponse<String> get(String path) throws Exception {
+    return send("GET", "/api/v1/" + path);
+  }
+
+  private static HttpResponse<String> send(String method, String path) throws Exception {
     try (HttpClient http = HttpClient.newHttpClient()) {
       return http.send(
-          HttpRequest.newBuilder(URI.create(cluster.url() + "/api/v1/" + path)).build(),
+          HttpRequest.newBuilder(URI.create(cluster.url() + path))
+              .method(method, HttpRequest.BodyPublishers.noBody())
+              .build(),
           HttpResponse.BodyHandlers.ofString());
     }
   }

@@ -35,7 +35,7 @@ public final class FragmentRunner {
       sourceValues = budget.doubles(pipeline.source().times().count());
       stages =
           pipeline.stages().stream()
-              .map(stage -> stage.start(budget, window, FragmentRunner.this::partner))
+              .map(stage -> stage.start(budget, guard, window, FragmentRunner.this::partner))
               .toList();
     }
 

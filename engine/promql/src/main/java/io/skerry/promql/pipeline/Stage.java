@@ -10,6 +10,7 @@ import io.skerry.promql.model.Operator;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
 import io.skerry.promql.model.Scalars;
+import io.skerry.series.ScanGuard;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,8 @@ public sealed interface Stage {
   boolean dropsName();
 
   /** Makes the function that does it, for one thread. Its result may be reused by its next call. */
-  UnaryOperator<double[]> start(QueryBudget budget, Window window, PartnerSource partners);
+  UnaryOperator<double[]> start(
+      QueryBudget budget, ScanGuard guard, Window window, PartnerSource partners);
 
   /** A function of each value. */
   @Tag(1)
@@ -36,7 +38,7 @@ public sealed interface Stage {
 
     @Override
     public UnaryOperator<double[]> start(
-        QueryBudget budget, Window window, PartnerSource partners) {
+        QueryBudget budget, ScanGuard guard, Window window, PartnerSource partners) {
       return values -> {
         for (int step = 0; step < values.length; step++) {
           if (Row.present(values[step])) {
@@ -59,7 +61,7 @@ public sealed interface Stage {
 
     @Override
     public UnaryOperator<double[]> start(
-        QueryBudget budget, Window window, PartnerSource partners) {
+        QueryBudget budget, ScanGuard guard, Window window, PartnerSource partners) {
       return values -> {
         for (int step = 0; step < values.length; step++) {
           double value = values[step];
@@ -89,7 +91,7 @@ public sealed interface Stage {
 
     @Override
     public UnaryOperator<double[]> start(
-        QueryBudget budget, Window window, PartnerSource partners) {
+        QueryBudget budget, ScanGuard guard, Window window, PartnerSource partners) {
       return values -> {
         double[] rights = partners.partner(fragment);
         for (int step = 0; step < values.length; step++) {
@@ -119,13 +121,13 @@ public sealed interface Stage {
 
     @Override
     public UnaryOperator<double[]> start(
-        QueryBudget budget, Window window, PartnerSource partners) {
+        QueryBudget budget, ScanGuard guard, Window window, PartnerSource partners) {
       budget.reserve(16L * innerTimes.count());
       var samples = new Samples();
 
       double[] out = budget.doubles(call.times().count());
       return values -> {
-        call.evaluate(samples.load(innerTimes, values), window, out, budget);
+        call.evaluate(samples.load(innerTimes, values), window, out, guard);
         return out;
       };
     }

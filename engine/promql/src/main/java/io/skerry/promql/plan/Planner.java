@@ -268,7 +268,8 @@ public final class Planner {
   }
 
   private static List<Row> runStage(Stage stage, List<Row> input, Run run) {
-    UnaryOperator<double[]> function = stage.start(run.budget(), new Window(), _ -> null);
+    UnaryOperator<double[]> function =
+        stage.start(run.budget(), run.budget(), new Window(), _ -> null);
     List<Row> rows = new ArrayList<>();
     for (Row row : input) {
       run.budget().check();
