@@ -114,10 +114,9 @@ final class Input {
     return labelNames;
   }
 
-  /** The name for a series' own label that one of the request's has displaced. */
-  String exportedName(Label label, Predicate<String> seriesHas) {
-    return requestLabels.exportedName(label.name(), seriesHas);
-  }
+  RequestLabels requestLabels() {
+ return requestLabels;
+}
 
   boolean isSameText(int offset, int length, int otherOffset, int otherLength) {
     return Arrays.equals(

@@ -66,7 +66,7 @@ record KeyPlan(
     for (Input.Label label : input.labels()) {
       Integer own = places.put(label.name(), place);
       if (own != null) {
-        places.put(input.exportedName(label, places::containsKey), own);
+        places.put(input.requestLabels().exportedName(label.name(), places::containsKey), own);
         contested[count++] = own;
         contested[count++] = place;
       }

@@ -1,5 +1,7 @@
 package io.skerry.ingest;
 
+import io.skerry.base.bytes.Slice;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Bytes;
@@ -24,6 +26,8 @@ final class KeyWriter {
   private final int[] starts = new int[Limits.LABELS + Limits.REQUEST_LABELS];
 
   private int count;
+  private RequestLabels requestLabels = RequestLabels.NONE;
+  private int ownLength;
   private long lastPrefix;
   private boolean sorted;
   private @Nullable String flaw;
@@ -52,15 +56,17 @@ final class KeyWriter {
     }
   }
 
-  boolean has(String name) {
-    byte[] wanted = name.getBytes(UTF_8);
-    for (int index = 0; index < count; index++) {
-      int label = starts[index];
-      if (Arrays.equals(wanted, 0, wanted.length, key, textStart(label), textEnd(label))) {
-        return true;
-      }
+  int labels() {
+    return count;
+  }
+
+  /** Comes after the series' own labels. */
+  void addRequestLabels(Input input) {
+    requestLabels = input.requestLabels();
+    ownLength = length;
+    for (Input.Label label : input.labels()) {
+      add(input.array(), label.nameOffset(), label.nameLength(), label.valueOffset(), label.valueLength());
     }
-    return false;
   }
 
   /** Completes the key, or returns why it cannot be stored. */
@@ -72,7 +78,7 @@ final class KeyWriter {
     } else if (!Words.isAscii(key, 0, length) && !isUtf8()) {
       return Output.NOT_UTF8;
     }
-    return sorted || sort() ? null : GIVEN_TWICE;
+    return sorted || sort() ? null : resolveRepeatedName();
   }
 
   int length() {
@@ -92,6 +98,21 @@ final class KeyWriter {
 
   boolean equalsRange(byte[] other, int from, int to) {
     return Arrays.equals(key, 0, length, other, from, to);
+  }
+
+  /** The slow way, for a series that has a label of the same name as one of the request's. */
+  private @Nullable String resolveRepeatedName() {
+    Map<String, String> own = Keys.decode(new Slice(key, 0, ownLength));
+    if (own.size() < count - requestLabels.byName().size()) {
+      return GIVEN_TWICE;
+    }
+    Slice resolved = Keys.encode(requestLabels.addTo(own));
+    if (resolved.length() > Rows.MAX_KEY_BYTES) {
+      return Output.KEY_TOO_LARGE;
+    }
+    length = resolved.length();
+    System.arraycopy(resolved.array(), resolved.offset(), key, 0, length);
+    return null;
   }
 
   private boolean isUtf8() {

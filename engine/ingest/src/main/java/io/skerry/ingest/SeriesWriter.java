@@ -29,19 +29,7 @@ final class SeriesWriter {
   private final KeyWriter key = new KeyWriter();
   private int metricOffset;
   private int metricLength;
-  private int ownLabels;
   private @Nullable String flaw;
-
-  /** A bit for the length, modulo 64, of the name of each of the request's labels. */
-  private long requestNameLengths;
-
-  /** A bit for each of the request's labels that the series has too, with the same value. */
-  private long repeated;
-
-  /** The series' own labels that the request's labels displace. */
-  private final List<Displaced> displaced = new ArrayList<>();
-
-  private record Displaced(Input.Label by, int value, int valueLength) {}
 
   /** The last name of the row that may still take values, if there is such a row. */
   private @Nullable Token open;
@@ -59,17 +47,10 @@ final class SeriesWriter {
   void beginRequest() {
     text = input.array();
     open = null;
-    requestNameLengths = 0;
-    for (Input.Label label : input.labels()) {
-      requestNameLengths |= 1L << label.nameLength();
-    }
   }
 
   void beginSeries() {
     key.reset();
-    ownLabels = 0;
-    repeated = 0;
-    displaced.clear();
     metricLength = 0;
     flaw = null;
   }
@@ -84,27 +65,16 @@ final class SeriesWriter {
       }
       metricOffset = value;
       metricLength = valueLength;
-    } else if (++ownLabels > Limits.LABELS) {
+    } else if (key.labels() == Limits.LABELS) {
       flaw = Output.TOO_MANY_LABELS;
-    } else if ((requestNameLengths >>> nameLength & 1) == 0
-        || !isDisplaced(name, nameLength, value, valueLength)) {
+    } else {
       key.add(text, name, nameLength, value, valueLength);
     }
   }
 
   /** Says whether the labels are sound, so that samples may follow. */
   boolean endLabels() {
-    Input.Label[] given = input.labels();
-    for (int index = 0; index < given.length; index++) {
-      Input.Label label = given[index];
-      if ((repeated >>> index & 1) == 0) {
-        key.add(
-            text, label.nameOffset(), label.nameLength(), label.valueOffset(), label.valueLength());
-      }
-    }
-    for (int index = 0; index < displaced.size(); index++) {
-      addExported(displaced.get(index));
-    }
+    key.addRequestLabels(input);
     if (flaw == null) {
       flaw = metricLength == 0 ? "the series has no __name__" : key.finish();
     }
@@ -163,35 +133,6 @@ final class SeriesWriter {
       Rows.putHeader(out, body, openKeyLength, valuesLength, openTimestamp);
       output.addRow(last.schema == null ? makeSchema(last) : last.schema, last.depth);
     }
-  }
-
-  /** Sets a label aside if the request gives its name another value. */
-  private boolean isDisplaced(int name, int nameLength, int value, int valueLength) {
-    Input.Label[] given = input.labels();
-    for (int index = 0; index < given.length; index++) {
-      Input.Label label = given[index];
-      if (!input.isSameText(name, nameLength, label.nameOffset(), label.nameLength())) {
-        continue;
-      }
-      if ((repeated >>> index & 1) != 0
-          || displaced.stream().anyMatch(own -> own.by.equals(label))) {
-        flaw = KeyWriter.GIVEN_TWICE;
-      }
-      if (input.isSameText(value, valueLength, label.valueOffset(), label.valueLength())) {
-        repeated |= 1L << index;
-        return false;
-      }
-      displaced.add(new Displaced(label, value, valueLength));
-      return true;
-    }
-    return false;
-  }
-
-  private void addExported(Displaced own) {
-    byte[] name = input.exportedName(own.by, key::has).getBytes(UTF_8);
-    byte[] label = Arrays.copyOf(name, name.length + own.valueLength + 2 * Long.BYTES);
-    System.arraycopy(text, own.value, label, name.length, own.valueLength);
-    key.add(label, 0, name.length, name.length, own.valueLength);
   }
 
   private boolean joinsOpenRow(long timestamp) {
