@@ -11,7 +11,6 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * A private, decompressed copy of a body. Line feeds follow it, so a scan needs no check for the
@@ -115,8 +114,8 @@ final class Input {
   }
 
   RequestLabels requestLabels() {
- return requestLabels;
-}
+    return requestLabels;
+  }
 
   boolean isSameText(int offset, int length, int otherOffset, int otherLength) {
     return Arrays.equals(

@@ -33,6 +33,9 @@ final class JsonLinesParser {
           .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
           .build();
 
+  /** The library takes microseconds to word each error, and a wrong file may have millions. */
+  private static final int MALFORMED_LINES_MAX = 10_000;
+
   private final PointWriter points;
   private final Precision precision;
   private final Map<String, String> labels = new HashMap<>();
@@ -50,6 +53,7 @@ final class JsonLinesParser {
     input.checkIsText();
     byte[] text = input.array();
     int line = 1;
+    int malformedLines = 0;
     for (int start = 0, end; start < input.end(); start = end + 1, line++) {
       for (end = start; text[end] != '\n'; ) {
         end++;
@@ -61,6 +65,12 @@ final class JsonLinesParser {
           addPoints();
         }
       } catch (JacksonException malformed) {
+        if (++malformedLines > MALFORMED_LINES_MAX) {
+          throw BodyException.undecodable(
+              "over "
+                  + MALFORMED_LINES_MAX
+                  + " lines are not JSON; each series must be on one line");
+        }
         points.reject(
             "line " + line,
             Words.isUtf8(text, start, end)

@@ -1,13 +1,11 @@
 package io.skerry.ingest;
 
-import io.skerry.base.bytes.Slice;
-import java.util.Map;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Rows;
 import java.util.Arrays;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +63,12 @@ final class KeyWriter {
     requestLabels = input.requestLabels();
     ownLength = length;
     for (Input.Label label : input.labels()) {
-      add(input.array(), label.nameOffset(), label.nameLength(), label.valueOffset(), label.valueLength());
+      add(
+          input.array(),
+          label.nameOffset(),
+          label.nameLength(),
+          label.valueOffset(),
+          label.valueLength());
     }
   }
 

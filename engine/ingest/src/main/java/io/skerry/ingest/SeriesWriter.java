@@ -7,8 +7,6 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

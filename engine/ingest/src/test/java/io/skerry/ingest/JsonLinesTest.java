@@ -2,6 +2,7 @@ package io.skerry.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
 import java.math.BigInteger;
@@ -81,6 +82,12 @@ class JsonLinesTest {
     Parsed parsed = parse(GOOD + "\n" + bad + "\n" + GOOD, RequestLabels.NONE);
     assertThat(parsed.causes()).singleElement().asString().startsWith("line 2: ").contains(cause);
     assertThat(Point.all(parsed)).hasSize(2);
+  }
+
+  @Test
+  void aBodyOfAnotherFormatIsRefusedWhole() {
+    assertThatThrownBy(() -> parse("m f=1\n".repeat(20_000), RequestLabels.NONE))
+        .hasMessageContaining("not JSON");
   }
 
   private Parsed parse(String body, RequestLabels labels) {

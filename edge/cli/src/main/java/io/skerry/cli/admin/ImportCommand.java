@@ -100,6 +100,11 @@ public final class ImportCommand extends AdminCommand {
 
   private static InputStream open(String file) throws IOException {
     InputStream in = file.equals("-") ? System.in : Files.newInputStream(Path.of(file));
-    return file.endsWith(".gz") ? new GZIPInputStream(in, GZIP_BUFFER_BYTES) : in;
+    try {
+      return file.endsWith(".gz") ? new GZIPInputStream(in, GZIP_BUFFER_BYTES) : in;
+    } catch (IOException notGzip) {
+      in.close();
+      throw new IOException(file + " is not a gzip file", notGzip);
+    }
   }
 }

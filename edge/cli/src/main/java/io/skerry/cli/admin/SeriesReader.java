@@ -38,9 +38,13 @@ final class SeriesReader implements Closeable {
   private final Spool timestamps;
   private String where = "";
 
-  SeriesReader(String source, InputStream in, int memoryBytes) {
+  SeriesReader(String source, InputStream in, int memoryBytes) throws IOException {
     this.source = source;
-    json = JSON.createParser(in);
+    try {
+      json = JSON.createParser(in);
+    } catch (JacksonException unreadable) {
+      throw new IOException(source + ": " + unreadable.getOriginalMessage(), unreadable);
+    }
     values = new Spool(memoryBytes);
     timestamps = new Spool(memoryBytes);
   }
