@@ -132,6 +132,7 @@ final class ActiveController implements ControllerNode.Duty {
       }
       Topics topics = views.topics();
       views.publishMetrics(topics, true);
+      views.announceOutage(topics);
       topicKeeper.review(topics);
       roster.reviewLogContact(topics.allLed());
       rollCall.everySecond();

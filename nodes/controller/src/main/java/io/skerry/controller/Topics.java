@@ -1,5 +1,8 @@
 package io.skerry.controller;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.stream.IntStream;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply.TopicView;
@@ -21,6 +24,8 @@ final class Topics {
   private final List<List<String>> waiting = new ArrayList<>();
   private final Map<String, Integer> replicaCounts = new HashMap<>();
   private final Map<String, Integer> leadCounts = new HashMap<>();
+  private final Set<String> joined = new HashSet<>();
+  private final Set<String> unheard = new HashSet<>();
 
   Topics(ClusterSpec cluster, Roster roster) {
     this.cluster = cluster;
@@ -30,6 +35,10 @@ final class Topics {
       waiting.add(new ArrayList<>());
     }
     for (Member node : roster.withRole(Role.LOG)) {
+      joined.add(node.id());
+      if (!node.down() && (node.process == null || node.process.replicas.isEmpty())) {
+        unheard.add(node.id());
+      }
       if (node.up() && node.process != null) {
         node.process.replicas.forEach(status -> add(node, status));
       }
@@ -50,6 +59,16 @@ final class Topics {
 
   @Nullable Member leader(int topic) {
     return leaders[topic];
+  }
+
+  /** Whether the topic commits nothing. A controller that has not yet heard every replica cannot tell. */
+  boolean blocked(int topic) {
+    TopicStatus status = newest[topic];
+    return (status == null || !status.serving()) && voters(topic).stream().anyMatch(joined::contains) && voters(topic).stream().noneMatch(unheard::contains);
+  }
+
+  boolean anyBlocked() {
+    return IntStream.range(0, count()).anyMatch(this::blocked);
   }
 
   boolean allLed() {
@@ -102,7 +121,7 @@ final class Topics {
         inSync(topic),
         status == null ? 0 : status.retainedBytes(),
         status == null ? List.of() : status.pinnedBy(),
-        String.join("; ", waiting.get(topic)));
+        String.join("; ", waiting.get(topic)), blocked(topic));
   }
 
   private void add(Member node, TopicStatus status) {

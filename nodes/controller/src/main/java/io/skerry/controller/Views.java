@@ -1,5 +1,8 @@
 package io.skerry.controller;
 
+import io.skerry.control.admin.Problem;
+import io.skerry.control.wire.ControlMessage;
+import static java.util.stream.Collectors.joining;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply;
@@ -18,6 +21,7 @@ import java.util.stream.IntStream;
 final class Views {
   private static final List<String> NODE_STATES =
       List.of("up", "recovering", "sick", "draining", "drained", "down", "standby");
+  private static final int OUTAGES_TOLD = 3;
 
   private final Surroundings around;
   private final Roster roster;
@@ -44,18 +48,64 @@ final class Views {
   }
 
   AdminReply listRegions() {
-    return new AdminReply.Regions(regions.all().stream().map(this::view).toList());
+    Topics topics = topics();
+    return new AdminReply.Regions(regions.all().stream().map(region -> view(region, topics)).toList());
   }
 
   AdminReply listNodes() {
-    Topics topics = topics();
-    return new AdminReply.Nodes(roster.listed().map(node -> view(node, topics)).toList());
+    return new AdminReply.Nodes(nodeViews(topics()));
   }
 
   AdminReply listTopics() {
+    return new AdminReply.Topics(topicViews(topics()));
+  }
+
+  /** The nodes with a hot region, which only a survey can name. */
+  List<Member> withHotRegion() {
+    return roster.withRole(Role.STORAGE).stream().filter(Views::hasHotRegion).toList();
+  }
+
+  private static boolean hasHotRegion(Member node) {
+    return node.up() && Problems.hot(node.storage.largestRegionBytes(), node.storage.bufferLimit());
+  }
+
+  AdminReply listProblems() {
     Topics topics = topics();
-    List<TopicView> views = IntStream.range(0, topics.count()).mapToObj(topics::view).toList();
-    return new AdminReply.Topics(views);
+    List<RegionView> suspects =
+        regions.all().stream()
+            .filter(region -> region.held || unserved.contains(region) || (region.holder != null && hasHotRegion(region.holder)))
+            .map(region -> view(region, topics))
+            .toList();
+    return new AdminReply.Problems(new Problems(nodeViews(topics), topicViews(topics)).all(suspects));
+  }
+
+  /** Tells the gateways of blocked topics, so that their errors name the true cause. */
+  void announceOutage(Topics topics) {
+    if (topics.anyBlocked()) {
+      List<NodeView> logNodes = roster.withRole(Role.LOG).stream().map(node -> view(node, topics, 0, false)).toList();
+      List<Problem> problems = new Problems(logNodes, topicViews(topics)).ofBlockedTopics();
+      var outage = new ControlMessage.Outage(problems.stream().limit(OUTAGES_TOLD).map(Problem::text).collect(joining(" ")));
+      roster.withRole(Role.GATEWAY).stream().filter(Member::up).forEach(gateway -> around.link().send(gateway.address(), outage));
+    }
+  }
+
+  private List<NodeView> nodeViews(Topics topics) {
+    Map<String, Integer> leads = new HashMap<>();
+    // Member.leads counts a region at its destination from the start of a move. Operators must see
+    // it where the list of regions has it.
+    for (Member node : roster.withRole(Role.STORAGE)) {
+      if (node.movesIn == 0) {
+        leads.merge(node.id(), node.leads.size(), Integer::sum);
+      } else {
+        node.leads.forEach(id -> leads.merge(leaderOf(regions.get(id)), 1, Integer::sum));
+      }
+    }
+    boolean outage = topics.anyBlocked();
+    return roster.listed().map(node -> view(node, topics, leads.getOrDefault(node.id(), 0), outage)).toList();
+  }
+
+  private static List<TopicView> topicViews(Topics topics) {
+    return IntStream.range(0, topics.count()).mapToObj(topics::view).toList();
   }
 
   /** Whether a node holds no region or replica. */
@@ -89,10 +139,16 @@ final class Views {
     around.metrics().gauge("skerry_controller_" + name, help).set(value);
   }
 
-  private RegionView view(Region region) {
-    String planned = region.placement.leader();
+  private static String leaderOf(Region region) {
+    return (region.moving() || region.served()) && region.holder != null ? region.holder.id() : region.placement.leader();
+  }
+
+  private RegionView view(Region region, Topics topics) {
+    boolean blocked = topics.blocked(region.topic);
     String state;
-    if (planned.isEmpty()) {
+    if (blocked) {
+      state = "blocked";
+    } else if (region.placement.leader().isEmpty()) {
       state = "unassigned";
     } else if (region.moving()) {
       state = "moving";
@@ -103,19 +159,17 @@ final class Views {
     }
     return new RegionView(
         region.id,
-        (region.moving() || region.served()) && region.holder != null
-            ? region.holder.id()
-            : planned,
+        leaderOf(region),
         region.placement.followers(),
         region.epoch,
         region.topic,
         state,
         region.bufferBytes,
-        Math.max(0, region.bytesPerSecond),
-        Quarantine.cause(region));
+        blocked ? 0 : Math.max(0, region.bytesPerSecond),
+ blocked ? "its log topic commits nothing" : Quarantine.cause(region));
   }
 
-  private NodeView view(Member node, Topics topics) {
+  private NodeView view(Member node, Topics topics, int regionsLed, boolean outage) {
     boolean log = node.role() == Role.LOG;
     NodeStatus.Storage storage = node.up() ? node.storage : NodeStatus.Storage.NOTHING;
     return new NodeView(
@@ -124,12 +178,17 @@ final class Views {
         state(node, topics),
         node.zone(),
         node.address().toString(),
-        log ? topics.ledBy(node) : node.leads.size(),
+        log ? topics.ledBy(node) : regionsLed,
         log ? topics.replicasOn(node) - topics.ledBy(node) : node.follows.size(),
-        storage.bytesPerSecond(),
+outage ? Math.min(storage.bytesPerSecond(), unblockedRate(node, topics)) : storage.bytesPerSecond(),
         storage.bufferBytes(),
         storage.bufferLimit(),
         node.up() ? node.health.cause() : "");
+  }
+
+  /** A node's own figure is smoothed, and would go on showing writes that have stopped. */
+  private long unblockedRate(Member node, Topics topics) {
+    return node.leads.stream().map(regions::get).filter(region -> !topics.blocked(region.topic)).mapToLong(region -> RegionMap.rateOf(region, node)).sum();
   }
 
   private String state(Member node, Topics topics) {

@@ -1,5 +1,6 @@
 package io.skerry.controller;
 
+import io.skerry.control.GatewayLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.NodeContext;
@@ -41,6 +42,28 @@ class TopicKeeperTest {
     }
     List.of("a1", "b1", "c0").forEach(this::addLogNode);
     cluster.run(3_000);
+  }
+
+  @Test
+  void gatewaysKnowOfALostQuorumForAsLongAsItLasts() {
+    GatewayLink gateway = cluster.gateways.values().iterator().next();
+    assertThat(gateway.outage()).isEmpty();
+    topics.forEach(topic -> topic.leader = "");
+    cluster.world.host("a1").kill();
+    cluster.world.host("b1").kill();
+    cluster.await("the gateway knows", 4_000, () -> gateway.outage().contains("log nodes a1, b1 are down"));
+    topics.forEach(topic -> topic.leader = "c0");
+    cluster.await("the gateway forgets", 4_000, () -> gateway.outage().isEmpty());
+  }
+
+  @Test
+  void aChangeOfControllerIsNoOutage() {
+    GatewayLink gateway = cluster.gateways.values().iterator().next();
+    cluster.activeController().kill();
+    for (int i = 0; i < 50; i++) {
+      cluster.run(100);
+      assertThat(gateway.outage()).isEmpty();
+    }
   }
 
   @Test
@@ -151,7 +174,7 @@ class TopicKeeperTest {
           boolean leader = topic.leader.equals(id);
           replicas.add(
               new TopicStatus(
-                  i, steps, leader, topic.voters, topic.learners, alive, 0, List.of(), ""));
+                  i, steps, leader, topic.voters, topic.learners, alive, 0, List.of(), "", leader));
         }
       }
       return replicas;

@@ -1,5 +1,6 @@
 package io.skerry.control;
 
+import io.skerry.control.admin.Problem;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.control.admin.AdminReply;
@@ -22,6 +23,9 @@ public final class GatewayLink extends ControlLink {
 
   private static final int BEATS_PER_RESEND = 2;
 
+  /** An outage is over once the controller has not repeated it for 2 s. */
+  private static final int BEATS_PER_OUTAGE = 8;
+
   private static final class PendingCall {
     final ControlMessage.Call message;
     final Consumer<AdminReply> onReply;
@@ -39,6 +43,8 @@ public final class GatewayLink extends ControlLink {
   private final RollCaller rollCaller;
   private boolean identified;
   private boolean complaining;
+  private volatile String outage = "";
+  private int outageBeatsLeft;
 
   /**
    * Starts to look for the controller.
@@ -56,8 +62,20 @@ public final class GatewayLink extends ControlLink {
     return routes;
   }
 
+  /**
+   * Which topics are blocked, why and what to do, for the text of errors; empty if none is known to
+   * be. It decides nothing, since the controller may be wrong. Any thread may ask.
+   */
+  public String outage() {
+    return outage;
+  }
+
   /** Drives a request to exactly one reply, across changes of controller. */
   public void call(AdminRequest request, Consumer<AdminReply> onReply) {
+    if (request instanceof AdminRequest.ListProblems && !connected()) {
+      context.loop().post(() -> onReply.accept(new AdminReply.Problems(List.of(Problem.NO_CONTROLLER))));
+      return;
+    }
     if (calls.size() >= MAX_CALLS) {
       AdminReply busy = unavailable(MAX_CALLS + " admin requests are already waiting");
       context.loop().post(() -> onReply.accept(busy));
@@ -98,6 +116,9 @@ public final class GatewayLink extends ControlLink {
       if (call != null) {
         call.onReply.accept(answer.reply());
       }
+    } else if (message instanceof ControlMessage.Outage(String explanation)) {
+      outage = explanation;
+      outageBeatsLeft = BEATS_PER_OUTAGE;
     } else if (message instanceof ControlMessage.Working working) {
       PendingCall call = calls.get(working.id());
       if (call != null) {
@@ -113,6 +134,9 @@ public final class GatewayLink extends ControlLink {
 
   @Override
   protected void beforeBeat(boolean withStatus) {
+    if (outageBeatsLeft > 0 && --outageBeatsLeft == 0) {
+      outage = "";
+    }
     Address controller = active();
     if (complaining && controller != null) {
       complaining = false;
@@ -121,7 +145,7 @@ public final class GatewayLink extends ControlLink {
     for (PendingCall call : List.copyOf(calls.values())) {
       if (++call.silentBeats >= BEATS_UNTIL_UNAVAILABLE) {
         calls.remove(call.message.id());
-        call.onReply.accept(unavailable("no active controller has answered for 10 s"));
+        call.onReply.accept(unavailable("no active controller has answered for 10 s. " + Problem.NO_CONTROLLER.why() + " " + Problem.NO_CONTROLLER.remedy()));
       } else if (call.silentBeats % BEATS_PER_RESEND == 0) {
         sendToActive(call.message);
       }

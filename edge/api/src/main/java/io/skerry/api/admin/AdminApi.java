@@ -42,6 +42,7 @@ public final class AdminApi {
         listing("/admin/regions", new AdminRequest.ListRegions()),
         listing("/admin/nodes", new AdminRequest.ListNodes()),
         listing("/admin/topics", new AdminRequest.ListTopics()),
+        listing("/admin/problems", new AdminRequest.ListProblems()),
         listing("/admin/moves", new AdminRequest.ListMoves()),
         action("/admin/regions/{id}/move", AdminApi::move),
         action("/admin/nodes/{id}/drain", http -> new AdminRequest.Drain(http.pathVariable("id"))),
@@ -132,6 +133,7 @@ public final class AdminApi {
       case AdminReply.Regions(var regions) -> respond(exchange, regions);
       case AdminReply.Nodes(var nodes) -> respond(exchange, nodes);
       case AdminReply.Topics(var topics) -> respond(exchange, topics);
+      case AdminReply.Problems(var problems) -> respond(exchange, problems);
       case AdminReply.Moves(var moves) -> respond(exchange, moves);
       case AdminReply.RetentionState state ->
           RetentionApi.answer((AdminRequest.ChangeRetention) request, state, exchange);

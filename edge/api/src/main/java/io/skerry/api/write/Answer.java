@@ -1,5 +1,6 @@
 package io.skerry.api.write;
 
+import io.skerry.control.GatewayLink;
 import io.skerry.gateway.WriteListener;
 import io.skerry.gateway.WriteResult;
 import io.skerry.ingest.Parsed;
@@ -10,11 +11,11 @@ import java.util.List;
  * Turns a write's result into its status. A refusal or doubt outranks bad lines, since the sender
  * must try the good ones again.
  */
-record Answer(HttpExchange exchange, int points, int rejected, List<String> causes, Style style)
+record Answer(HttpExchange exchange, int points, int rejected, List<String> causes, Style style, GatewayLink link)
     implements WriteListener {
 
-  Answer(HttpExchange exchange, Parsed parsed, Style style) {
-    this(exchange, parsed.rows().points(), parsed.rejected(), parsed.causes(), style);
+  Answer(HttpExchange exchange, Parsed parsed, Style style, GatewayLink link) {
+    this(exchange, parsed.rows().points(), parsed.rejected(), parsed.causes(), style, link);
   }
 
   /** Answers that the request may be sent again. */
@@ -31,11 +32,17 @@ record Answer(HttpExchange exchange, int points, int rejected, List<String> caus
   public void onResult(WriteResult result) {
     switch (result) {
       case WriteResult.Stored _ -> style.stored(exchange, points, rejected, listCauses());
-      case WriteResult.Refused refused -> refuse(exchange, style, refused.cause());
+      case WriteResult.Refused refused -> refuse(exchange, style, explain(refused.cause()));
       case WriteResult.InDoubt doubt ->
           style.failed(
-              exchange, 504, "the outcome is unknown, and it is safe to resend: " + doubt.cause());
+              exchange, 504, "the outcome is unknown, and it is safe to resend: " + explain(doubt.cause()));
     }
+  }
+
+  /** When the log stops, the gateway sees only what follows from that: silence and full queues. */
+  private String explain(String symptom) {
+    String outage = link.outage();
+    return outage.isEmpty() ? symptom : outage + " (The gateway saw: " + symptom + ".)";
   }
 
   @Override

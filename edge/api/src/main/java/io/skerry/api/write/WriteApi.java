@@ -1,5 +1,6 @@
 package io.skerry.api.write;
 
+import io.skerry.control.GatewayLink;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
@@ -40,6 +41,7 @@ public final class WriteApi {
   private final Pauses pauses;
   private final Parsers parsers;
   private final Mailbox mailbox;
+  private final GatewayLink link;
   private final ClusterExpiry expiry;
   private final PartitionWatch partitionWatch;
   private final Metrics.Counter rejectedLines;
@@ -47,6 +49,7 @@ public final class WriteApi {
 
   public WriteApi(NodeContext context, GatewayNode gateway) {
     loop = context.loop();
+    link = gateway.controlLink();
     mailbox = new Mailbox(loop, gateway);
     expiry = new ClusterExpiry(gateway.controlLink());
     pauses = gateway.pauses();
@@ -174,7 +177,7 @@ public final class WriteApi {
       parser.setExpiry(expiry.current());
       Parsed parsed = decoder.decode(parser, parameters, body);
       rejectedLines.add(parsed.rejected());
-      Answer answer = new Answer(exchange, parsed, style);
+      Answer answer = new Answer(exchange, parsed, style, link);
       if (parsed.rejected() > 0 && !acceptsPartial) {
         throw new HttpException(
             400, "nothing was stored, as accept_partial is false: " + answer.listCauses());

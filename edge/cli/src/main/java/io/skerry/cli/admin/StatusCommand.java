@@ -24,7 +24,7 @@ public final class StatusCommand extends AdminCommand {
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
     ObjectNode status = JsonNodeFactory.instance.objectNode();
-    for (String part : List.of("nodes", "topics", "regions")) {
+    for (String part : List.of("nodes", "topics", "regions", "problems")) {
       status.set(part, client.get(admin + "/" + part));
     }
     JsonNode regions = status.path("regions");
@@ -39,8 +39,19 @@ public final class StatusCommand extends AdminCommand {
                 : "")
             + regions.size()
             + " regions: "
-            + countsByState(regions);
+            + countsByState(regions)
+ + status.path("problems").valueStream().map(StatusCommand::describe).collect(joining());
     return new Result(status, text);
+  }
+
+  /** Problems come last, where a long listing cannot scroll them away. */
+  private static String describe(JsonNode problem) {
+    return "\n\n%s  %s\n  Why:  %s\n  Do:   %s"
+        .formatted(
+            problem.path("blocking").asBoolean(false) ? "BLOCKED" : "WARNING",
+            problem.path("what").asString(""),
+            problem.path("why").asString(""),
+            problem.path("remedy").asString(""));
   }
 
   private static String countsByState(JsonNode regions) {

@@ -284,7 +284,8 @@ public final class Replica {
             : List.of(),
         host.store().retainedBytes(log.topic()),
         host.store().pinnedBy(log.topic()),
-        waiting());
+        waiting(),
+        phase instanceof Leader && phase.waiting().isEmpty());
   }
 
   void become(Phase next) {

@@ -56,10 +56,14 @@ public sealed interface AdminReply {
   record RetentionState(Retention before, Retention after, long wallMillis, boolean applied)
       implements AdminReply {}
 
+  /** What is wrong, the worst first. */
+  @Tag(50)
+  record Problems(List<Problem> problems) implements AdminReply {}
+
   /**
    * One region.
    *
-   * @param state {@code unassigned}, {@code opening}, {@code active}, {@code moving} or {@code
+   * @param state {@code blocked} by its topic, {@code unassigned}, {@code opening}, {@code active}, {@code moving} or {@code
    *     held}
    * @param reason why it is held
    */
@@ -100,6 +104,7 @@ public sealed interface AdminReply {
    * One topic.
    *
    * @param waiting why replicas cannot take part; empty if all do
+   * @param blocked whether it is known to commit nothing
    */
   record TopicView(
       int id,
@@ -108,7 +113,7 @@ public sealed interface AdminReply {
       List<String> inSync,
       long retainedBytes,
       List<Integer> pinnedBy,
-      String waiting) {}
+      String waiting, boolean blocked) {}
 
   /**
    * One change of a region's leader.

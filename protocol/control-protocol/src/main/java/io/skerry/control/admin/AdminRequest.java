@@ -22,6 +22,10 @@ public sealed interface AdminRequest {
   @Tag(4)
   record ListMoves() implements AdminRequest {}
 
+  /** Gets {@link AdminReply.Problems}. */
+  @Tag(50)
+  record ListProblems() implements AdminRequest {}
+
   /** Gets {@link AdminReply.Moved} once the node leads the region. */
   @Tag(5)
   record Move(int region, String to) implements AdminRequest {}

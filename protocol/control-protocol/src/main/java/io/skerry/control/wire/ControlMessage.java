@@ -117,6 +117,10 @@ public sealed interface ControlMessage {
   @Tag(17)
   record TransferLeader(Session session, int topic, String to) implements ToNode {}
 
+  /** To gateways, every second while a topic is blocked: what to tell the writers that it fails. */
+  @Tag(50)
+  record Outage(String explanation) implements ToNode {}
+
   /** The end of a {@link Call}. */
   @Tag(18)
   record Answer(long id, AdminReply reply) implements ToNode {}

@@ -10,6 +10,7 @@ import java.util.List;
  * @param inSync from a leader, the voters that have recovered and keep up, itself included
  * @param pinnedBy the regions whose unflushed entries keep the log from trimming, worst first
  * @param waiting why this replica cannot take part yet; empty if it does
+ * @param serving whether it leads and takes requests, which a leader with a doubtful log does not
  */
 public record TopicStatus(
     int topic,
@@ -20,4 +21,5 @@ public record TopicStatus(
     List<String> inSync,
     long retainedBytes,
     List<Integer> pinnedBy,
-    String waiting) {}
+    String waiting,
+    boolean serving) {}

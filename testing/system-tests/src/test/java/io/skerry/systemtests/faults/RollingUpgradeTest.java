@@ -103,7 +103,7 @@ class RollingUpgradeTest {
   private static Set<Integer> manifestVersions(LocalCluster cluster) throws IOException {
     Set<Integer> versions = new TreeSet<>();
     var store = new DirectoryStore(cluster.dataDir().resolve("store"));
-    for (String key : store.list("regions/")) {
+    for (String key : store.list("manifests/")) {
       if (key.endsWith(".manifest")) {
         store
             .get(key)
