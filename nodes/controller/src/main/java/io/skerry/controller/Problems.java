@@ -71,7 +71,9 @@ final class Problems {
     List<String> down = downAmong(first.replicas());
     String subject = named("log topic", group.stream().map(TopicView::id).toList());
     String what =
-        (group.size() == topics.size() ? "All writes and fresh reads" : "Writes and fresh reads of the regions in " + subject)
+        (group.size() == topics.size()
+                ? "All writes and reads"
+                : "Writes and reads of the regions in " + subject)
             + " are blocked"
             + (first.id() == 0 ? ", and no region can move or fail over." : ".");
     String said = first.waiting().isEmpty() ? "" : " The replicas say: " + first.waiting() + ".";
@@ -87,33 +89,48 @@ final class Problems {
         true,
         what,
         "The log has lost its quorum: %s down.%s"
-            .formatted(named("log node", down) + (down.size() == 1 ? " is" : " are"), down.size() == 1 ? said : ""),
+            .formatted(
+                named("log node", down) + (down.size() == 1 ? " is" : " are"),
+                down.size() == 1 ? said : ""),
         "Start %s again, and writes resume by themselves. If the disks are lost, follow \"Lost quorum\" in the runbook."
             .formatted(names(down)));
   }
 
   private void addRegions(List<RegionView> regions, List<Problem> found) {
     List<Integer> leaderless =
-        select(regions, region -> List.of("unassigned", "opening").contains(region.state()), RegionView::id);
+        select(
+            regions,
+            region -> List.of("unassigned", "opening").contains(region.state()),
+            RegionView::id);
     if (!leaderless.isEmpty()) {
-      boolean anyUp = nodes.values().stream().anyMatch(node -> node.role().equals("storage") && node.state().equals("up"));
+      boolean anyUp =
+          nodes.values().stream()
+              .anyMatch(node -> node.role().equals("storage") && node.state().equals("up"));
       found.add(
           new Problem(
               true,
               "Writes and reads of " + named("region", leaderless) + " wait for a leader.",
-              anyUp ? "No storage node has finished opening them." : "No storage node is up and well.",
               anyUp
-                  ? "A failover takes a few seconds. If this lasts, check the object store and the leaders' logs."
+                  ? "No storage node has finished opening them."
+                  : "No storage node is up and well.",
+              anyUp
+                  ? "A failover takes a few seconds. If this lasts, check the object store and the"
+                      + " leaders' logs."
                   : "Start or undrain a storage node, or mend the object store."));
     }
-    List<RegionView> held = select(regions, region -> region.state().equals("held"), region -> region);
+    List<RegionView> held =
+        select(regions, region -> region.state().equals("held"), region -> region);
     if (!held.isEmpty()) {
       found.add(
           new Problem(
               true,
-              "Reads of " + named("region", held.stream().map(RegionView::id).toList()) + " fail. Writes are only logged.",
-              "Region %d is held, since %s.".formatted(held.getFirst().id(), held.getFirst().reason()),
-              "It is tried again by itself. If it stays held, see why in the logs of those nodes, and give them more heap."));
+              "Reads of "
+                  + named("region", held.stream().map(RegionView::id).toList())
+                  + " fail. Writes are only logged.",
+              "Region %d is held, since %s."
+                  .formatted(held.getFirst().id(), held.getFirst().reason()),
+              "It is tried again by itself. If it stays held, see why in the logs of those nodes,"
+                  + " and give them more heap."));
     }
   }
 
@@ -123,10 +140,13 @@ final class Problems {
       found.add(
           new Problem(
               false,
-              "The object store is failing for " + named("node", sick.stream().map(NodeView::id).toList()) + ".",
+              "The object store is failing for "
+                  + named("node", sick.stream().map(NodeView::id).toList())
+                  + ".",
               "%s says: %s. Nothing is flushed there, so writes stop once the buffer is full."
                   .formatted(sick.getFirst().id(), sick.getFirst().reason()),
-              "Mend the store, or the nodes' network or credentials. Regions move by themselves to any node that is well."));
+              "Mend the store, or the nodes' network or credentials. Regions move by themselves to"
+                  + " any node that is well."));
     }
   }
 
@@ -135,7 +155,9 @@ final class Problems {
     List<Integer> hot = new ArrayList<>();
     for (RegionView region : regions) {
       NodeView leader = nodes.get(region.leader());
-      if (leader != null && !region.state().equals("blocked") && hot(region.bufferBytes(), leader.bufferLimit())) {
+      if (leader != null
+          && !region.state().equals("blocked")
+          && hot(region.bufferBytes(), leader.bufferLimit())) {
         hotByNode.put(leader.id(), region);
         hot.add(region.id());
       }
@@ -145,11 +167,18 @@ final class Problems {
           new Problem(
               false,
               "Writes to hot " + named("region", hot) + " may be slowed or refused.",
-              "Each holds over half of its node's write buffer, on " + names(hotByNode.keySet().stream().sorted().toList()) + ".",
+              "One region holds over half of the write buffer on "
+                  + names(hotByNode.keySet().stream().sorted().toList())
+                  + ".",
               "Move it to a quieter node, slow its senders, or raise --write-buffer."));
     }
     List<String> full =
-        select(nodes.values(), node -> node.bufferBytes() > FULL_SHARE * node.bufferLimit() && !hotByNode.containsKey(node.id()), NodeView::id);
+        select(
+            nodes.values(),
+            node ->
+                node.bufferBytes() > FULL_SHARE * node.bufferLimit()
+                    && !hotByNode.containsKey(node.id()),
+            NodeView::id);
     if (!full.isEmpty()) {
       found.add(
           new Problem(
@@ -162,11 +191,18 @@ final class Problems {
 
   private void addThinTopics(List<Problem> found) {
     List<TopicView> thin =
-        select(topics, topic -> !topic.blocked() && !topic.leader().isEmpty() && topic.inSync().size() < ClusterSpec.REPLICAS, topic -> topic);
+        select(
+            topics,
+            topic ->
+                !topic.blocked()
+                    && !topic.leader().isEmpty()
+                    && topic.inSync().size() < ClusterSpec.REPLICAS,
+            topic -> topic);
     if (!thin.isEmpty()) {
       List<String> lagging =
           thin.stream()
-              .flatMap(topic -> topic.replicas().stream().filter(id -> !topic.inSync().contains(id)))
+              .flatMap(
+                  topic -> topic.replicas().stream().filter(id -> !topic.inSync().contains(id)))
               .distinct()
               .sorted()
               .toList();
@@ -174,8 +210,11 @@ final class Problems {
       found.add(
           new Problem(
               false,
-              "One more failure could stop writes to " + named("log topic", thin.stream().map(TopicView::id).toList()) + ".",
-              "Fewer than three replicas are in sync" + (lagging.isEmpty() ? "." : ", for want of " + names(lagging) + "."),
+              "One more failure could stop writes to "
+                  + named("log topic", thin.stream().map(TopicView::id).toList())
+                  + ".",
+              "Fewer than three replicas are in sync"
+                  + (lagging.isEmpty() ? "." : ", for want of " + names(lagging) + "."),
               down.isEmpty()
                   ? "Wait for the replicas to catch up before you restart another log node."
                   : "Start " + names(down) + " again, or add a log node."));
@@ -183,28 +222,35 @@ final class Problems {
   }
 
   private void addDownNodes(List<Problem> found) {
-    List<String> replicas = topics.stream().flatMap(topic -> topic.replicas().stream()).distinct().toList();
+    List<String> replicas =
+        topics.stream().flatMap(topic -> topic.replicas().stream()).distinct().toList();
     List<String> down =
-        select(nodes.values(), node -> node.state().equals("down") && !replicas.contains(node.id()), NodeView::id);
+        select(
+            nodes.values(),
+            node -> node.state().equals("down") && !replicas.contains(node.id()),
+            NodeView::id);
     if (!down.isEmpty()) {
       found.add(
           new Problem(
               false,
               "The cluster runs without " + named("node", down) + ".",
               "The controller cannot hear from, or the cluster cannot reach, " + names(down) + ".",
-              "Start each again. Take one that is gone for good off the list with POST /admin/nodes/ID/forget."));
+              "Start each again. Take one that is gone for good off the list with POST"
+                  + " /admin/nodes/ID/forget."));
     }
   }
 
   /** A founder that has never joined is not listed, and counts as down. */
   private List<String> downAmong(List<String> ids) {
     return ids.stream()
-        .filter(id -> Stream.ofNullable(nodes.get(id)).allMatch(node -> node.state().equals("down")))
+        .filter(
+            id -> Stream.ofNullable(nodes.get(id)).allMatch(node -> node.state().equals("down")))
         .sorted()
         .toList();
   }
 
-  private static <T, R> List<R> select(Collection<T> all, Predicate<T> wanted, Function<T, R> part) {
+  private static <T, R> List<R> select(
+      Collection<T> all, Predicate<T> wanted, Function<T, R> part) {
     return all.stream().filter(wanted).map(part).toList();
   }
 

@@ -1,8 +1,5 @@
 package io.skerry.controller;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.stream.IntStream;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply.TopicView;
@@ -10,9 +7,12 @@ import io.skerry.control.wire.TopicStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,10 +61,15 @@ final class Topics {
     return leaders[topic];
   }
 
-  /** Whether the topic commits nothing. A controller that has not yet heard every replica cannot tell. */
+  /**
+   * Whether the topic commits nothing. A controller that has not yet heard every replica cannot
+   * tell.
+   */
   boolean blocked(int topic) {
     TopicStatus status = newest[topic];
-    return (status == null || !status.serving()) && voters(topic).stream().anyMatch(joined::contains) && voters(topic).stream().noneMatch(unheard::contains);
+    return (status == null || !status.serving())
+        && voters(topic).stream().anyMatch(joined::contains)
+        && voters(topic).stream().noneMatch(unheard::contains);
   }
 
   boolean anyBlocked() {
@@ -121,7 +126,8 @@ final class Topics {
         inSync(topic),
         status == null ? 0 : status.retainedBytes(),
         status == null ? List.of() : status.pinnedBy(),
-        String.join("; ", waiting.get(topic)), blocked(topic));
+        String.join("; ", waiting.get(topic)),
+        blocked(topic));
   }
 
   private void add(Member node, TopicStatus status) {

@@ -1,14 +1,15 @@
 package io.skerry.controller;
 
-import io.skerry.control.admin.Problem;
-import io.skerry.control.wire.ControlMessage;
 import static java.util.stream.Collectors.joining;
+
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminReply.NodeView;
 import io.skerry.control.admin.AdminReply.RegionView;
 import io.skerry.control.admin.AdminReply.TopicView;
+import io.skerry.control.admin.Problem;
+import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.NodeStatus;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,7 +50,8 @@ final class Views {
 
   AdminReply listRegions() {
     Topics topics = topics();
-    return new AdminReply.Regions(regions.all().stream().map(region -> view(region, topics)).toList());
+    return new AdminReply.Regions(
+        regions.all().stream().map(region -> view(region, topics)).toList());
   }
 
   AdminReply listNodes() {
@@ -73,19 +75,29 @@ final class Views {
     Topics topics = topics();
     List<RegionView> suspects =
         regions.all().stream()
-            .filter(region -> region.held || unserved.contains(region) || (region.holder != null && hasHotRegion(region.holder)))
+            .filter(
+                region ->
+                    region.held
+                        || unserved.contains(region)
+                        || (region.holder != null && hasHotRegion(region.holder)))
             .map(region -> view(region, topics))
             .toList();
-    return new AdminReply.Problems(new Problems(nodeViews(topics), topicViews(topics)).all(suspects));
+    return new AdminReply.Problems(
+        new Problems(nodeViews(topics), topicViews(topics)).all(suspects));
   }
 
   /** Tells the gateways of blocked topics, so that their errors name the true cause. */
   void announceOutage(Topics topics) {
     if (topics.anyBlocked()) {
-      List<NodeView> logNodes = roster.withRole(Role.LOG).stream().map(node -> view(node, topics, 0, false)).toList();
+      List<NodeView> logNodes =
+          roster.withRole(Role.LOG).stream().map(node -> view(node, topics, 0, false)).toList();
       List<Problem> problems = new Problems(logNodes, topicViews(topics)).ofBlockedTopics();
-      var outage = new ControlMessage.Outage(problems.stream().limit(OUTAGES_TOLD).map(Problem::text).collect(joining(" ")));
-      roster.withRole(Role.GATEWAY).stream().filter(Member::up).forEach(gateway -> around.link().send(gateway.address(), outage));
+      var outage =
+          new ControlMessage.Outage(
+              problems.stream().limit(OUTAGES_TOLD).map(Problem::text).collect(joining(" ")));
+      roster.withRole(Role.GATEWAY).stream()
+          .filter(Member::up)
+          .forEach(gateway -> around.link().send(gateway.address(), outage));
     }
   }
 
@@ -101,7 +113,10 @@ final class Views {
       }
     }
     boolean outage = topics.anyBlocked();
-    return roster.listed().map(node -> view(node, topics, leads.getOrDefault(node.id(), 0), outage)).toList();
+    return roster
+        .listed()
+        .map(node -> view(node, topics, leads.getOrDefault(node.id(), 0), outage))
+        .toList();
   }
 
   private static List<TopicView> topicViews(Topics topics) {
@@ -140,7 +155,9 @@ final class Views {
   }
 
   private static String leaderOf(Region region) {
-    return (region.moving() || region.served()) && region.holder != null ? region.holder.id() : region.placement.leader();
+    return (region.moving() || region.served()) && region.holder != null
+        ? region.holder.id()
+        : region.placement.leader();
   }
 
   private RegionView view(Region region, Topics topics) {
@@ -166,7 +183,7 @@ final class Views {
         state,
         region.bufferBytes,
         blocked ? 0 : Math.max(0, region.bytesPerSecond),
- blocked ? "its log topic commits nothing" : Quarantine.cause(region));
+        blocked ? "its log topic commits nothing" : Quarantine.cause(region));
   }
 
   private NodeView view(Member node, Topics topics, int regionsLed, boolean outage) {
@@ -180,7 +197,9 @@ final class Views {
         node.address().toString(),
         log ? topics.ledBy(node) : regionsLed,
         log ? topics.replicasOn(node) - topics.ledBy(node) : node.follows.size(),
-outage ? Math.min(storage.bytesPerSecond(), unblockedRate(node, topics)) : storage.bytesPerSecond(),
+        outage
+            ? Math.min(storage.bytesPerSecond(), unblockedRate(node, topics))
+            : storage.bytesPerSecond(),
         storage.bufferBytes(),
         storage.bufferLimit(),
         node.up() ? node.health.cause() : "");
@@ -188,7 +207,11 @@ outage ? Math.min(storage.bytesPerSecond(), unblockedRate(node, topics)) : stora
 
   /** A node's own figure is smoothed, and would go on showing writes that have stopped. */
   private long unblockedRate(Member node, Topics topics) {
-    return node.leads.stream().map(regions::get).filter(region -> !topics.blocked(region.topic)).mapToLong(region -> RegionMap.rateOf(region, node)).sum();
+    return node.leads.stream()
+        .map(regions::get)
+        .filter(region -> !topics.blocked(region.topic))
+        .mapToLong(region -> RegionMap.rateOf(region, node))
+        .sum();
   }
 
   private String state(Member node, Topics topics) {

@@ -17,7 +17,8 @@ final class ProblemsTest {
 
   private static NodeView node(String id, String state, long bufferBytes, String reason) {
     boolean log = id.startsWith("l");
-    return new NodeView(id, log ? "log" : "storage", state, "", "", 0, 0, 0, bufferBytes, log ? 0 : 100, reason);
+    return new NodeView(
+        id, log ? "log" : "storage", state, "", "", 0, 0, 0, bufferBytes, log ? 0 : 100, reason);
   }
 
   private static RegionView region(int id, String state, long bufferBytes) {
@@ -25,38 +26,59 @@ final class ProblemsTest {
   }
 
   /** The nodes given replace those of a cluster that is well. */
-  private static List<String> told(List<TopicView> topics, List<RegionView> regions, NodeView... nodes) {
-    Stream<NodeView> well = Stream.of("l1", "l2", "l3", "l4", "s1", "s2").map(id -> node(id, "up", 0, ""));
-    return new Problems(Stream.concat(well, Stream.of(nodes)).toList(), topics).all(regions).stream().map(Problem::text).toList();
+  private static List<String> told(
+      List<TopicView> topics, List<RegionView> regions, NodeView... nodes) {
+    Stream<NodeView> well =
+        Stream.of("l1", "l2", "l3", "l4", "s1", "s2").map(id -> node(id, "up", 0, ""));
+    return new Problems(Stream.concat(well, Stream.of(nodes)).toList(), topics)
+        .all(regions).stream().map(Problem::text).toList();
   }
 
   @Test
   void aClusterThatIsWellHasNone() {
-    assertThat(told(List.of(WELL), List.of(region(0, "active", 50), region(1, "moving", 0)))).isEmpty();
+    assertThat(told(List.of(WELL), List.of(region(0, "active", 50), region(1, "moving", 0))))
+        .isEmpty();
   }
 
   @Test
   void aLostQuorumNamesItsTopicsAndComesFirst() {
     List<TopicView> topics =
         List.of(
-            new TopicView(0, "l3", List.of("l1", "l3", "l4"), List.of("l3", "l4"), 0, List.of(), "", false),
+            new TopicView(
+                0, "l3", List.of("l1", "l3", "l4"), List.of("l3", "l4"), 0, List.of(), "", false),
             new TopicView(1, "", LOGS, List.of(), 0, List.of(), "l3: no leader", true),
             new TopicView(2, "", LOGS, List.of(), 0, List.of(), "l3: no leader", true));
-    List<String> told = told(topics, List.of(region(5, "blocked", 99)), node("l1", "down", 0, ""), node("l2", "down", 0, ""));
+    List<String> told =
+        told(
+            topics,
+            List.of(region(5, "blocked", 99)),
+            node("l1", "down", 0, ""),
+            node("l2", "down", 0, ""));
     assertThat(told).hasSize(2);
-    assertThat(told.get(0)).contains("regions in log topics 1, 2 are blocked.", "log nodes l1, l2 are down", "Start l1, l2");
+    assertThat(told.get(0))
+        .contains(
+            "regions in log topics 1, 2 are blocked.", "log nodes l1, l2 are down", "Start l1, l2");
     assertThat(told.get(1)).contains("could stop writes to log topic 0.", "Start l1 again");
   }
 
   @Test
   void aTopicThatWaitsWithEveryNodeUpQuotesItsReplicas() {
-    TopicView held = new TopicView(0, "l1", LOGS, LOGS, 0, List.of(), "l1: its log is behind", true);
-    assertThat(told(List.of(held), List.of())).singleElement().asString().contains("All writes", "no region can move", "l1: its log is behind");
+    TopicView held =
+        new TopicView(0, "l1", LOGS, LOGS, 0, List.of(), "l1: its log is behind", true);
+    assertThat(told(List.of(held), List.of()))
+        .singleElement()
+        .asString()
+        .contains("All writes", "no region can move", "l1: its log is behind");
   }
 
   @Test
   void aFullBufferIsBlamedOnItsHotRegionIfItHasOne() {
-    List<String> told = told(List.of(WELL), List.of(region(7, "active", 60)), node("s1", "up", 95, ""), node("s2", "sick", 95, "disk full"));
+    List<String> told =
+        told(
+            List.of(WELL),
+            List.of(region(7, "active", 60)),
+            node("s1", "up", 95, ""),
+            node("s2", "sick", 95, "disk full"));
     assertThat(told).hasSize(3);
     assertThat(told.get(0)).startsWith("Writes to storage node s2 wait");
     assertThat(told.get(1)).contains("store is failing for node s2", "disk full");
@@ -65,8 +87,12 @@ final class ProblemsTest {
 
   @Test
   void thousandsOfRegionsMakeOneShortProblem() {
-    List<RegionView> regions = IntStream.range(0, 12_000).mapToObj(id -> region(id, id == 0 ? "held" : "opening", 0)).toList();
-    List<String> told = told(List.of(WELL), regions, node("s1", "down", 0, ""), node("s2", "down", 0, ""));
+    List<RegionView> regions =
+        IntStream.range(0, 12_000)
+            .mapToObj(id -> region(id, id == 0 ? "held" : "opening", 0))
+            .toList();
+    List<String> told =
+        told(List.of(WELL), regions, node("s1", "down", 0, ""), node("s2", "down", 0, ""));
     assertThat(told).hasSize(3);
     assertThat(told.get(0)).contains("8 and 11991 more wait for a leader", "No storage node is up");
     assertThat(told.get(1)).contains("Reads of region 0 fail", "its leaders died");

@@ -1,11 +1,11 @@
 package io.skerry.controller;
 
-import io.skerry.control.GatewayLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
+import io.skerry.control.GatewayLink;
 import io.skerry.control.LogLink;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -51,7 +51,8 @@ class TopicKeeperTest {
     topics.forEach(topic -> topic.leader = "");
     cluster.world.host("a1").kill();
     cluster.world.host("b1").kill();
-    cluster.await("the gateway knows", 4_000, () -> gateway.outage().contains("log nodes a1, b1 are down"));
+    cluster.await(
+        "the gateway knows", 4_000, () -> gateway.outage().contains("log nodes a1, b1 are down"));
     topics.forEach(topic -> topic.leader = "c0");
     cluster.await("the gateway forgets", 4_000, () -> gateway.outage().isEmpty());
   }

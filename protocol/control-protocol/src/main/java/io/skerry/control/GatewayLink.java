@@ -1,10 +1,10 @@
 package io.skerry.control;
 
-import io.skerry.control.admin.Problem;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.admin.Problem;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.Delta;
 import io.skerry.control.wire.GatewayIdentity;
@@ -73,7 +73,9 @@ public final class GatewayLink extends ControlLink {
   /** Drives a request to exactly one reply, across changes of controller. */
   public void call(AdminRequest request, Consumer<AdminReply> onReply) {
     if (request instanceof AdminRequest.ListProblems && !connected()) {
-      context.loop().post(() -> onReply.accept(new AdminReply.Problems(List.of(Problem.NO_CONTROLLER))));
+      context
+          .loop()
+          .post(() -> onReply.accept(new AdminReply.Problems(List.of(Problem.NO_CONTROLLER))));
       return;
     }
     if (calls.size() >= MAX_CALLS) {
@@ -145,7 +147,12 @@ public final class GatewayLink extends ControlLink {
     for (PendingCall call : List.copyOf(calls.values())) {
       if (++call.silentBeats >= BEATS_UNTIL_UNAVAILABLE) {
         calls.remove(call.message.id());
-        call.onReply.accept(unavailable("no active controller has answered for 10 s. " + Problem.NO_CONTROLLER.why() + " " + Problem.NO_CONTROLLER.remedy()));
+        call.onReply.accept(
+            unavailable(
+                "no active controller has answered for 10 s. "
+                    + Problem.NO_CONTROLLER.why()
+                    + " "
+                    + Problem.NO_CONTROLLER.remedy()));
       } else if (call.silentBeats % BEATS_PER_RESEND == 0) {
         sendToActive(call.message);
       }

@@ -18,12 +18,16 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One tab of a headless Chromium, driven through its DevTools protocol. */
 final class Browser implements AutoCloseable {
   private static final JsonMapper JSON = new JsonMapper();
+  private static final int CONTROL = 2;
 
   private final HttpClient http = HttpClient.newHttpClient();
   private final Map<Integer, CompletableFuture<JsonNode>> calls = new ConcurrentHashMap<>();
@@ -31,6 +35,7 @@ final class Browser implements AutoCloseable {
   private final List<String> exceptions = new CopyOnWriteArrayList<>();
   private final Programs.Running chromium;
   private final WebSocket socket;
+  private boolean pressed;
 
   Browser(Path dir) throws IOException, InterruptedException {
     Path profile = Files.createTempDirectory(dir, "browser");
@@ -62,10 +67,11 @@ final class Browser implements AutoCloseable {
             .buildAsync(URI.create(tab.path("webSocketDebuggerUrl").asString()), new Events())
             .join();
     call("Runtime.enable", Map.of());
+    call("Log.enable", Map.of());
     call("Network.enable", Map.of());
     call(
         "Emulation.setDeviceMetricsOverride",
-        Map.of("width", 1500, "height", 1180, "deviceScaleFactor", 1, "mobile", false));
+        Map.of("width", 1500, "height", 1300, "deviceScaleFactor", 1, "mobile", false));
   }
 
   void open(URI page) throws InterruptedException {
@@ -96,15 +102,74 @@ final class Browser implements AutoCloseable {
         .asInt();
   }
 
-  void click(String selector) {
-    evaluate(find(selector) + ".click()");
+  String value(String selector) {
+    return evaluate(find(selector) + ".value").asString("");
   }
 
-  /** Replaces a field's text as a user would, and presses Enter. */
-  void type(String selector, String text) {
-    evaluate(find(selector) + ".focus();" + find(selector) + ".select()");
+  void click(String selector) {
+    mouse("mousePressed", selector, 0.5);
+    mouse("mouseReleased", selector, 0.5);
+  }
+
+  /** Sends a DevTools mouse event, at a fraction of the way across an element. */
+  void mouse(String type, String selector, double across) {
+    JsonNode box =
+        evaluate(
+            find(selector)
+                + ".scrollIntoView({block: 'center'});"
+                + find(selector)
+                + ".getBoundingClientRect().toJSON()");
+    double x = box.path("x").asDouble() + across * box.path("width").asDouble();
+    double y = box.path("y").asDouble() + box.path("height").asDouble() / 2;
+    pressed = type.equals("mousePressed") || (pressed && !type.equals("mouseReleased"));
+    String button = type.equals("mouseMoved") && !pressed ? "none" : "left";
+    call(
+        "Input.dispatchMouseEvent",
+        Map.of("type", type, "x", x, "y", y, "button", button, "clickCount", 1));
+  }
+
+  /** Replaces a field's text as a user would. */
+  void fill(String selector, String text) {
+    evaluate(find(selector) + ".focus()");
+    call(
+        "Input.dispatchKeyEvent",
+        Map.of(
+            "type",
+            "keyDown",
+            "key",
+            "a",
+            "windowsVirtualKeyCode",
+            65,
+            "modifiers",
+            CONTROL,
+            "commands",
+            List.of("selectAll")));
     call("Input.insertText", Map.of("text", text));
-    call("Input.dispatchKeyEvent", Map.of("type", "keyDown", "key", "Enter", "text", "\r"));
+  }
+
+  /** Replaces a field's text, and presses Enter. */
+  void type(String selector, String text) {
+    fill(selector, text);
+    call(
+        "Input.dispatchKeyEvent",
+        Map.of("type", "keyDown", "key", "Enter", "windowsVirtualKeyCode", 13, "text", "\r"));
+  }
+
+  void choose(String selector, String option) {
+    evaluate(
+        find(selector)
+            + ".value = "
+            + JSON.writeValueAsString(option)
+            + ";"
+            + find(selector)
+            + ".dispatchEvent(new Event('change'))");
+  }
+
+  /** Waits until the page has asked for a path so many more times. */
+  void awaitRequests(String path, int more) throws InterruptedException {
+    LongSupplier asked = () -> requests.stream().filter(url -> url.endsWith(path)).count();
+    long goal = asked.getAsLong() + more;
+    Await.until("the page asks for " + path, () -> asked.getAsLong() >= goal);
   }
 
   void screenshot(Path file) throws IOException {
@@ -117,7 +182,7 @@ final class Browser implements AutoCloseable {
     return requests;
   }
 
-  /** What the page's scripts have thrown. */
+  /** What the page's scripts have thrown, and what its security policy has refused. */
   List<String> exceptions() {
     return exceptions;
   }
@@ -128,8 +193,11 @@ final class Browser implements AutoCloseable {
     chromium.close();
   }
 
+  /** "A >> B" is B within the shadow root of A. */
   private static String find(String selector) {
-    return "document.querySelector(" + JSON.writeValueAsString(selector) + ")";
+    return Stream.of(selector.split(" >> "))
+        .map(part -> ".querySelector(" + JSON.writeValueAsString(part) + ")")
+        .collect(Collectors.joining(".shadowRoot?", "document", ""));
   }
 
   private JsonNode call(String method, Map<String, ?> parameters) {
@@ -157,6 +225,15 @@ final class Browser implements AutoCloseable {
           case "Network.requestWillBeSent" ->
               requests.add(details.path("request").path("url").asString());
           case "Runtime.exceptionThrown" -> exceptions.add(details.toString());
+          case "Log.entryAdded" -> {
+            // Chromium's own editing tries to style replaced text, with no script behind it.
+            boolean byEditing =
+                details.at("/entry/text").asString("").startsWith("Applying inline style")
+                    && details.at("/entry/stackTrace").isMissingNode();
+            if (details.at("/entry/source").asString("").equals("security") && !byEditing) {
+              exceptions.add(details.toString());
+            }
+          }
           default -> {}
         }
       }

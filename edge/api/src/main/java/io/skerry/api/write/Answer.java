@@ -11,7 +11,13 @@ import java.util.List;
  * Turns a write's result into its status. A refusal or doubt outranks bad lines, since the sender
  * must try the good ones again.
  */
-record Answer(HttpExchange exchange, int points, int rejected, List<String> causes, Style style, GatewayLink link)
+record Answer(
+    HttpExchange exchange,
+    int points,
+    int rejected,
+    List<String> causes,
+    Style style,
+    GatewayLink link)
     implements WriteListener {
 
   Answer(HttpExchange exchange, Parsed parsed, Style style, GatewayLink link) {
@@ -35,7 +41,9 @@ record Answer(HttpExchange exchange, int points, int rejected, List<String> caus
       case WriteResult.Refused refused -> refuse(exchange, style, explain(refused.cause()));
       case WriteResult.InDoubt doubt ->
           style.failed(
-              exchange, 504, "the outcome is unknown, and it is safe to resend: " + explain(doubt.cause()));
+              exchange,
+              504,
+              "the outcome is unknown, and it is safe to resend: " + explain(doubt.cause()));
     }
   }
 

@@ -1,11 +1,11 @@
 package io.skerry.api.write;
 
-import io.skerry.control.GatewayLink;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
+import io.skerry.control.GatewayLink;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.Pauses;
 import io.skerry.ingest.BodyException;

@@ -1,22 +1,41 @@
 // Builds elements and formats numbers. Strings only ever become text nodes, never markup.
 
+import { patch } from "./patch.js";
+
 export const byId = (id) => document.getElementById(id);
 
-export function element(tag, properties, ...children) {
+export function element(tag, { data = {}, ...properties }, ...children) {
   const node = Object.assign(document.createElement(tag), properties);
+  Object.assign(node.dataset, data);
   node.append(...children);
   return node;
 }
 
+/** A button whose click is handled by the page as a whole, so it works across refreshes. */
+export const action = (name, subject, text, title = "") =>
+  element("button", { title, data: { action: name, subject } }, text);
+
+export function onSubmit(id, handler) {
+  byId(id).onsubmit = (event) => {
+    event.preventDefault();
+    handler();
+  };
+}
+
+export function note(id, text, bad = false) {
+  patch(byId(id), [document.createTextNode(text)]);
+  byId(id).classList.toggle("bad", bad);
+}
+
 /** Fills a table. A column is [heading, row => text or element, class]. */
-export function fillTable(id, columns, rows, whenEmpty) {
+export function fillTable(id, columns, rows, whenEmpty, key = (row) => row.id) {
   const head = columns.map(([name, , className = ""]) => element("th", { className }, name));
-  const body = rows.map((row) =>
-    element("tr", {}, ...columns.map(([, value, className = ""]) => cell(value(row), className))));
+  const body = rows.map((row) => element("tr", { data: { key: key(row) } },
+    ...columns.map(([, value, className = ""]) => cell(value(row), className))));
   if (rows.length === 0) {
     body.push(element("tr", {}, element("td", { colSpan: columns.length }, whenEmpty)));
   }
-  byId(id).replaceChildren(element("thead", {}, element("tr", {}, ...head)), element("tbody", {}, ...body));
+  patch(byId(id), [element("thead", {}, element("tr", {}, ...head)), element("tbody", {}, ...body)]);
 }
 
 function cell(content, className) {
@@ -24,11 +43,11 @@ function cell(content, className) {
 }
 
 const GOOD = new Set(["up", "standby", "active", "done"]);
-const BAD = new Set(["down", "unassigned", "aborted"]);
+const BAD = new Set(["down", "unassigned", "blocked", "held", "sick", "aborted"]);
 
-export function state(name) {
+export function state(name, reason = "") {
   const className = GOOD.has(name) ? "good" : BAD.has(name) ? "bad" : "warn";
-  return element("span", { className }, name.replace("_", " "));
+  return element("span", { className, title: reason }, name.replace("_", " "));
 }
 
 /** Sorts what is wrong before what is changing, and that before what is well. */

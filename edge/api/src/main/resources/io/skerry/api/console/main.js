@@ -1,10 +1,10 @@
-// Refreshes the cluster's state and wires up the page.
+// Refreshes the cluster's state and wires up its half of the page.
 
+import { drain, locate, move, undrain } from "./actions.js";
 import { Refused, call, hasToken, setToken } from "./client.js";
-import { byId } from "./dom.js";
-import { runQuery } from "./graph.js";
+import { byId, note, onSubmit } from "./dom.js";
 import { showStorage } from "./nodes.js";
-import { showMoves, showOthers, showRegions, showSummary, showTopics } from "./tables.js";
+import { showMoves, showOthers, showProblems, showRegions, showSummary, showTopics } from "./tables.js";
 
 const REFRESH_MILLIS = 2000;
 const TIMEOUT_MILLIS = 15000;
@@ -12,46 +12,64 @@ const TIMEOUT_MILLIS = 15000;
 // Listing regions asks every storage node, so a large cluster is asked less often.
 const MILLIS_PER_REGION = 0.5;
 
-const cluster = { nodes: [], regions: [], topics: [], moves: [] };
-let regionsDue = 0;
+const cluster = { problems: [], nodes: [], regions: [], topics: [], moves: [] };
+let regionsAt = -Infinity;
+let regionsAsOf = "";
+let freshAt = null;
+let pressing = false;
 
 function render() {
+  // Whatever shifted between a press and its release would swallow the click.
+  if (pressing) return;
+  showProblems(cluster.problems);
+  if (!freshAt) return;
   showSummary(cluster);
-  showStorage(cluster.nodes.filter((node) => node.role === "storage"), cluster.regions, select);
+  showStorage(cluster.nodes.filter((node) => node.role === "storage"), cluster.regions);
   showRegions(cluster.regions);
   showMoves(cluster.moves);
   showTopics(cluster.topics);
   showOthers(cluster.nodes.filter((node) => node.role !== "storage"));
 }
 
-function select(node) {
-  byId("region-filter").value = node;
+function select(filter) {
+  byId("region-filter").value = filter;
   showRegions(cluster.regions);
 }
 
 async function refresh() {
-  const names = ["nodes", "topics", "moves", ...(performance.now() >= regionsDue ? ["regions"] : [])];
+  const signal = AbortSignal.timeout(TIMEOUT_MILLIS);
+  const list = (name) => call(`admin/${name}`, { signal });
+  let problems = [];
   try {
-    const signal = AbortSignal.timeout(TIMEOUT_MILLIS);
-    const answers = await Promise.all(names.map((name) => call(`admin/${name}`, { signal })));
-    names.forEach((name, i) => { cluster[name] = answers[i]; });
-    if (names.includes("regions")) {
-      regionsDue = performance.now() + MILLIS_PER_REGION * cluster.regions.length;
+    // This is answered even without a controller, and then says why the rest will not be.
+    cluster.problems = problems = await list("problems");
+    if (problems.some((problem) => problem.blocking)) showProblems(problems);
+    const [nodes, topics, moves] = await Promise.all(["nodes", "topics", "moves"].map(list));
+    // A change of health is worth a listing at once, or the tables would contradict the problems.
+    const asOf = JSON.stringify(problems.map((each) => each.what));
+    const due = performance.now() - regionsAt >= MILLIS_PER_REGION * cluster.regions.length;
+    if (due || asOf !== regionsAsOf) {
+      cluster.regions = await list("regions");
+      [regionsAt, regionsAsOf] = [performance.now(), asOf];
     }
+    Object.assign(cluster, { nodes, topics, moves });
+    freshAt = new Date();
     report("");
-    render();
   } catch (error) {
+    cluster.problems = problems;
     if (error instanceof Refused) {
       byId("token-form").hidden = false;
       report(`The cluster's state needs an admin token, and queries a read token: ${error.message}`);
     } else {
-      report(`Cannot refresh: ${error.message}`);
+      const shown = freshAt ? `Showing the cluster as of ${freshAt.toLocaleTimeString("en-GB")}.` : "The cluster cannot be shown.";
+      report(problems.length ? shown : `${shown} ${error.message}`);
     }
   }
+  render();
 }
 
 function report(problem) {
-  byId("problem").textContent = problem;
+  note("problem", problem, true);
   document.body.classList.toggle("stale", problem !== "");
 }
 
@@ -62,38 +80,23 @@ async function keepRefreshing() {
   setTimeout(keepRefreshing, REFRESH_MILLIS);
 }
 
-function submitQuery() {
-  const query = byId("query").value.trim();
-  if (query) {
-    // In the address, so that a graph can be passed on as a link.
-    history.replaceState(null, "", `#${new URLSearchParams({ query, range: byId("range").value })}`);
-    runQuery(query, Number(byId("range").value));
-  }
+const ACTIONS = { select, move, drain, undrain };
+addEventListener("click", ({ target }) => {
+  const { action, subject } = target.closest("[data-action]")?.dataset ?? {};
+  ACTIONS[action]?.(subject, cluster);
+});
+addEventListener("pointerdown", () => { pressing = true; });
+for (const name of ["pointerup", "pointercancel", "pointermove", "blur"]) {
+  addEventListener(name, (event) => { pressing &&= Boolean(event.buttons); });
 }
 
-function onSubmit(id, action) {
-  byId(id).onsubmit = (event) => {
-    event.preventDefault();
-    action();
-  };
-}
-
-onSubmit("query-form", submitQuery);
 onSubmit("token-form", () => {
   setToken(byId("token").value.trim());
   byId("token").value = "";
   refresh();
-  submitQuery();
 });
-byId("range").onchange = submitQuery;
+onSubmit("locate-form", async () => select(await locate(byId("locate").value.trim(), cluster) ?? ""));
 byId("node-filter").oninput = render;
-byId("region-filter").oninput = () => showRegions(cluster.regions);
+byId("region-filter").oninput = render;
 byId("token-form").hidden = !hasToken();
-
-const linked = new URLSearchParams(location.hash.slice(1));
-byId("query").value = linked.get("query") ?? "";
-if ([...byId("range").options].some((option) => option.value === linked.get("range"))) {
-  byId("range").value = linked.get("range");
-}
-submitQuery();
 keepRefreshing();

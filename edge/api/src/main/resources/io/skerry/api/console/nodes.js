@@ -1,14 +1,20 @@
 // The storage nodes, each with a strip of its regions. A strip is one canvas, so that 12,000
 // regions cost 150 elements.
 
-import { byId, bytes, count, element, fillTable, state, sum, urgency } from "./dom.js";
+import { action, byId, bytes, count, element, fillTable, state, sum, urgency } from "./dom.js";
 
 const STRIP_PIXELS = 800;
-const COLORS = { even: "#3b82c4", odd: "#86b4de", moving: "#e8a02e", hot: "#d64545" };
+const COLORS = { active: "#3b82c4", changing: "#e8a02e", blocked: "#7d8793", hot: "#d64545" };
 
 export const fullness = (node) => (node.buffer_limit ? node.buffer_bytes / node.buffer_limit : 0);
 
-export function showStorage(nodes, regions, onSelect) {
+/** Drains a storage or log node, or takes the drain back. */
+export function drainButton({ id, role, state }) {
+  if (role !== "storage" && role !== "log") return "";
+  return state.startsWith("drain") ? action("undrain", id, "Undrain") : action("drain", id, "Drain");
+}
+
+export function showStorage(nodes, regions) {
   const filter = byId("node-filter").value.trim();
   const led = Map.groupBy(regions, (region) => region.leader);
   const idle = regions.every((region) => region.bytes_per_second === 0);
@@ -18,15 +24,21 @@ export function showStorage(nodes, regions, onSelect) {
     .filter((node) => [node.id, node.zone, node.state].some((text) => text.includes(filter)))
     .sort((a, b) => urgency(b.state) - urgency(a.state) || b.bytes_per_second - a.bytes_per_second);
   fillTable("storage", [
-    ["Node", (node) => element("button", { title: node.address, onclick: () => onSelect(node.id) }, node.id)],
+    ["Node", (node) => action("select", node.id, node.id, node.address)],
     ...(nodes.some((node) => node.zone) ? [["Zone", (node) => node.zone]] : []),
-    ["State", (node) => state(node.state)],
+    ["State", (node) => state(node.state, node.reason)],
     ["Leads", (node) => count(node.leads), "number"],
     ["Follows", (node) => count(node.follows), "number"],
     ["Writes", (node) => `${bytes(node.bytes_per_second)}/s`, "number"],
-    ["Regions by load", (node) => strip(node, led.get(node.id) ?? [], weight, heaviest), "strip"],
+    ["Regions by load", () => element("canvas", { width: STRIP_PIXELS, height: 1 }), "strip"],
     ["Write buffer", pressure],
+    ["", drainButton],
   ], rows, "No storage node");
+  const nodesById = new Map(rows.map((node) => [node.id, node]));
+  for (const canvas of byId("storage").querySelectorAll("canvas")) {
+    const node = nodesById.get(canvas.closest("tr").dataset.key);
+    paint(canvas, node, led.get(node.id) ?? [], weight, heaviest);
+  }
 }
 
 function pressure(node) {
@@ -35,16 +47,17 @@ function pressure(node) {
   return element("span", { title }, meter, `${Math.round(100 * fullness(node))}%`);
 }
 
-function strip(node, regions, weight, heaviest) {
-  const canvas = element("canvas", { width: STRIP_PIXELS, height: 1 });
+function paint(canvas, node, regions, weight, heaviest) {
   const pen = canvas.getContext("2d");
+  pen.clearRect(0, 0, STRIP_PIXELS, 1);
   const blocks = [];
   let end = 0;
   for (const region of regions.toSorted((a, b) => weight(b) - weight(a))) {
     const start = end;
     end += (STRIP_PIXELS * weight(region)) / heaviest;
     const hot = node.buffer_limit > 0 && 2 * region.buffer_bytes > node.buffer_limit;
-    pen.fillStyle = COLORS[hot ? "hot" : region.state !== "active" ? "moving" : blocks.length % 2 ? "odd" : "even"];
+    pen.fillStyle = COLORS[hot ? "hot" : region.state === "active" ? "active" : region.state === "blocked" ? "blocked" : "changing"];
+    pen.globalAlpha = hot || blocks.length % 2 === 0 ? 1 : 0.6;
     pen.fillRect(start, 0, end - start, 1);
     blocks.push({ end, region });
   }
@@ -53,5 +66,4 @@ function strip(node, regions, weight, heaviest) {
     const region = blocks.find((block) => x < block.end)?.region;
     canvas.title = region ? `Region ${region.id}: ${bytes(region.bytes_per_second)}/s, ${bytes(region.buffer_bytes)} buffered` : "";
   };
-  return canvas;
 }

@@ -1,13 +1,20 @@
-// The summary, and the tables of regions, moves, topics and other nodes.
+// The problems, the summary, and the tables of regions, moves, topics and other nodes.
 
-import { byId, bytes, count, element, fillTable, millis, state, sum, urgency } from "./dom.js";
-import { fullness } from "./nodes.js";
+import { action, byId, bytes, count, element, fillTable, millis, note, state, sum, urgency } from "./dom.js";
+import { drainButton, fullness } from "./nodes.js";
+import { patch } from "./patch.js";
 
 const REGIONS_SHOWN = 200;
 const REPLICAS = 3;
 
 const running = (move) => move.phase !== "done" && move.phase !== "aborted";
 const inSync = (topic) => topic.in_sync.length >= REPLICAS;
+
+export function showProblems(problems) {
+  patch(byId("problems"), problems.map(({ blocking, what, why, remedy }) =>
+    element("li", { className: blocking ? "blocking" : "" },
+      element("strong", {}, what), element("p", {}, why), element("p", {}, element("b", {}, "What to do: "), remedy))));
+}
 
 export function showSummary({ nodes, regions, topics, moves }) {
   const storage = nodes.filter((node) => node.role === "storage");
@@ -28,34 +35,35 @@ export function showSummary({ nodes, regions, topics, moves }) {
     ["Fullest buffer", `${Math.round(100 * fullest)}%`, fullest > 0.9],
     ["Moves under way", count(moves.filter(running).length)],
   ];
-  byId("summary").replaceChildren(...tiles.map(([name, value, bad]) =>
+  patch(byId("summary"), tiles.map(([name, value, bad]) =>
     element("div", {}, element("dt", {}, name), element("dd", { className: bad ? "bad" : "" }, value))));
 }
 
 export function showRegions(regions) {
   const filter = byId("region-filter").value.trim();
   const rows = regions
-    .filter((region) => !filter || [String(region.id), region.leader, region.state].includes(filter))
+    .filter((region) => [String(region.id), region.leader, region.state, ""].includes(filter))
     .sort((a, b) => urgency(b.state) - urgency(a.state) || b.bytes_per_second - a.bytes_per_second);
-  byId("region-note").textContent =
-    rows.length > REGIONS_SHOWN ? `busiest ${REGIONS_SHOWN} of ${count(rows.length)}` : count(rows.length);
+  note("region-note",
+    rows.length > REGIONS_SHOWN ? `busiest ${REGIONS_SHOWN} of ${count(rows.length)}` : count(rows.length));
   fillTable("regions", [
     ["Region", (region) => String(region.id), "number"],
-    ["State", (region) => state(region.state)],
+    ["State", (region) => state(region.state, region.reason)],
     ["Leader", (region) => region.leader],
-    ["Followers", (region) => region.followers.join(", ")],
+    ...(regions.some((region) => region.followers.length) ? [["Followers", (region) => region.followers.join(", ")]] : []),
     ["Epoch", (region) => String(region.epoch), "number"],
     ["Topic", (region) => String(region.topic), "number"],
     ["Writes", (region) => `${bytes(region.bytes_per_second)}/s`, "number"],
     ["Buffer", (region) => bytes(region.buffer_bytes), "number"],
+    ["", (region) => action("move", region.id, "Move")],
   ], rows.slice(0, REGIONS_SHOWN), "No region has this id, leader or state");
 }
 
 export function showMoves(moves) {
   const paused = (move) => move.phase === "done" && move.reason !== "failover";
   const pauses = moves.filter(paused).map((move) => move.pause_micros / 1000).sort((a, b) => a - b);
-  byId("move-note").textContent = pauses.length === 0 ? "" :
-    `write pause of the last ${pauses.length}: median ${millis(pauses[pauses.length >> 1])}, worst ${millis(pauses.at(-1))}`;
+  note("move-note", pauses.length === 0 ? "" :
+    `write pause of the last ${pauses.length}: median ${millis(pauses[pauses.length >> 1])}, worst ${millis(pauses.at(-1))}`);
   fillTable("moves", [
     ["Started", (move) => new Date(move.started_at_millis).toLocaleTimeString("en-GB")],
     ["Region", (move) => String(move.region), "number"],
@@ -66,7 +74,7 @@ export function showMoves(moves) {
     ["Took", (move) => millis(move.duration_millis), "number"],
     ["Pause", (move) => (paused(move) ? millis(move.pause_micros / 1000) : ""), "number"],
     ["Cause", (move) => move.cause],
-  ], moves, "None since this controller took over");
+  ], moves, "None since this controller took over", (move) => `${move.region} ${move.started_at_millis} ${move.to}`);
 }
 
 export function showTopics(topics) {
@@ -86,9 +94,10 @@ export function showOthers(nodes) {
   fillTable("others", [
     ["Node", (node) => node.id],
     ["Role", (node) => node.role],
-    ["State", (node) => state(node.state)],
+    ["State", (node) => state(node.state, node.reason)],
     ["Zone", (node) => node.zone],
     ["Address", (node) => node.address],
     ["Topics led", (node) => (node.role === "log" ? `${node.leads} of ${node.leads + node.follows}` : ""), "number"],
+    ["", drainButton],
   ], nodes.toSorted((a, b) => urgency(b.state) - urgency(a.state) || a.role.localeCompare(b.role)), "None");
 }

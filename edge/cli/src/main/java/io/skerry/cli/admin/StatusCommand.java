@@ -40,7 +40,7 @@ public final class StatusCommand extends AdminCommand {
             + regions.size()
             + " regions: "
             + countsByState(regions)
- + status.path("problems").valueStream().map(StatusCommand::describe).collect(joining());
+            + status.path("problems").valueStream().map(StatusCommand::describe).collect(joining());
     return new Result(status, text);
   }
 

@@ -63,8 +63,8 @@ public sealed interface AdminReply {
   /**
    * One region.
    *
-   * @param state {@code blocked} by its topic, {@code unassigned}, {@code opening}, {@code active}, {@code moving} or {@code
-   *     held}
+   * @param state {@code blocked} by its topic, {@code unassigned}, {@code opening}, {@code active},
+   *     {@code moving} or {@code held}
    * @param reason why it is held
    */
   record RegionView(
@@ -113,7 +113,8 @@ public sealed interface AdminReply {
       List<String> inSync,
       long retainedBytes,
       List<Integer> pinnedBy,
-      String waiting, boolean blocked) {}
+      String waiting,
+      boolean blocked) {}
 
   /**
    * One change of a region's leader.

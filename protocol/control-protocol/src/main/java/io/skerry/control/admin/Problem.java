@@ -9,9 +9,10 @@ public record Problem(boolean blocking, String what, String why, String remedy) 
   public static final Problem NO_CONTROLLER =
       new Problem(
           true,
-          "No controller is active, so the cluster's state is unknown, and nothing moves or fails over.",
-          "Either no controller runs, or log topic 0 has lost its quorum, without which none can take over."
-              + " In that case writes to the topic's regions fail too.",
+          "No controller is active, so the cluster's state is unknown, and nothing moves or fails"
+              + " over.",
+          "Either no controller runs, or log topic 0 has lost its quorum, without which none can"
+              + " take over. In that case writes to the topic's regions fail too.",
           "Start a controller. If one runs, start the log nodes that are down.");
 
   public String text() {

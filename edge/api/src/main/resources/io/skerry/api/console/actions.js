@@ -1,0 +1,68 @@
+// What an operator does from the page: find a series, move a region, drain a node.
+
+import { call } from "./client.js";
+import { byId, count, element, millis, note } from "./dom.js";
+
+/** Asks before a change. Resolves to the chosen option, "" if there are none, or null on cancel. */
+function confirmed(question, verb, options = []) {
+  const dialog = byId("confirm");
+  const choice = byId("confirm-choice");
+  byId("confirm-question").textContent = question;
+  byId("confirm-yes").textContent = verb;
+  choice.replaceChildren(...options.map(([value, text]) => element("option", { value }, text)));
+  choice.hidden = options.length === 0;
+  byId("confirm-yes").onclick = () => dialog.close("yes");
+  byId("confirm-no").onclick = () => dialog.close();
+  dialog.returnValue = "";
+  dialog.showModal();
+  return new Promise((resolve) => { dialog.onclose = () => resolve(dialog.returnValue ? choice.value : null); });
+}
+
+async function change(path, doing, done) {
+  note("action-note", `${doing}…`);
+  try {
+    note("action-note", done(await call(`admin/${path}`, { method: "POST" })));
+  } catch (error) {
+    note("action-note", `${doing} failed: ${error.message}`, true);
+  }
+}
+
+export async function move(id, { nodes, regions }) {
+  const { leader } = regions.find((region) => String(region.id) === id);
+  const targets = nodes
+    .filter((node) => node.role === "storage" && node.state === "up" && node.id !== leader)
+    .sort((a, b) => a.bytes_per_second - b.bytes_per_second)
+    .map((node) => [node.id, `${node.id} (leads ${count(node.leads)})`]);
+  if (targets.length === 0) {
+    note("action-note", `Region ${id} cannot move: no other storage node is up. Start or undrain one.`, true);
+    return;
+  }
+  const to = await confirmed(`Move region ${id} from ${leader || "no node"} to which node? The least busy is first.`, "Move", targets);
+  if (to !== null) {
+    await change(`regions/${id}/move?${new URLSearchParams({ to })}`, `Moving region ${id} to ${to}`,
+      (moved) => `${to} leads region ${id}. Writes paused for ${millis(moved.pause_ms)}.`);
+  }
+}
+
+export async function drain(id) {
+  if (await confirmed(`Drain ${id}? All that it holds moves to other nodes, and it gets no work until it is undrained.`, "Drain") !== null) {
+    await change(`nodes/${encodeURIComponent(id)}/drain`, `Draining ${id}`, () => `${id} is drained, and may be stopped.`);
+  }
+}
+
+export const undrain = (id) =>
+  change(`nodes/${encodeURIComponent(id)}/undrain`, `Undraining ${id}`, () => `${id} takes work again.`);
+
+/** Says where a series lives, and returns its region's id if that is known. */
+export async function locate(series, cluster) {
+  note("locate-note", "Looking…");
+  try {
+    const { region: id, warning } = await call(`admin/locate?${new URLSearchParams({ series })}`);
+    const region = cluster.regions.find((each) => each.id === id);
+    const place = region ? `, on ${region.leader || "no node"}, in topic ${region.topic}` : "";
+    note("locate-note", `Region ${id}${place}.${warning ? ` But ${warning}.` : ""}`, Boolean(warning));
+    return id;
+  } catch (error) {
+    note("locate-note", error.message, true);
+  }
+}

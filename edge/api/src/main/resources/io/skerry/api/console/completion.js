@@ -1,0 +1,73 @@
+// Offers what may come next in a PromQL query: metrics, functions, label names and label values.
+
+import { call } from "./client.js";
+
+const MAX_NAMES = 10000;
+const KEYWORDS = "by without on ignoring group_left group_right and or unless offset bool".split(" ");
+const FUNCTIONS = `abs absent absent_over_time acos acosh asin asinh atan atanh avg avg_over_time bottomk ceil changes
+  clamp clamp_max clamp_min cos cosh count count_over_time count_values day_of_month day_of_week
+  day_of_year days_in_month deg delta deriv double_exponential_smoothing exp first_over_time floor
+  group histogram_fraction histogram_quantile hour idelta increase irate label_join label_replace
+  last_over_time limitk ln log10 log2 mad_over_time max max_over_time min min_over_time minute month
+  pi predict_linear present_over_time quantile quantile_over_time rad rate resets round scalar sgn sin
+  sinh sort sort_desc sqrt stddev stddev_over_time stdvar stdvar_over_time sum sum_over_time tan tanh
+  time timestamp topk ts_of_first_over_time ts_of_last_over_time ts_of_max_over_time
+  ts_of_min_over_time vector year`.split(/\s+/);
+const NAME = /[\w:]*$/;
+const STRING = String.raw`"(?:[^"\\]|\\.)*"`;
+const OPEN_SELECTOR = new RegExp(String.raw`([\w:]*)\s*\{((?:${STRING}|[^{}"])*)("(?:[^"\\]|\\.)*)?$`);
+
+/** A name as a query writes it: one with other characters goes in quotes. */
+const plain = (name) => /^[A-Za-z_:][\w:]*$/.test(name);
+export const selectorOf = (metric) => (plain(metric) ? metric : `{${JSON.stringify(metric)}}`);
+
+/** Lists label names or values, among the series of a time range that match a selector, if given. */
+export async function names(path, { start, end }, selector) {
+  const parameters = new URLSearchParams({ start, end, limit: MAX_NAMES, ...(selector && { "match[]": selector }) });
+  return (await call(`api/v1/${path}?${parameters}`)).data;
+}
+
+/** A CodeMirror completion source. Suggestions are a help only, so a failure just gives none. */
+export const completeWithin = (range) => (context) => complete(context, range).catch(() => null);
+
+async function complete(context, range) {
+  const before = context.state.sliceDoc(0, context.pos);
+  const word = NAME.exec(before)[0];
+  const offer = (options, typed = word, validFor = /^[\w:]*$/) => ({ from: context.pos - typed.length, options, validFor });
+  const labelsOf = async (metric) => (await names("labels", range(), metric))
+    .filter((label) => label !== "__name__")
+    .map((label) => ({ label, type: "property", apply: plain(label) ? label : JSON.stringify(label) }));
+
+  const [, metric, matchers, openString] = OPEN_SELECTOR.exec(before) ?? [];
+  if (openString) {
+    const label = /(\w+)\s*(?:=~?|![=~])\s*$/.exec(matchers)?.[1];
+    const values = label ? await names(`label/${label}/values`, range(), metric) : [];
+    return offer(values.map((value) => ({ label: value, type: "text", apply: JSON.stringify(value).slice(1, -1) })),
+      openString.slice(1), /^[^"]*$/);
+  } else if (matchers !== undefined) {
+    return /(^|,)\s*\w*$/.test(matchers) ? offer(await labelsOf(metric)) : null;
+  } else if (/\b(by|without|on|ignoring)\s*\([\w\s,]*$/.test(before)) {
+    return offer(await labelsOf(""));
+  } else if (/\[[^\]]*$/.test(before) || /^\d/.test(word) || (!word && !context.explicit)) {
+    return null;
+  }
+  const metrics = await names("label/__name__/values", range());
+  return offer([
+    ...metrics.map((label) => ({ label, type: "variable", apply: selectorOf(label), boost: 1 })),
+    ...FUNCTIONS.map((label) => ({ label, type: "function" })),
+    ...KEYWORDS.map((label) => ({ label, type: "keyword" })),
+  ]);
+}
+
+/** Tells CodeMirror what the next token is, for colours and matching brackets. */
+export function token(stream) {
+  if (stream.eatSpace()) return null;
+  if (stream.match(/^#.*/)) return "comment";
+  if (stream.match(/^(?:"(?:[^"\\]|\\.)*"?|'(?:[^'\\]|\\.)*'?|`[^`]*`?)/)) return "string";
+  if (stream.match(/^\.?\d[\w.]*/)) return "number";
+  if (stream.match(/^[A-Za-z_][\w:]*/)) {
+    return KEYWORDS.includes(stream.current()) || stream.match(/^\s*(\(|by\b|without\b)/, false) ? "keyword" : "variableName";
+  }
+  stream.next();
+  return null;
+}

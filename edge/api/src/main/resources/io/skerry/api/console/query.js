@@ -1,0 +1,141 @@
+// The query's half of the page: its time range, its link, the metric finder and the run itself.
+
+import { call } from "./client.js";
+import { names, selectorOf } from "./completion.js";
+import { byId, count, element, note, onSubmit } from "./dom.js";
+import { createEditor } from "./editor.js";
+import { clearGraph, drawGraph } from "./graph.js";
+import { LOCAL_ZONE, ZONES, formatTime, parseTime } from "./times.js";
+
+const SERIES_SHOWN = 50;
+const METRICS_SHOWN = 200;
+const POINTS = 300;
+const DEFAULT_RANGE_SECONDS = 3600;
+
+const editor = createEditor(byId("query"), range, run);
+let zone = LOCAL_ZONE;
+let running;
+
+/** The chosen times, in whole seconds. Throws a sentence if they make no range. */
+function range() {
+  const now = Math.ceil(Date.now() / 1000);
+  const [start, end] = ["from", "to"].map((id) => Math.round(parseTime(byId(id).value.trim(), zone, now)));
+  if (start >= end) {
+    throw new Error("The start of the range must come before its end.");
+  }
+  return { start, end };
+}
+
+function setRange(start, end) {
+  for (const [id, time] of [["from", Math.floor(start)], ["to", Math.ceil(end)]]) {
+    // In the hour that a change of clocks repeats, only UTC names every moment.
+    const local = formatTime(time, zone);
+    byId(id).value = parseTime(local, zone) === time ? local : `${formatTime(time, "UTC")}Z`;
+  }
+  byId("range").value = "";
+}
+
+/** Shows the answer or the error. A query that is still running is given up. */
+async function run() {
+  running?.abort();
+  running = new AbortController();
+  const { signal } = running;
+  const query = editor.text();
+  if (!query) {
+    clearGraph();
+    note("query-note", "");
+    return;
+  }
+  try {
+    const { start, end } = range();
+    // The address shows this very graph to whoever opens it later.
+    history.replaceState(null, "", `#${new URLSearchParams({ query, range: end - start, end, zone })}`);
+    note("query-note", "Running…");
+    // Steps are counted back from the end, so that the newest value is among them.
+    const step = Math.max(1, Math.round((end - start) / POINTS));
+    const steps = { start: start + ((end - start) % step), end, step };
+    const began = performance.now();
+    const body = new URLSearchParams({ query, ...steps });
+    const { data: { result }, warnings = [] } = await call("api/v1/query_range", { method: "POST", body, signal });
+    const shown = result.length > SERIES_SHOWN ? `, the first ${SERIES_SHOWN} shown` : "";
+    note("query-note", [`${count(result.length)} series in ${Math.round(performance.now() - began)} ms${shown}`, ...warnings].join(". "));
+    drawGraph(result.slice(0, SERIES_SHOWN), { ...steps, zone }, (from, to) => { setRange(from, to); run(); });
+  } catch (error) {
+    if (!signal.aborted) {
+      clearGraph();
+      note("query-note", error.message, true);
+    }
+  }
+}
+
+function openLink() {
+  const link = new URLSearchParams(location.hash.slice(1));
+  const positive = (name) => (Number(link.get(name)) > 0 && Number(link.get(name)) < 1e11 ? Number(link.get(name)) : null);
+  const seconds = positive("range") ?? DEFAULT_RANGE_SECONDS;
+  byId("zone").value = zone = ZONES.includes(link.get("zone")) ? link.get("zone") : LOCAL_ZONE;
+  editor.set(link.get("query") ?? "");
+  if (positive("end")) {
+    setRange(positive("end") - seconds, positive("end"));
+  } else {
+    setLast(seconds % 3600 ? `${seconds}s` : `${seconds / 3600}h`);
+  }
+  run();
+}
+
+function setLast(span) {
+  byId("from").value = `now-${span}`;
+  byId("to").value = "now";
+  byId("range").value = span;
+  if (byId("range").selectedIndex < 0) byId("range").value = "";
+}
+
+/** The same moments, written in another zone. */
+function changeZone() {
+  let fixed = null;
+  try {
+    fixed = /now/i.test(byId("from").value + byId("to").value) ? null : range();
+  } catch {
+    // The run below names what is wrong with them.
+  }
+  zone = byId("zone").value;
+  if (fixed) setRange(fixed.start, fixed.end);
+  run();
+}
+
+async function findMetric() {
+  const filter = byId("metric-filter");
+  byId("metrics").replaceChildren();
+  byId("finder").showModal();
+  note("metric-note", "Looking…");
+  try {
+    const all = await names("label/__name__/values", range());
+    filter.oninput = () => {
+      const words = filter.value.toLowerCase().split(/\s+/);
+      const found = all.filter((name) => words.every((word) => name.toLowerCase().includes(word)));
+      note("metric-note", `${count(found.length)} of ${count(all.length)} metrics with points in the time range`);
+      byId("metrics").replaceChildren(...found.slice(0, METRICS_SHOWN).map((name) =>
+        element("button", { onclick: () => pickMetric(name) }, name)));
+    };
+    filter.oninput();
+  } catch (error) {
+    note("metric-note", error.message, true);
+  }
+}
+
+function pickMetric(name) {
+  byId("finder").close();
+  const whole = editor.text() === "";
+  editor.insert(selectorOf(name));
+  if (whole) run();
+}
+
+byId("zone").append(...ZONES.map((name) => element("option", {}, name)));
+byId("zone").onchange = changeZone;
+byId("range").onchange = ({ target }) => { if (target.value) { setLast(target.value); run(); } };
+byId("from").oninput = byId("to").oninput = () => { byId("range").value = ""; };
+byId("find-metric").onclick = findMetric;
+byId("finder-close").onclick = () => byId("finder").close();
+onSubmit("query-form", run);
+addEventListener("hashchange", openLink);
+addEventListener("token", run);
+openLink();
