@@ -194,6 +194,29 @@ class ReplicaRulesTest {
     return StoredMembership.latest(world.store(), Map.of()).get(0).membership().voters();
   }
 
+  /** The learner may have restarted since, and a learner's recovery tells nobody. */
+  @Test
+  void whatALearnerAcknowledgedCommitsNothingOnceItIsPromoted() throws IOException {
+    second.following = true;
+    second.elect();
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(storedVoters()).containsExactly("l1", "l2");
+
+    second.following = false;
+    world
+        .addHost(Role.STORAGE, "s1")
+        .start(context -> context.network().open(LogMessage.PROTOCOL, (_, _) -> {}))
+        .send(host.info().address(), new LogMessage.Claim(0, 1, 0, 0, Owner.NONE));
+    world.runFor(LogCluster.MOMENT);
+    PeerMessage.AppendEntries asked = third.next(PeerMessage.AppendEntries.class);
+    long claimIndex = asked.previous().index();
+    assertThat(asked.committed()).isLessThan(claimIndex);
+    third.acknowledge(asked, claimIndex);
+    world.runFor(Duration.ofMillis(3 * Replica.TICK_MILLIS));
+    assertThat(storedVoters()).contains("l3");
+    assertThat(third.committedAtLeader()).isLessThan(claimIndex);
+  }
+
   /** A leader could not store a voter's removal while this follower reported gaps. */
   @Test
   void aSnapshotThatNobodyServesLeavesNoGapsOnceTheLogHoldsIt() {

@@ -7,6 +7,7 @@ import io.skerry.sim.cluster.SimCluster;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -23,7 +24,7 @@ public final class VoterChurn {
   private final List<SimHost> nodes;
   private final DiskDamage disks;
   private final double eagerness;
-  private boolean active = true;
+  private boolean active;
 
   public VoterChurn(SimCluster cluster) {
     this.cluster = cluster;
@@ -37,6 +38,10 @@ public final class VoterChurn {
 
   /** Returns with every fault ended and every node started. */
   public void run() {
+    if (world.chance(0.5)) {
+      temptAPairToCountItsLearner();
+    }
+    active = true;
     for (int step = 0; step < STEPS; step++) {
       disks.takeImage(world.pick(nodes));
       strike(world.pick(nodes));
@@ -55,6 +60,30 @@ public final class VoterChurn {
     world.store().setErrorChance(0);
     world.store().failPuts(_ -> false);
     nodes.forEach(this::start);
+  }
+
+  /**
+   * A demoted node is back, but its promotion cannot be stored. One of the pair is then cut off,
+   * and the other loses its disk. Whatever was committed with the learner's help alone would be
+   * gone.
+   */
+  private void temptAPairToCountItsLearner() {
+    List<SimHost> rest = new ArrayList<>(nodes);
+    SimHost demoted = rest.remove(random.nextInt(rest.size()));
+    SimHost cutOff = rest.remove(random.nextInt(rest.size()));
+    SimHost emptied = world.pick(rest);
+    world.network().isolate(demoted.id());
+    world.runFor(Duration.ofSeconds(4));
+    world.store().failPuts(key -> key.startsWith("log/"));
+    world.network().heal();
+    world.runFor(Duration.ofMillis(random.nextInt(500, 1_500)));
+    world.network().isolate(cutOff.id());
+    world.runFor(Duration.ofMillis(random.nextInt(100, 800)));
+    disks.apply(Fault.EMPTY_DISK, emptied);
+    world.network().heal();
+    world.network().isolate(demoted.id());
+    start(emptied);
+    world.runFor(Duration.ofSeconds(2));
   }
 
   private boolean aim(String from, String to, Object message) {
