@@ -99,6 +99,12 @@ final class FormatOptions {
       throw new StartupException(
           "--partition-by cannot use __name__: a row's fields stay together");
     }
+    // This cannot be mended later, and no likely label has such a character.
+    for (String label : labels()) {
+      if (!label.matches("[^\\h#;=\"'\\[\\]{}]+")) {
+        throw new StartupException("--partition-by takes label names between commas, unlike '" + label + "'");
+      }
+    }
     try {
       return ClusterSpec.plan(
           UUID.randomUUID().toString(), regionCount, topicCount, labels(), logZones);
