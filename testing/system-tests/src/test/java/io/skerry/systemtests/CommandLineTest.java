@@ -65,7 +65,8 @@ class CommandLineTest {
     assertThat(failsInOneLine("log --id ../l1 --store a --dir l1", "not a node name")).isEqualTo(2);
     assertThat(failsInOneLine("log --id l1 --store . --dir l1", "run skerry init")).isEqualTo(1);
 
-    failsInOneLine("init --store a --log-nodes l1,l2,l3 --partition-by site;zone", "between commas");
+    failsInOneLine(
+        "init --store a --log-nodes l1,l2,l3 --partition-by site;zone", "between commas");
     assertThat(succeeds("init --store a --log-nodes l1@x,l2@y,l3@z")).startsWith("formatted");
     assertThat(succeeds("init --store a --log-nodes l1@x,l2@y,l3@z")).startsWith("kept");
     failsInOneLine("init --store a --log-nodes m1,m2,m3", "already holds a cluster");

@@ -102,7 +102,8 @@ final class FormatOptions {
     // This cannot be mended later, and no likely label has such a character.
     for (String label : labels()) {
       if (!label.matches("[^\\h#;=\"'\\[\\]{}]+")) {
-        throw new StartupException("--partition-by takes label names between commas, unlike '" + label + "'");
+        throw new StartupException(
+            "--partition-by takes label names between commas, unlike '" + label + "'");
       }
     }
     try {
