@@ -24,6 +24,20 @@ groups:
         annotations:
           summary: "{{ $value }} regions take no writes"
 
+      - alert: SkerryStorageNodeSick
+        expr: max(skerry_controller_nodes{state="sick"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} storage nodes cannot use the object store, or only slowly"
+
+      - alert: SkerryRegionHeld
+        expr: max(skerry_controller_regions_held) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} regions have killed their leaders, and cannot be read"
+
       - alert: SkerryTopicWithoutLeader
         expr: max by (topic) (skerry_log_leader) == 0
         for: 30s

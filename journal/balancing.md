@@ -57,3 +57,39 @@ a storage node or the controller stalled for up to 2.5 s after each, was even wi
 Eleven more real runs took 14.2 to 18.4 s. At small size, 4 runs of 11 took about 31 s and the rest 8 or 9, which
 looks like a wait for the cooldown and was not looked into. The cause of the one failure is still unknown. The test
 now stops as soon as an added node exits, and prints the nodes, the last moves, the writers' answers and the logs' warnings.
+
+## One move for five
+
+At 150 nodes, 12,000 regions and ten random moves a second, 0.3.0 made 13,900 moves of its own beside 6,500.
+`ChurnTest` at full size shows the same in simulation. Regions' rates are log-normal, with the spread given.
+
+| Spread | Balancer | Its moves, beside 6,500 | Busiest node at worst, and afterwards | Topics a node |
+| --- | --- | --: | --: | --: |
+| 0 | 0.3.0 | 7,846 | 1.11, 1.06 | 3.0 |
+| 1 | 0.3.0 | 9,014 | 1.22, 1.08 | 3.0 |
+| 1.5 | 0.3.0 | 8,813 | 1.67, 1.08 | 3.0 |
+| 0 | 107816b | 373 | 1.13, 1.10 | 25.5 |
+| 1 | 107816b | 240 | 1.20, 1.10 | 26.5 |
+| 1.5 | 107816b | 544 | 1.43, 1.10 | 26.6 |
+
+Three things changed together, and were not measured apart. Regrouping by topic is gone: it costs one move back for
+each random move, so no form of it fits in one for five. The price is the last column, which the write path has to bear.
+A round mends only the nodes that have themselves been uneven for 4 s, where any one node used to set off a round over
+all. And while operators are moving regions the balancer has a ration of one in ten.
+
+Two older faults came to light.
+
+- **Two large regions on one node stayed there for good.** The first run with a spread of 1.5 ended at 1.17: a node
+  had shed all but two regions, of 1.8 and 3.8 MB/s, and neither fitted any gap. The smaller now goes to a node with at
+  least eight times as many regions, which then sheds small ones. That gave the 1.10 above.
+- **A moved region forgot its rate.** On real processes, a node that was filled just after the load stopped ended up
+  with 16 of 24 regions. Its new regions measured nothing, while the others' rates were still decaying. In simulation
+  that took 76 moves where 16 are needed. A balancing move now carries the rate along, and it takes 15 to 17.
+
+Neither explains the one run above that did not even out, whose load was steady and whose regions were small.
+
+## Steady cost
+
+With three idle storage nodes, the controller of 0.3.0 used 15.9 ms of CPU a second with 24 regions and 16.2 with 12,000,
+and a storage node 6.2 and 6.7 (one run each). So little followed the region count. What did was the load meter, which
+read every region each second, and the surveys for regrouping. The meter now reads at most 256 a second, in turn.

@@ -60,6 +60,8 @@ cause was that fresh strays are in their cooldown and cannot move, so the node g
 instead. With the last rule each random move costs about one move back. It follows that the balancer may undo an
 operator's move after 30 s even when load is even, in clusters of more than three topics.
 
+Regrouping was later removed; see [balancing](balancing.md#one-move-for-five).
+
 A failover also prefers nodes that have the topic. With 50 of 1,000 nodes lost, one survivor ended with 94
 regions against a mean of 84. We capped that preference, and the next run gave 95. The real cause was that a
 target's next load report overwrote the estimate for regions it had just been given, before they had any measured

@@ -166,10 +166,6 @@ final class Quarantine {
     if (!suspects.isEmpty()) {
       startTrials();
     }
-    around
-        .metrics()
-        .gauge("skerry_controller_regions_held", "Regions that are suspected of killing leaders")
-        .set(suspects.size());
   }
 
   /** What has killed a leader would kill a new follower too. One death alone is little evidence. */

@@ -28,6 +28,7 @@ final class Views {
   private final Roster roster;
   private final RegionMap regions;
   private final Set<Region> unserved = new HashSet<>();
+  private final Set<Region> held = new HashSet<>();
 
   Views(Surroundings around, Roster roster, RegionMap regions) {
     this.around = around;
@@ -37,6 +38,11 @@ final class Views {
   }
 
   void onChange(Region region) {
+    if (region.held) {
+      held.add(region);
+    } else {
+      held.remove(region);
+    }
     if (region.served()) {
       unserved.remove(region);
     } else {
@@ -146,6 +152,7 @@ final class Views {
       thin += topics.inSync(topic).size() < ClusterSpec.REPLICAS ? scale : 0;
     }
     gauge("regions_without_leader", "Regions that no live node leads", scale * unserved.size());
+    gauge("regions_held", "Regions that are suspected of killing leaders", scale * held.size());
     gauge("topics_without_leader", "Topics that no live log node leads", leaderless);
     gauge("topics_under_replicated", "Topics with fewer than three replicas in sync", thin);
   }

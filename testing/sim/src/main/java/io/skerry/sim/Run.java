@@ -7,6 +7,7 @@ import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.Remover;
 import io.skerry.sim.cluster.Shape;
 import io.skerry.sim.cluster.SimCluster;
+import io.skerry.sim.faults.Ailments;
 import io.skerry.sim.faults.Chaos;
 import io.skerry.sim.faults.Disasters;
 import io.skerry.sim.faults.Doubles;
@@ -15,6 +16,7 @@ import io.skerry.sim.faults.LogLosses;
 import io.skerry.sim.faults.VoterChurn;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Write;
+import io.skerry.sim.promises.EveryRegionKeepsTakingWrites;
 import io.skerry.sim.promises.MemoryPressureLeavesNoDoubt;
 import io.skerry.sim.promises.OneLeaderAtATime;
 import io.skerry.sim.promises.Promise;
@@ -30,6 +32,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +60,8 @@ public final class Run {
     Shape shape = Shape.draw(new SplittableRandom(~seed));
     if (scenario != Scenario.CHAOS
         && scenario != Scenario.REMOVALS
-        && scenario != Scenario.STORE_OUTAGE) {
+        && scenario != Scenario.STORE_OUTAGE
+        && scenario != Scenario.SICK_NODE) {
       shape = shape.withWriteBufferBytes(1 << 20);
     }
     if (scenario == Scenario.TWO_LOG_NODES_LOST) {
@@ -96,6 +100,13 @@ public final class Run {
         case STORE_OUTAGE -> storeOutage();
         case CUT_FROM_GATEWAYS -> cutFromGateways();
         case TWIN_LOG_NODE -> twinLogNode();
+        case SICK_NODE -> ail(Ailments::spoilOneLinkToTheStore, Duration.ofSeconds(15));
+        case PAUSE_IN_OUTAGE ->
+            ail(Ailments::pauseALeaderWhileTheStoreIsDown, Duration.ofSeconds(4));
+        case POISONED_REGION -> {
+          warmUp();
+          new Ailments(cluster).poisonARegion();
+        }
         case LATENT_DAMAGE -> latentDamage();
         case RESTART_BESIDE_DEAD_LOG_NODE -> loseLogNodes(LogLosses::restartBesideTheDead);
         case TWO_LOG_NODES_LOST -> loseLogNodes(LogLosses::loseBoth);
@@ -282,6 +293,12 @@ public final class Run {
     operator.startMoving();
     operator.startDraining();
     new VoterChurn(cluster).run();
+  }
+
+  private void ail(Consumer<Ailments> ailment, Duration longestStop) {
+    promises.add(new EveryRegionKeepsTakingWrites(longestStop));
+    warmUp();
+    ailment.accept(new Ailments(cluster));
   }
 
   private void converge() {

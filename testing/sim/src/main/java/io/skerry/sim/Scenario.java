@@ -29,7 +29,13 @@ public enum Scenario {
   /** Two of five log nodes are lost for good, 10 s apart: 10 s at most, with no operator. */
   TWO_LOG_NODES_LOST,
   /** Faults are aimed at the log's changes of voters. Only safety is required until they end. */
-  VOTER_CHURN;
+  VOTER_CHURN,
+  /** A leader's link to the store fails or crawls for 40 s: no region stops for 15 s. */
+  SICK_NODE,
+  /** A leader pauses for 2 s while the store is down: no region stops for 4 s. */
+  PAUSE_IN_OUTAGE,
+  /** A region kills whichever node loads it: it is held after a few deaths. */
+  POISONED_REGION;
 
   /** Each other scenario gets one seed in twenty, and the rest are chaos. */
   static Scenario of(long seed) {

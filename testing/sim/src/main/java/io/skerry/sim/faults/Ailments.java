@@ -18,8 +18,8 @@ public final class Ailments {
   private static final int REGION = 0;
   private static final Duration STEP = Duration.ofMillis(100);
 
-  /** Two to suspect a region, three trials among six regions, and one retry. */
-  private static final int MOST_DEATHS = 6;
+  /** Three leaders to suspect a region, three trials among six regions, and one retry. */
+  private static final int MOST_LEADERS = 7;
 
   private final SimCluster cluster;
   private final SimWorld world;
@@ -74,7 +74,8 @@ public final class Ailments {
       }
       world.runFor(STEP);
     }
-    if (dead.size() > MOST_DEATHS + cluster.shape().followers()) {
+    // Its followers die too, and are replaced once.
+    if (dead.size() > MOST_LEADERS + 2 * cluster.shape().followers()) {
       throw world.failure("PassedRound: one region killed " + dead.size() + " processes");
     }
     world.hosts().forEach(cluster::start);
