@@ -16,7 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>io.skerry</groupId>
-      <artifactId>skerry-base</artifactId>
+      <artifactId>skerry-rows</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.skerry</groupId>
+      <artifactId>skerry-log-client</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -43,12 +43,21 @@ public final class Partitioner {
     return regions;
   }
 
-  public int regionOf(byte[] array, int keyOffset, int keyLength) {
+  /** The high half of the hash of a key's partition labels, to be read as unsigned. */
+  public int partitionOf(byte[] array, int keyOffset, int keyLength) {
     long hash =
         names.length == 0
             ? hash(array, keyOffset, keyLength)
             : hashPartitionLabels(array, keyOffset, keyOffset + keyLength);
-    return (int) (((hash >>> 32) * regions) >>> 32);
+    return (int) (hash >>> 32);
+  }
+
+  public int regionOf(int partition) {
+    return (int) ((Integer.toUnsignedLong(partition) * regions) >>> 32);
+  }
+
+  public int regionOf(byte[] array, int keyOffset, int keyLength) {
+    return regionOf(partitionOf(array, keyOffset, keyLength));
   }
 
   public int regionOf(Slice key) {

@@ -1,6 +1,6 @@
 /**
- * Rows as a gateway parses them and a write buffer takes them. In between, on the network and in
- * the log, a batch is {@link io.skerry.rows.BatchPacker packed}.
+ * Rows as a gateway parses them. The log and a write buffer take them as {@link
+ * io.skerry.rows.NumberedRows}.
  *
  * <pre>
  * batch  = version:u8 row*

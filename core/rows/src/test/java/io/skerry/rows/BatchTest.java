@@ -78,27 +78,19 @@ class BatchTest {
   }
 
   @Test
-  void routingGroupsRowsByRegionAndKeepsTheirOrder() {
+  void routingKeepsRowsInOrderWithTheirSchemasAndRegions() {
     Partitioner partitioner = new Partitioner(40, List.of());
     BatchBuilder batch = new BatchBuilder();
-    for (int row = 0; row < 500; row++) {
-      batch.point("m" + row, Map.of("id", "d".repeat(1 + row % 90)), row, 1.5);
+    for (int row = 0; row < 5000; row++) {
+      batch.point("m" + row % 2000, Map.of("id", "d".repeat(1 + row % 90)), row, 1.5);
     }
     RoutedRows rows = RoutedRows.of(batch.build(), partitioner);
-    assertThat(rows.regions()).doesNotHaveDuplicates();
-    assertThat(rows.firstRows()).startsWith(0).endsWith(500);
-    byte[] bodies = rows.bodies();
-    for (int run = 0, body = 0; run < rows.runs(); run++) {
-      assertThat(rows.offsets()[run]).isEqualTo(body);
-      long last = -1;
-      for (int row = rows.firstRows()[run]; row < rows.firstRows()[run + 1]; row++) {
-        assertThat(partitioner.regionOf(bodies, Rows.keyOffset(body), Rows.keyLength(bodies, body)))
-            .isEqualTo(rows.regions()[run]);
-        assertThat(Rows.timestamp(bodies, body)).isGreaterThan(last);
-        last = Rows.timestamp(bodies, body);
-        assertThat(rows.schemas()[row].names()).containsExactly("m" + last);
-        body += Rows.length(bodies, body);
-      }
+    assertThat(rows.count()).isEqualTo(5000);
+    for (int row = 0; row < rows.count(); row++) {
+      assertThat(partitioner.regionOf(rows.partitions()[row]))
+          .isEqualTo(partitioner.regionOf(Map.of("id", "d".repeat(1 + row % 90))));
+      assertThat(Rows.timestamp(rows.bodies(), rows.offsets()[row])).isEqualTo(row);
+      assertThat(rows.schema(row).names()).containsExactly("m" + row % 2000);
     }
   }
 

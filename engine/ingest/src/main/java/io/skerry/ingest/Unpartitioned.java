@@ -8,8 +8,8 @@ import io.skerry.rows.Rows;
 import java.util.Set;
 
 /**
- * A request's rows that have none of the partition labels. They all go to one region, so only that
- * region's rows are looked at.
+ * A request's rows that have none of the partition labels. They all have one partition, so only its
+ * rows are looked at.
  *
  * @param labelNames those of the first such row
  */
@@ -20,22 +20,17 @@ public record Unpartitioned(int rows, Set<String> labelNames) {
     if (!partitioner.lacksPartitionLabels(Slice.EMPTY)) {
       return NONE;
     }
-    int region = partitioner.regionOf(Slice.EMPTY);
-    for (int run = 0; run < rows.runs(); run++) {
-      if (rows.regions()[run] == region) {
-        return among(rows.bodies(), rows.offsets()[run], rows.offsets()[run + 1], partitioner);
-      }
-    }
-    return NONE;
-  }
-
-  private static Unpartitioned among(byte[] bodies, int from, int to, Partitioner partitioner) {
+    int partition = partitioner.partitionOf(Slice.EMPTY.array(), 0, 0);
     int count = 0;
     Set<String> labelNames = Set.of();
-    for (int body = from; body < to; body += Rows.length(bodies, body)) {
-      Slice key = new Slice(bodies, Rows.keyOffset(body), Rows.keyLength(bodies, body));
-      if (partitioner.lacksPartitionLabels(key) && count++ == 0) {
-        labelNames = Keys.decode(key).keySet();
+    for (int row = 0; row < rows.count(); row++) {
+      if (rows.partitions()[row] == partition) {
+        int body = rows.offsets()[row];
+        Slice key =
+            new Slice(rows.bodies(), Rows.keyOffset(body), Rows.keyLength(rows.bodies(), body));
+        if (partitioner.lacksPartitionLabels(key) && count++ == 0) {
+          labelNames = Keys.decode(key).keySet();
+        }
       }
     }
     return new Unpartitioned(count, labelNames);

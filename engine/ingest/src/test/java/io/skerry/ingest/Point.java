@@ -17,7 +17,6 @@ import java.util.Map;
 
 /** A parsed point, whose value is a Double, a Long, a String or (unsigned) a BigInteger. */
 record Point(String metric, Map<String, String> labels, long nanos, Object value) {
-  /** With one region, rows stay in the order they were sent. */
   static final Partitioner PARTITIONER = new Partitioner(1, List.of());
 
   /** Decodes rows, checking all that the row format promises on the way. */
@@ -33,7 +32,7 @@ record Point(String metric, Map<String, String> labels, long nanos, Object value
       assertThat(Keys.encode(labels)).isEqualTo(key);
       assertThat(labels).doesNotContainKeys("", "__name__");
 
-      List<String> names = rows.schemas()[row].names();
+      List<String> names = rows.schema(row).names();
       assertThat(names).isNotEmpty().doesNotHaveDuplicates();
       values.reset(bodies, key.end());
       for (String name : names) {

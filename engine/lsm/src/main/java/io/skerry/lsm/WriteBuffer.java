@@ -3,6 +3,7 @@ package io.skerry.lsm;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.buffer.Inbox;
+import io.skerry.rows.Definitions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +18,27 @@ public final class WriteBuffer {
   private long memoryBytes;
   private boolean frozen;
 
-  /** Copies in a batch in the {@link io.skerry.rows} format. Later rows win over earlier ones. */
+  /** Copies in {@link io.skerry.rows.NumberedRows}. Later rows win over earlier ones. */
+  public void append(Definitions definitions, Slice rows) {
+    Inbox open = openInbox();
+    open.add(definitions, rows);
+    memoryBytes = open.heapBytes();
+  }
+
+  /** Copies in a batch that spells out its keys and schemas, which is slower. */
   public void append(Slice batch) {
+    Inbox open = openInbox();
+    open.addBatch(batch);
+    memoryBytes = open.heapBytes();
+  }
+
+  private Inbox openInbox() {
     Invariant.check(!frozen, "a frozen buffer takes no rows");
+    snapshot = null;
     if (inbox == null) {
       inbox = new Inbox();
     }
-    inbox.add(batch);
-    memoryBytes = inbox.heapBytes();
-    snapshot = null;
+    return inbox;
   }
 
   /** Whether nothing has been appended. */

@@ -27,7 +27,7 @@ final class Fixtures {
 
   static BufferSnapshot buffer(Slice... batches) {
     WriteBuffer buffer = new WriteBuffer();
-    Arrays.stream(batches).forEach(buffer::append);
+    Arrays.stream(batches).forEach(new BufferFeed(buffer)::append);
     return buffer.freeze();
   }
 

@@ -58,7 +58,7 @@ final class RegionModelTest {
             retainFromNanos = Math.max(retainFromNanos, writes.someTime() / 2);
           }
         }
-        default -> live.append(writes.batch(model));
+        default -> new BufferFeed(live).append(writes.batch(model));
       }
       model.dropBefore(retainFromNanos);
       if (step == 50) {

@@ -3,9 +3,13 @@ package io.skerry.lsm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Definitions;
+import io.skerry.rows.HashedRows;
 import io.skerry.rows.Keys;
+import io.skerry.rows.Numbering;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import io.skerry.series.Matcher;
@@ -30,9 +34,10 @@ final class WriteBufferTest {
   @Test
   void anEmptyBufferHoldsNothing() {
     WriteBuffer buffer = new WriteBuffer();
+    BufferFeed feed = new BufferFeed(buffer);
     assertThat(buffer.snapshot().isEmpty()).isTrue();
     assertThat(buffer.memoryBytes()).isZero();
-    buffer.append(rows(0, 1, 0));
+    feed.append(rows(0, 1, 0));
     assertThat(buffer.freeze().isEmpty()).isFalse();
     assertThat(buffer.memoryBytes()).isBetween(100L, 3000L);
   }
@@ -41,10 +46,11 @@ final class WriteBufferTest {
   @Test
   void otherThreadsSeeExactlyTheBatchesBeforeTheirSnapshot() throws Exception {
     WriteBuffer buffer = new WriteBuffer();
+    BufferFeed feed = new BufferFeed(buffer);
     List<Future<?>> checks = new ArrayList<>();
     try (ExecutorService readers = Executors.newFixedThreadPool(3)) {
       for (long batch = 1; batch <= 3000; batch++) {
-        buffer.append(
+        feed.append(
             new BatchBuilder()
                 .point("m", Map.of("site", "a", "k", "first"), 0, batch)
                 .point("m", Map.of("site", "a", "k", "growing"), batch, batch)
@@ -86,12 +92,13 @@ final class WriteBufferTest {
   void theCountedMemoryIsWhatTheHeapHolds() {
     long before = Heap.inUse();
     WriteBuffer buffer = new WriteBuffer();
+    BufferFeed feed = new BufferFeed(buffer);
     for (int first = 0; first < 200_000; first += 100) {
-      buffer.append(rows(first, 100, 0));
+      feed.append(rows(first, 100, 0));
     }
     var view = store.view(List.of(), List.of(buffer.snapshot()), Long.MIN_VALUE, () -> {});
     assertThat(Model.read(view, Selection.of(Matcher.equal("device", "d7")))).hasSize(10);
-    buffer.append(rows(0, 1, 1));
+    feed.append(rows(0, 1, 1));
     long held = Heap.inUse() - before;
     assertThat((double) buffer.memoryBytes() / held).isBetween(0.9, 1.1);
     assertThat(buffer.memoryBytes() / 2_000_000).as("bytes a series").isLessThan(30);
@@ -100,13 +107,18 @@ final class WriteBufferTest {
   @Test
   void appendingAllocatesLittleBeyondWhatItKeeps() {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    Slice batch = rows(0, 5, 0);
+    ByteWriter defined = new ByteWriter();
+    ByteWriter rows = new ByteWriter();
+    new Numbering().write(HashedRows.of(rows(0, 5, 0)), 0, 5, defined, rows);
+    Definitions definitions = new Definitions();
+    definitions.add(defined.slice());
+    Slice part = rows.slice();
     WriteBuffer buffer = new WriteBuffer();
-    buffer.append(batch);
+    buffer.append(definitions, part);
     buffer.snapshot().contents();
     long before = threads.getCurrentThreadAllocatedBytes();
     for (int round = 0; round < 100_000; round++) {
-      buffer.append(batch);
+      buffer.append(definitions, part);
     }
     long garbage = threads.getCurrentThreadAllocatedBytes() - before - buffer.memoryBytes();
     assertThat(garbage / 500_000).as("bytes a row").isLessThan(8);

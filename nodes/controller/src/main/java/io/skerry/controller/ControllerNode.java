@@ -1,5 +1,6 @@
 package io.skerry.controller;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
@@ -103,7 +104,7 @@ public final class ControllerNode implements Node {
 
   private final class StreamEvents implements Log.WriterListener {
     @Override
-    public void onCommitted(long sequence) {
+    public void onCommitted(long sequence, Slice entry, boolean receiptSent) {
       if (duty instanceof ActiveController controller) {
         controller.writer().onCommitted(sequence);
       }

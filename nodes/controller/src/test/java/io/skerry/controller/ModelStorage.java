@@ -71,7 +71,7 @@ final class ModelStorage implements StorageLink.Listener {
     }
 
     @Override
-    public void onCommitted(long sequence) {
+    public void onCommitted(long sequence, Slice entry, boolean receiptSent) {
       committed = sequence;
     }
 

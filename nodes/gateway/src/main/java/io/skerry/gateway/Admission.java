@@ -1,10 +1,15 @@
 package io.skerry.gateway;
 
+import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which writes may leave the gateway. A write is admitted whole, waits, or is refused
@@ -16,7 +21,8 @@ import java.util.function.BiConsumer;
  */
 final class Admission {
   private final GatewaySettings settings;
-  private final Lanes lanes;
+  private final Partitioner partitioner;
+  private final Destinations destinations;
   private final BiConsumer<Write, String> refuse;
 
   /** In order of arrival. */
@@ -25,9 +31,17 @@ final class Admission {
   private long waitingBytes;
   private long admittedBytes;
 
-  Admission(GatewaySettings settings, Lanes lanes, BiConsumer<Write, String> refuse) {
+  /** What the write last judged has for each region that has a limit. */
+  private final Map<Integer, RegionLimit.Share> shares = new LinkedHashMap<>();
+
+  Admission(
+      GatewaySettings settings,
+      Partitioner partitioner,
+      Destinations destinations,
+      BiConsumer<Write, String> refuse) {
     this.settings = settings;
-    this.lanes = lanes;
+    this.partitioner = partitioner;
+    this.destinations = destinations;
     this.refuse = refuse;
   }
 
@@ -62,7 +76,7 @@ final class Admission {
           if (nowNanos - write.arrivedNanos >= deadlineNanos || write.listener.hasLeft()) {
             late.add(write);
           } else if (open && fits(write)) {
-            hold(write);
+            hold(write, nowNanos);
             admitted.add(write);
           } else {
             return false;
@@ -85,34 +99,52 @@ final class Admission {
   private boolean fits(Write write) {
     boolean small = write.bytes <= settings.smallWriteBytes();
     if (!hasRoom(admittedBytes, settings.memoryBytes() / 2, small)) {
-      write.blocker = null;
+      write.blocker = Write.NO_REGION;
       return false;
     }
-    if (write.blocker != null && write.bytesForBlocker > limit(write.blocker, small)) {
-      return want(write.blocker);
+    if (write.blocker != Write.NO_REGION
+        && (!isOpen(write.blocker, small) || (write.heavy && holdsHeavy(write.blocker)))) {
+      return block(write, write.blocker, write.heavy);
     }
-    RoutedRows rows = write.rows;
+    shares.clear();
     boolean fits = true;
-    for (int run = 0; run < rows.runs(); run++) {
-      Lane lane = lanes.of(rows.regions()[run]);
-      if (rows.bytes(run) > limit(lane, small)) {
-        write.blocker = lane;
-        write.bytesForBlocker = rows.bytes(run);
-        fits = want(lane);
+    RoutedRows rows = write.rows;
+    for (int row = 0; row < rows.count(); row++) {
+      int region = partitioner.regionOf(rows.partitions()[row]);
+      if (!isOpen(region, small)) {
+        fits = block(write, region, false);
+      } else if (limitOf(region) != null) {
+        shares
+            .computeIfAbsent(region, _ -> new RegionLimit.Share(write))
+            .add(rows.partitions()[row], rows.bytes(row));
+      }
+    }
+    for (Map.Entry<Integer, RegionLimit.Share> share : shares.entrySet()) {
+      int region = share.getKey();
+      if (holdsHeavy(region) && Objects.requireNonNull(limitOf(region)).isHeavy(share.getValue())) {
+        return block(write, region, true);
       }
     }
     return fits;
   }
 
-  /** The most that a write may have for a region now. */
-  private static int limit(Lane lane, boolean small) {
-    Peer peer = lane.peer;
+  private boolean isOpen(int region, boolean small) {
+    Peer peer = destinations.leader(region);
     return peer != null
-            && peer.reachable
-            && !lane.stalled
-            && hasRoom(peer.heldBytes, peer.creditBytes(), small)
-        ? peer.limitOf(lane)
-        : 0;
+        && peer.reachable
+        && !destinations.stalled[region]
+        && hasRoom(peer.heldBytes, peer.creditBytes(), small)
+        && !(peer.restricts() && peer.closes(region));
+  }
+
+  private @Nullable RegionLimit limitOf(int region) {
+    Peer peer = destinations.leader(region);
+    return peer != null && peer.restricts() ? peer.limitOf(region) : null;
+  }
+
+  private boolean holdsHeavy(int region) {
+    RegionLimit limit = limitOf(region);
+    return limit != null && !limit.admitsHeavy(destinations.heldBytes(region));
   }
 
   /** Judged before the write is counted, so that one of any size can get in. */
@@ -120,20 +152,26 @@ final class Admission {
     return usedBytes < (small ? roomBytes : roomBytes - roomBytes / 8);
   }
 
-  /** Asks for news of a region's node. Returns false, as the answer to whether a write fits. */
-  private static boolean want(Lane lane) {
-    if (lane.peer != null) {
-      lane.peer.wanted = true;
+  /** Asks for news of a region's node. Returns false, as the answer to whether the write fits. */
+  private boolean block(Write write, int region, boolean heavy) {
+    write.blocker = region;
+    write.heavy = heavy;
+    Peer peer = destinations.leader(region);
+    if (peer != null) {
+      peer.wanted = true;
     }
     return false;
   }
 
-  private void hold(Write write) {
+  /** Counts the write that has just been found to fit. */
+  private void hold(Write write, long nowNanos) {
     admittedBytes += write.bytes;
     RoutedRows rows = write.rows;
-    for (int run = 0; run < rows.runs(); run++) {
-      lanes.of(rows.regions()[run]).hold(rows.bytes(run));
+    for (int row = 0; row < rows.count(); row++) {
+      destinations.hold(partitioner.regionOf(rows.partitions()[row]), rows.bytes(row));
     }
+    shares.forEach(
+        (region, share) -> Objects.requireNonNull(limitOf(region)).charge(share, nowNanos));
   }
 
   /** Sheds to an eighth under the bound, so that the sort is not paid for at every arrival. */
@@ -152,18 +190,21 @@ final class Admission {
     return shed;
   }
 
-  private static String cause(Write write) {
-    Lane lane = write.blocker;
-    if (lane == null) {
+  private String cause(Write write) {
+    if (write.blocker == Write.NO_REGION) {
       return "the gateway is short of memory or time";
     }
-    Peer peer = lane.peer;
-    String region = "region " + lane.region;
+    Peer peer = destinations.leader(write.blocker);
+    String region = "region " + write.blocker;
     if (peer == null) {
       return region + " has no leader";
-    } else if (!peer.reachable || lane.stalled || peer.unconfirmed.contains(lane.region)) {
+    } else if (!peer.reachable
+        || destinations.stalled[write.blocker]
+        || peer.doubts(write.blocker)) {
       return region + " is not taking writes at " + peer.address;
-    } else if (write.bytesForBlocker > peer.limitOf(lane)) {
+    } else if (write.heavy) {
+      return region + " is over its share of memory, and this sender is among its heaviest";
+    } else if (peer.closes(write.blocker)) {
       return region + " is over its share of memory or log space";
     }
     return "the storage node at " + peer.address + " has no room";

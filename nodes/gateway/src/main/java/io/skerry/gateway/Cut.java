@@ -1,63 +1,151 @@
 package io.skerry.gateway;
 
-import java.util.List;
+import io.skerry.rows.Schema;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The writes of one tick, with an entry for each run that chains it to its part's next run. */
+/**
+ * Writes that are sent together, with their rows sorted into one part for each region. It holds no
+ * bytes of its own: a part is encoded from its writes at each sending.
+ */
 final class Cut {
-  /** Ends a chain. Entry 0 follows no other, so it can stand for none. */
-  static final int END = 0;
+  // A row is its write's place in this cut, its body's offset there, and its schema's place.
+  static final int WRITE = 0;
+  static final int BODY = 1;
+  static final int SCHEMA = 2;
+  static final int ROW_INTS = 3;
 
-  private static final int WRITE = 0;
-  private static final int RUN = 1;
-  private static final int NEXT = 2;
-  private static final int ENTRY_INTS = 3;
+  private static final int CLOSED = 0;
 
+  final long number;
   final long nanos;
+  final Schema[] schemas;
 
   /** A write is cleared once it ends, so that a stuck part keeps only its own writes alive. */
   private final @Nullable Write[] writes;
 
-  private final int[] entries;
-  private int size;
+  /** Part by part, and in the order of arrival within each. */
+  private int[] rows;
 
-  Cut(List<Write> admitted, long nanos) {
+  // For each part, in the order of the regions. One more row ends the last.
+  private int[] regions;
+  private int[] firstRows;
+  private int[] bytes;
+  private int openParts;
+
+  /** Each part's {@code bytes} are those of its rows' bodies. */
+  Cut(
+      long number,
+      long nanos,
+      Write[] writes,
+      Schema[] schemas,
+      int[] rows,
+      int[] regions,
+      int[] firstRows,
+      int[] bytes) {
+    this.number = number;
     this.nanos = nanos;
-    writes = admitted.toArray(new Write[0]);
-    int runs = 0;
-    for (Write write : admitted) {
-      runs += write.rows.runs();
+    this.writes = writes;
+    this.schemas = schemas;
+    this.rows = rows;
+    this.regions = regions;
+    this.firstRows = firstRows;
+    this.bytes = bytes;
+    openParts = regions.length;
+  }
+
+  int parts() {
+    return regions.length;
+  }
+
+  /** The region's part, or a negative number if there is none. */
+  int partOf(int region) {
+    return Arrays.binarySearch(regions, region);
+  }
+
+  int region(int part) {
+    return regions[part];
+  }
+
+  int bytes(int part) {
+    return bytes[part];
+  }
+
+  /** Whether the part is neither acknowledged nor abandoned. */
+  boolean isOpen(int part) {
+    return bytes[part] != CLOSED;
+  }
+
+  boolean isDone() {
+    return openParts == 0;
+  }
+
+  int firstRow(int part) {
+    return firstRows[part];
+  }
+
+  int endRow(int part) {
+    return firstRows[part + 1];
+  }
+
+  /** The array that holds a row's body. */
+  byte[] array(int row) {
+    return write(row).rows.bodies();
+  }
+
+  int body(int row) {
+    return rows[row * ROW_INTS + BODY];
+  }
+
+  int schema(int row) {
+    return rows[row * ROW_INTS + SCHEMA];
+  }
+
+  /**
+   * Ends a part, and reports each write that then has no open row.
+   *
+   * @param doubt why the part is abandoned; null if it is acknowledged
+   */
+  void close(int part, @Nullable String doubt, Consumer<Write> onEnd) {
+    bytes[part] = CLOSED;
+    openParts--;
+    for (int row = firstRow(part); row < endRow(part); row++) {
+      Write write = write(row);
+      if (doubt != null) {
+        write.doubt = doubt;
+      }
+      if (--write.openRows == 0) {
+        writes[rows[row * ROW_INTS + WRITE]] = null;
+        onEnd.accept(write);
+      }
     }
-    entries = new int[ENTRY_INTS * runs];
   }
 
-  /** Returns the new entry. */
-  int add(int writeIndex, int run) {
-    int entry = size;
-    entries[entry + WRITE] = writeIndex;
-    entries[entry + RUN] = run;
-    size += ENTRY_INTS;
-    return entry;
+  /** Drops the closed parts if they are most, since a stuck part may keep this for a long time. */
+  void shrink() {
+    if (2 * openParts > parts()) {
+      return;
+    }
+    int[] open = IntStream.range(0, parts()).filter(this::isOpen).toArray();
+    int[] starts = new int[open.length + 1];
+    for (int i = 0; i < open.length; i++) {
+      starts[i + 1] = starts[i] + endRow(open[i]) - firstRow(open[i]);
+    }
+    int[] kept = new int[starts[open.length] * ROW_INTS];
+    for (int i = 0; i < open.length; i++) {
+      int ints = (starts[i + 1] - starts[i]) * ROW_INTS;
+      System.arraycopy(rows, firstRow(open[i]) * ROW_INTS, kept, starts[i] * ROW_INTS, ints);
+    }
+    rows = kept;
+    firstRows = starts;
+    regions = Arrays.stream(open).map(this::region).toArray();
+    bytes = Arrays.stream(open).map(this::bytes).toArray();
   }
 
-  void link(int entry, int next) {
-    entries[entry + NEXT] = next;
-  }
-
-  int next(int entry) {
-    return entries[entry + NEXT];
-  }
-
-  Write write(int entry) {
-    return Objects.requireNonNull(writes[entries[entry + WRITE]]);
-  }
-
-  int run(int entry) {
-    return entries[entry + RUN];
-  }
-
-  void forgetWrite(int entry) {
-    writes[entries[entry + WRITE]] = null;
+  private Write write(int row) {
+    return Objects.requireNonNull(writes[rows[row * ROW_INTS + WRITE]]);
   }
 }

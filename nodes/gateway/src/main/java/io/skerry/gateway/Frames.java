@@ -1,14 +1,12 @@
 package io.skerry.gateway;
 
-import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.write.Deadline;
-import io.skerry.write.PartRecords;
+import io.skerry.write.FrameWriter;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,73 +14,129 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Packs parts into one frame for each storage node. */
+/** Packs a cut's parts into one frame for each storage node, and sends probes. */
 final class Frames {
-  /** A frame this large goes at once, which bounds the buffers kept for each node. */
-  private static final int FULL_FRAME_BYTES = 1 << 20;
+  /** A frame this large takes no more parts, so that a node works on it for about a millisecond. */
+  private static final int FULL_FRAME_BYTES = 512 << 10;
+
+  private static final int END = -1;
+  private static final int CACHE_LINE_BYTES = 64;
 
   private final Loop loop;
   private final Network.Channel<WriteMessage> channel;
   private final GatewayIdentity identity;
-  private final Cutter cutter;
   private final long lifetimeNanos;
+  private final FrameWriter frame = new FrameWriter();
   private final List<Peer> begun = new ArrayList<>();
   private final Set<Peer> toAsk = new LinkedHashSet<>();
   private final Metrics.Counter framesSent;
   private final Metrics.Counter partsSent;
   private final Metrics.Counter bytesSent;
-  private int parts;
+
+  // For each part that was added: the next one for the same node, and the cut that it follows.
+  private final int[] nextParts;
+  private final long[] previousCuts;
+
+  // For each of the cut's schemas: the last frame that defined it, and its number there.
+  private long[] schemaFrames = {};
+  private int[] schemaNumbers = {};
+  private long frames;
+
+  /** Keeps the reads that warm the cache from being dropped. */
+  @SuppressWarnings("UnusedVariable")
+  private int warmed;
 
   Frames(
       NodeContext context,
       Network.Channel<WriteMessage> channel,
       GatewayIdentity identity,
-      Cutter cutter,
       Duration partLifetime) {
-    lifetimeNanos = partLifetime.toNanos();
     loop = context.loop();
-    Metrics metrics = context.metrics();
     this.channel = channel;
     this.identity = identity;
-    this.cutter = cutter;
+    lifetimeNanos = partLifetime.toNanos();
+    nextParts = new int[context.cluster().regions()];
+    previousCuts = new long[nextParts.length];
+    Metrics metrics = context.metrics();
     framesSent = metrics.counter("skerry_gateway_frames_total", "Frames sent to storage nodes");
     partsSent = metrics.counter("skerry_gateway_parts_total", "Parts sent, resends included");
     bytesSent = metrics.counter("skerry_gateway_sent_bytes_total", "Bytes of parts sent");
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  void add(Peer peer, Part part) {
-    if (peer.frame.size() == 0) {
+  /** Adds a part of the cut that is flushed next. It follows {@code previousCut}, or none for 0. */
+  void add(Peer peer, int part, long previousCut) {
+    if (peer.firstPart == END) {
       begun.add(peer);
-      peer.frameCutNanos = part.cut.nanos;
-    } else if (part.cut.nanos - peer.frameCutNanos < 0) {
-      peer.frameCutNanos = part.cut.nanos;
+      peer.firstPart = part;
+    } else {
+      nextParts[peer.lastPart] = part;
     }
-    Slice batch = cutter.encode(part);
-    PartRecords.write(
-        peer.frame,
-        part.lane.region,
-        part == part.lane.oldest,
-        identity.slot(),
-        identity.generation(),
-        part.sequence,
-        batch.array(),
-        batch.offset(),
-        batch.length());
-    parts++;
-    if (peer.frame.size() >= FULL_FRAME_BYTES) {
-      sendFrame(peer);
-    }
+    peer.lastPart = part;
+    nextParts[part] = END;
+    previousCuts[part] = previousCut;
   }
 
-  /** Sends every frame that is begun, and returns how many nodes that was. */
-  int flush() {
+  /** Sends the parts that were added, and returns how many nodes they went to. */
+  int flush(Cut cut) {
+    if (schemaFrames.length < cut.schemas.length) {
+      schemaFrames = new long[cut.schemas.length];
+      schemaNumbers = new int[cut.schemas.length];
+    }
     int nodes = begun.size();
-    begun.forEach(this::sendFrame);
+    for (Peer peer : begun) {
+      while (peer.firstPart != END) {
+        peer.firstPart = sendFrame(peer, cut, peer.firstPart);
+      }
+    }
     begun.clear();
-    partsSent.add(parts);
-    parts = 0;
     return nodes;
+  }
+
+  /** Returns the first part that is left for another frame. */
+  private int sendFrame(Peer peer, Cut cut, int first) {
+    int end = first;
+    int parts = 0;
+    long bytes = 0;
+    for (; end != END && bytes < FULL_FRAME_BYTES; end = nextParts[end]) {
+      warm(cut, end);
+      bytes += cut.bytes(end);
+      parts++;
+    }
+    frames++;
+    for (int part = first; part != end; part = nextParts[part]) {
+      encode(cut, part);
+    }
+    Deadline deadline = peer.clock.noLaterThan(cut.nanos + lifetimeNanos);
+    send(peer, frame.finish(identity.slot(), identity.generation(), cut.number, deadline));
+    peer.sentFrame(cut.nanos);
+    frame.reset();
+    partsSent.add(parts);
+    bytesSent.add(bytes);
+    return end;
+  }
+
+  /** Rows lie scattered over requests that other cores wrote. Here their cache misses overlap. */
+  private void warm(Cut cut, int part) {
+    int sum = 0;
+    for (int row = cut.firstRow(part); row < cut.endRow(part); row++) {
+      byte[] array = cut.array(row);
+      int body = cut.body(row);
+      sum += array[body] + array[Math.min(array.length - 1, body + CACHE_LINE_BYTES)];
+    }
+    warmed += sum;
+  }
+
+  private void encode(Cut cut, int part) {
+    long gap = previousCuts[part] == 0 ? 0 : cut.number - previousCuts[part];
+    frame.beginPart(cut.region(part), gap, cut.endRow(part) - cut.firstRow(part));
+    for (int row = cut.firstRow(part); row < cut.endRow(part); row++) {
+      int schema = cut.schema(row);
+      if (schemaFrames[schema] != frames) {
+        schemaFrames[schema] = frames;
+        schemaNumbers[schema] = frame.addSchema(cut.schemas[schema]);
+      }
+      frame.addRow(schemaNumbers[schema], cut.array(row), cut.body(row));
+    }
   }
 
   /** Asks about a node's unconfirmed regions before a write needs them, once in this turn. */
@@ -90,7 +144,7 @@ final class Frames {
     if (toAsk.isEmpty()) {
       loop.atTurnEnd(
           () -> {
-            toAsk.stream().filter(asked -> !asked.unconfirmed.isEmpty()).forEach(this::probe);
+            toAsk.stream().filter(asked -> asked.unconfirmed().length > 0).forEach(this::probe);
             toAsk.clear();
           });
     }
@@ -98,21 +152,7 @@ final class Frames {
   }
 
   void probe(Peer peer) {
-    int[] regions = peer.unconfirmed.stream().mapToInt(Integer::intValue).toArray();
-    send(peer, new WriteMessage.Probe(identity.slot(), identity.generation(), regions));
-  }
-
-  private void sendFrame(Peer peer) {
-    if (peer.frame.size() > 0) {
-      Slice packed = peer.frame.slice();
-      Deadline deadline = peer.clock.noLaterThan(peer.frameCutNanos + lifetimeNanos);
-      send(peer, new WriteMessage.Parts(identity.slot(), identity.generation(), deadline, packed));
-      bytesSent.add(packed.length());
-      peer.frame.reset();
-      if (peer.frame.array().length > 2 * FULL_FRAME_BYTES) {
-        peer.frame = new ByteWriter();
-      }
-    }
+    send(peer, new WriteMessage.Probe(identity.slot(), identity.generation(), peer.unconfirmed()));
   }
 
   private void send(Peer peer, WriteMessage message) {

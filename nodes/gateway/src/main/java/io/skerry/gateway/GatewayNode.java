@@ -9,9 +9,9 @@ import io.skerry.base.env.Network;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.RouteTable;
 import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.logclient.Receipts;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
-import io.skerry.write.DoneRecords;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,13 +34,13 @@ public final class GatewayNode implements Node {
   private static final WriteResult STORED = new WriteResult.Stored();
 
   /** What exists once the controller has given this process its identity. */
-  private record Sender(GatewayIdentity identity, Frames frames, Courier courier) {}
+  private record Sender(GatewayIdentity identity, Frames frames, Retransmitter retransmitter) {}
 
   private final NodeContext context;
   private final Loop loop;
   private final GatewaySettings settings;
   private final Partitioner partitioner;
-  private final Lanes lanes;
+  private final Destinations destinations;
   private final Cutter cutter;
   private final Admission admission;
   private final Pacer pacer;
@@ -48,7 +48,6 @@ public final class GatewayNode implements Node {
   private final WriteMeters meters;
   private final GatewayLink link;
   private final Network.Channel<WriteMessage> channel;
-  private final DoneRecords done = new DoneRecords();
   private final List<Runnable> beforeTick = new ArrayList<>();
   private @Nullable Sender sender;
   private boolean superseded;
@@ -68,14 +67,19 @@ public final class GatewayNode implements Node {
     this.settings = settings;
     loop = context.loop();
     partitioner = new Partitioner(context.cluster());
-    lanes = new Lanes(context.cluster().regions());
-    cutter = new Cutter(lanes);
+    destinations = new Destinations(context.cluster().regions());
+    cutter = new Cutter(partitioner);
     meters = new WriteMeters(context.metrics());
     admission =
-        new Admission(settings, lanes, (write, why) -> end(write, new WriteResult.Refused(why)));
+        new Admission(
+            settings,
+            partitioner,
+            destinations,
+            (write, why) -> end(write, new WriteResult.Refused(why)));
     pauses = new Pauses(loop);
     pacer = new Pacer(loop, settings.coalesce(), this::tick);
     channel = context.network().open(WriteMessage.PROTOCOL, new Replies());
+    context.network().open(Receipts.PROTOCOL, (_, receipts) -> onReceipts(receipts));
     link = new GatewayLink(context, this::identified);
     link.routes().onChange(this::rerouted);
   }
@@ -166,7 +170,10 @@ public final class GatewayNode implements Node {
     Sender current = sender;
     List<Write> admitted = admission.admit(nowNanos, current != null && !superseded);
     if (current != null && !admitted.isEmpty()) {
-      int nodes = current.courier.send(cutter.cut(admitted, nowNanos));
+      int nodes = 0;
+      for (Cut cut : cutter.cut(admitted, nowNanos)) {
+        nodes = Math.max(nodes, current.retransmitter.send(cut));
+      }
       pacer.ticked(nowNanos, writesOpen, nodes);
     }
   }
@@ -182,8 +189,9 @@ public final class GatewayNode implements Node {
     sweeping = false;
     Sender current = sender;
     if (current != null) {
-      current.courier.sweep(loop.nowNanos());
-      for (Peer peer : lanes.peers()) {
+      current.retransmitter.sweep(loop.nowNanos());
+      for (Peer peer : destinations.peers()) {
+        peer.wanted |= peer.isOverdue(loop.nowNanos());
         if ((peer.wanted || peer.heldBytes > 0) && ++peer.silentSweeps >= SWEEPS_UNTIL_COMPLAINT) {
           link.complainOfSilence();
         }
@@ -221,66 +229,75 @@ public final class GatewayNode implements Node {
   }
 
   private void identified(GatewayIdentity identity) {
-    Frames frames = new Frames(context, channel, identity, cutter, settings.partLifetime());
+    Frames frames = new Frames(context, channel, identity, settings.partLifetime());
     sender =
-        new Sender(identity, frames, new Courier(context, settings, frames, this::endAdmitted));
-    lanes.peers().forEach(frames::probeSoon);
+        new Sender(
+            identity,
+            frames,
+            new Retransmitter(context, settings, destinations, frames, this::endAdmitted));
+    destinations.peers().forEach(frames::probeSoon);
     link.setReady(ready());
     retryWaiting();
   }
 
   private void rerouted(int region) {
-    Lane lane = lanes.route(region, Objects.requireNonNull(routes().leader(region)));
+    Peer leader = destinations.route(region, Objects.requireNonNull(routes().leader(region)));
     if (sender != null) {
-      sender.courier.resendSoon(lane);
-      sender.frames.probeSoon(Objects.requireNonNull(lane.peer));
+      sender.retransmitter.resendSoon(region);
+      sender.frames.probeSoon(leader);
     }
     link.setReady(ready());
     retryWaiting();
   }
 
-  private void onReply(Address from, WriteMessage.Reply reply, Courier courier) {
-    Peer peer = lanes.peer(from);
+  private void onReceipts(Receipts receipts) {
+    Sender current = sender;
+    if (current != null
+        && receipts.recipient()
+            == WriteMessage.recipientId(current.identity.slot(), current.identity.generation())) {
+      current.retransmitter.acknowledge(receipts.parts());
+      retryWaiting();
+    }
+  }
+
+  private void onReply(Address from, WriteMessage.Reply reply, Retransmitter retransmitter) {
+    Peer peer = destinations.peer(from);
     if (peer != null && !peer.reachable) {
-      courier.reconnected(peer);
+      // What was on its way may have been lost with the connection.
+      destinations.forEachRegionOf(peer, retransmitter::resendSoon);
     }
-    long nowNanos = loop.nowNanos();
-    done.reset(reply.done());
-    while (done.next()) {
-      courier.acknowledge(lanes.of(done.region()), done.sequence(), nowNanos);
-    }
-    reply.notices().forEach(notice -> onNotice(from, notice, courier));
+    retransmitter.acknowledge(reply.done());
+    reply.notices().forEach(notice -> onNotice(from, notice, retransmitter));
     // After the notices, since this room no longer closes the regions that they send elsewhere.
-    Peer node = lanes.peer(from);
+    Peer node = destinations.peer(from);
     if (node != null) {
       node.heard(reply.room());
-      node.clock.heard(reply, nowNanos);
+      node.clock.heard(reply, loop.nowNanos());
     }
     retryWaiting();
   }
 
-  private void onNotice(Address from, WriteMessage.Notice notice, Courier courier) {
+  private void onNotice(Address from, WriteMessage.Notice notice, Retransmitter retransmitter) {
     int region = notice.region();
-    Lane lane = lanes.of(region);
     // A node that is no longer the route may still be answering what it was sent before.
     boolean fromLeader = from.equals(routes().leader(region));
     switch (notice) {
       case WriteMessage.Wait _ -> {
         if (fromLeader) {
-          lane.keepClosed();
-          courier.pause(lane);
+          destinations.keepClosed(region);
+          retransmitter.pause(region);
         }
       }
       case WriteMessage.Leader leader -> {
         boolean news = routes().hint(region, leader.epoch(), leader.address());
         if (from.equals(leader.address())) {
-          Peer peer = lanes.peer(from);
+          Peer peer = destinations.peer(from);
           if (peer != null) {
-            peer.unconfirmed.remove(region);
+            peer.confirm(region);
           }
         } else if (!news && fromLeader) {
-          lane.keepClosed();
-          courier.pause(lane);
+          destinations.keepClosed(region);
+          retransmitter.pause(region);
         }
       }
       case WriteMessage.Superseded _ -> {
@@ -301,15 +318,15 @@ public final class GatewayNode implements Node {
           && message instanceof WriteMessage.Reply reply
           && reply.slot() == current.identity.slot()
           && reply.generation() == current.identity.generation()) {
-        onReply(from, reply, current.courier);
+        onReply(from, reply, current.retransmitter);
       }
     }
 
     @Override
     public void onDisconnect(Address address) {
-      Peer peer = lanes.peer(address);
+      Peer peer = destinations.peer(address);
       if (peer != null && peer.reachable && sender != null) {
-        lanes.disconnected(peer);
+        destinations.disconnected(peer);
         sender.frames.probe(peer);
       }
     }

@@ -1,25 +1,21 @@
 package io.skerry.gateway;
 
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.env.Address;
 import io.skerry.write.NodeClock;
 import io.skerry.write.Room;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
+import io.skerry.write.WriteMessage;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** What the gateway knows of one storage node, and the frame that it is filling for it. */
+/** What the gateway knows of one storage node. */
 final class Peer {
-  private static final int NO_LIMIT = Integer.MAX_VALUE;
+  private static final long OVERDUE_NANOS = WriteMessage.REPLY_INTERVAL.toNanos() * 3 / 2;
 
   final Address address;
   final NodeClock clock = new NodeClock();
-  ByteWriter frame = new ByteWriter();
-
-  /** When the oldest part in the frame was cut. */
-  long frameCutNanos;
 
   /** The bytes of the unacknowledged parts of the regions that it is believed to lead. */
   long heldBytes;
@@ -33,33 +29,85 @@ final class Peer {
   /** How many sweeps have found writes waiting for it since it last replied. */
   int silentSweeps;
 
-  /** Regions that it is believed to lead, and that admit nothing until it says so itself. */
-  final Set<Integer> unconfirmed = new TreeSet<>();
+  /** How many regions it is believed to lead. */
+  int regions;
 
+  /** The ends of its chain of parts in {@link Frames}; the first is -1 while it has none. */
+  int firstPart = -1;
+
+  int lastPart;
+
+  /** Regions that it is believed to lead, and that admit nothing until it says so itself. */
+  private final Set<Integer> unconfirmed = new TreeSet<>();
+
+  /** Whether it has been sent a frame since it last replied, and when the first was. */
+  private boolean owesReply;
+
+  private long owedNanos;
   private Room room = Room.INITIAL;
-  private int[] limitedRegions = {};
-  private List<Room.Limit> limits = List.of();
+  private long creditBytes = room.creditBytes();
+  private Map<Integer, RegionLimit> limits = Map.of();
+  private boolean restricts;
 
   Peer(Address address) {
     this.address = address;
   }
 
   long creditBytes() {
-    return room.creditBytes();
+    return creditBytes;
   }
 
-  /** The most that one write may have for a region. */
-  int limitOf(Lane lane) {
-    if (!unconfirmed.isEmpty() && unconfirmed.contains(lane.region)) {
-      return 0;
+  /** Whether any of its regions is unconfirmed or has a limit. */
+  boolean restricts() {
+    return restricts;
+  }
+
+  /** Whether the region admits nothing. */
+  boolean closes(int region) {
+    RegionLimit limit = limits.get(region);
+    return doubts(region) || (limit != null && limit.closed());
+  }
+
+  @Nullable RegionLimit limitOf(int region) {
+    return limits.get(region);
+  }
+
+  boolean doubts(int region) {
+    return unconfirmed.contains(region);
+  }
+
+  int[] unconfirmed() {
+    return unconfirmed.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  void doubt(int region) {
+    unconfirmed.add(region);
+    restricts = true;
+  }
+
+  /** Says whether the region was unconfirmed. */
+  boolean confirm(int region) {
+    boolean was = unconfirmed.remove(region);
+    restricts = !unconfirmed.isEmpty() || !limits.isEmpty();
+    return was;
+  }
+
+  void sentFrame(long nowNanos) {
+    if (!owesReply) {
+      owesReply = true;
+      owedNanos = nowNanos;
     }
-    int index = limitedRegions.length == 0 ? -1 : Arrays.binarySearch(limitedRegions, lane.region);
-    return index < 0 || lane.heldBytes < limits.get(index).creditBytes()
-        ? NO_LIMIT
-        : limits.get(index).maxBatchBytes();
+  }
+
+  /**
+   * The log's receipts may hide that this gateway cannot hear the node, and so cannot read from it.
+   */
+  boolean isOverdue(long nowNanos) {
+    return owesReply && regions > 0 && nowNanos - owedNanos > OVERDUE_NANOS;
   }
 
   void heard(Room latest) {
+    owesReply = false;
     reachable = true;
     silentSweeps = 0;
     if (latest.replaces(room)) {
@@ -74,10 +122,14 @@ final class Peer {
 
   private void setRoom(Room latest) {
     if (!latest.limits().equals(room.limits())) {
-      limits =
-          latest.limits().stream().sorted(Comparator.comparingInt(Room.Limit::region)).toList();
-      limitedRegions = limits.stream().mapToInt(Room.Limit::region).toArray();
+      Map<Integer, RegionLimit> earlier = limits;
+      limits = new HashMap<>();
+      for (Room.Limit limit : latest.limits()) {
+        limits.put(limit.region(), new RegionLimit(limit, earlier.get(limit.region())));
+      }
+      restricts = !unconfirmed.isEmpty() || !limits.isEmpty();
     }
     room = latest;
+    creditBytes = latest.creditBytes();
   }
 }

@@ -1,13 +1,19 @@
 package io.skerry.gateway;
 
 import io.skerry.rows.RoutedRows;
+import io.skerry.rows.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** One request, from its arrival until its answer. */
 final class Write {
+  static final int NO_REGION = -1;
+
   private static final int OVERHEAD_BYTES = 1024;
-  private static final int BYTES_PER_ROW = 4;
-  private static final int BYTES_PER_RUN = 24;
+
+  /** In its own arrays, and in those of its {@link Cut} if each row is a part. */
+  private static final int BYTES_PER_ROW = 36;
+
+  private static final int BYTES_PER_SCHEMA = 64;
 
   /** Rises with the order of arrival. */
   final long number;
@@ -19,13 +25,14 @@ final class Write {
   /** The memory that it holds, its connection's state included. */
   final long bytes;
 
-  /** While it waits: the region that last held it back, and the bytes it has for that region. */
-  @Nullable Lane blocker;
+  /** While it waits: the region that last held it back. */
+  int blocker = NO_REGION;
 
-  int bytesForBlocker;
+  /** Whether that region counts it in a heavy flow. */
+  boolean heavy;
 
-  /** Once admitted: the runs that are neither acknowledged nor abandoned. */
-  int openRuns;
+  /** Once admitted: the rows that are neither acknowledged nor abandoned. */
+  int openRows;
 
   /** Once admitted: why some of its rows were abandoned. */
   @Nullable String doubt;
@@ -35,11 +42,12 @@ final class Write {
     this.rows = rows;
     this.listener = listener;
     this.arrivedNanos = arrivedNanos;
+    long schemaBytes = 0;
+    for (Schema schema : rows.schemas()) {
+      schemaBytes += BYTES_PER_SCHEMA + schema.bytes().length();
+    }
     bytes =
-        OVERHEAD_BYTES
-            + rows.bodies().length
-            + (long) BYTES_PER_ROW * rows.count()
-            + (long) BYTES_PER_RUN * rows.runs();
-    openRuns = rows.runs();
+        OVERHEAD_BYTES + rows.bodies().length + (long) BYTES_PER_ROW * rows.count() + schemaBytes;
+    openRows = rows.count();
   }
 }

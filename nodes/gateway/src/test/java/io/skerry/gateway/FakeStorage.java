@@ -5,11 +5,9 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
-import io.skerry.rows.BatchReader;
-import io.skerry.rows.BatchUnpacker;
-import io.skerry.write.DoneRecords;
-import io.skerry.write.PartEntry;
-import io.skerry.write.PartRecords;
+import io.skerry.logclient.ReceiptRecords;
+import io.skerry.rows.Rows;
+import io.skerry.write.FrameReader;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import java.util.ArrayList;
@@ -61,23 +59,23 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
               context.loop().nowNanos()));
       return;
     }
-    WriteMessage.Parts frame = (WriteMessage.Parts) message;
+    WriteMessage.Frame frame = (WriteMessage.Frame) message;
     ByteWriter done = new ByteWriter();
     List<WriteMessage.Notice> notices = new ArrayList<>();
-    PartRecords parts = new PartRecords();
-    PartEntry entry = new PartEntry();
-    for (parts.reset(frame.parts()); parts.next(); ) {
-      Region region = regions.get(parts.region());
-      entry.reset(parts.entry());
+    FrameReader parts = new FrameReader(1);
+    parts.read(frame);
+    for (int part = 0; part < parts.parts(); part++) {
+      int id = parts.region(part);
+      Region region = regions.get(id);
       if (supersedes) {
-        notices.add(new WriteMessage.Superseded(parts.region()));
+        notices.add(new WriteMessage.Superseded(id));
       } else if (region.opening || !region.leader.equals(context.self().address())) {
-        notices.add(whoLeads(parts.region()));
-      } else if (!parts.first() && entry.sequence() > region.mark + 1) {
-        notices.add(new WriteMessage.Wait(parts.region()));
+        notices.add(whoLeads(id));
+      } else if (parts.previousCut(part) > region.mark) {
+        notices.add(new WriteMessage.Wait(id));
       } else {
-        apply(region, entry);
-        DoneRecords.write(done, parts.region(), entry.sequence());
+        apply(region, frame.cut(), parts, part);
+        ReceiptRecords.write(done, id, frame.cut());
       }
     }
     channel.send(
@@ -98,12 +96,11 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
         : new WriteMessage.Leader(id, region.epoch, "", region.leader);
   }
 
-  private static void apply(Region region, PartEntry entry) {
-    if (entry.sequence() > region.mark) {
-      region.mark = entry.sequence();
-      BatchReader rows = new BatchReader();
-      for (rows.reset(new BatchUnpacker().unpack(entry.batch())); rows.next(); ) {
-        region.timestamps.add(rows.timestamp());
+  private static void apply(Region region, long cut, FrameReader parts, int part) {
+    if (cut > region.mark) {
+      region.mark = cut;
+      for (int row = parts.firstRow(part); row < parts.endRow(part); row++) {
+        region.timestamps.add(Rows.timestamp(parts.rows().array(), parts.rows().body(row)));
       }
     }
   }

@@ -48,7 +48,11 @@ class GatewayFaultsTest {
     switch (random.nextInt(60)) {
       case 0, 1, 2, 3 -> rig.move(region, node);
       case 4 -> rig.announce(region);
-      case 5 -> rig.nodes.get(node).setRoom(random.nextInt(2000), new Room.Limit(region, 40));
+      case 5 ->
+          rig.nodes
+              .get(node)
+              .setRoom(
+                  random.nextInt(2000), new Room.Limit(region, random.nextBoolean(), 40, 40, 0));
       case 6, 7 -> rig.nodes.get(node).setRoom(1 << 20);
       case 8 -> rig.world.network().cut("s" + node, "g1");
       case 9, 10 -> rig.world.network().heal();

@@ -11,6 +11,7 @@ import io.skerry.gateway.WriteResult.Stored;
 import io.skerry.write.Room;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +36,7 @@ class GatewayNodeTest {
 
   @Test
   void aClosedRegionRefusesTheWholeWriteAndOnlyThatOne() {
-    announceRoom(1 << 20, new Room.Limit(0, 0));
+    announceRoom(1 << 20, Room.Limit.closing(0));
     Sent mixed = rig.write(1, 0, 2);
     Sent cold = rig.write(1, 2);
     assertThat(rig.await(cold)).isInstanceOf(Stored.class);
@@ -47,8 +48,8 @@ class GatewayNodeTest {
 
   @Test
   void aClosedRegionStaysClosedThroughAMoveUntilItsNewLeaderOpensIt() {
-    announceRoom(1 << 20, new Room.Limit(0, 0));
-    rig.nodes.getLast().setRoom(1 << 20, new Room.Limit(0, 0));
+    announceRoom(1 << 20, Room.Limit.closing(0));
+    rig.nodes.getLast().setRoom(1 << 20, Room.Limit.closing(0));
     Sent waiting = rig.write(0);
     rig.world.runFor(ofSeconds(1));
     rig.move(0, 1);
@@ -77,7 +78,8 @@ class GatewayNodeTest {
   @Test
   void aNewGatewayAdmitsNothingToARegionThatWasClosedBeforeItStarted() {
     Rig late =
-        new Rig(1, GatewaySettings.defaults(), node -> node.setRoom(1 << 20, new Room.Limit(0, 0)));
+        new Rig(
+            1, GatewaySettings.defaults(), node -> node.setRoom(1 << 20, Room.Limit.closing(0)));
     Sent closed = late.write(0);
     Sent open = late.write(2);
     assertThat(late.await(open)).isInstanceOf(Stored.class);
@@ -86,33 +88,45 @@ class GatewayNodeTest {
   }
 
   @Test
-  void aSlowedRegionTakesSmallBatchesAndReopensUnasked() {
-    announceRoom(1 << 20, new Room.Limit(0, 100));
-    Sent heavy = rig.writeMany(0, 50);
-    assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
+  void aSlowedRegionHoldsBackItsHeavySenderAloneAndReopensUnasked() {
+    announceRoom(1 << 20, new Room.Limit(0, false, 1_000, 500, 0));
+    becomeHeavy();
+
+    Sent heavy = rig.write(0);
+    Sent light = rig.write(IntStream.range(0, 4_000).map(row -> row % Rig.REGIONS).toArray());
+    assertThat(rig.await(light)).as("a large batch that touches it").isInstanceOf(Stored.class);
     rig.world.runFor(ofSeconds(1));
-    assertThat(heavy.result).isNull();
+    assertThat(heavy.result).as("a small batch of the heavy sender").isNull();
     rig.nodes.getFirst().setRoom(1 << 20);
+
     assertThat(rig.await(heavy)).isInstanceOf(Stored.class);
     assertThat(heavy.took).isLessThan(ofMillis(1300));
   }
 
   @Test
-  void aPacedRegionTakesLargeBatchesOneAtATime() {
-    announceRoom(1 << 20, new Room.Limit(0, 100, 500));
+  void aPacedRegionTakesItsHeavySendersBatchesOneAtATime() {
+    announceRoom(1 << 20, new Room.Limit(0, false, 1_000, 500, 500));
+    becomeHeavy();
     rig.hosts.getFirst().pause();
     List<Sent> heavy = List.of(rig.writeMany(0, 50), rig.writeMany(0, 50));
     rig.world.runFor(ofMillis(200));
+
     assertThat(rig.host.metrics().sum("skerry_gateway_waiting_writes")).isEqualTo(1);
     rig.hosts.getFirst().resume();
     heavy.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(Stored.class));
+  }
+
+  private void becomeHeavy() {
+    for (int batch = 0; batch < 2; batch++) {
+      assertThat(rig.await(rig.writeMany(0, 50))).isInstanceOf(Stored.class);
+    }
   }
 
   @Test
   void whenTooManyWaitTheLargestAreRefusedFirst() {
     announceRoom(0);
     Sent small = rig.write(0);
-    List<Sent> large = Stream.generate(() -> rig.writeMany(0, 3500)).limit(10).toList();
+    List<Sent> large = Stream.generate(() -> rig.writeMany(0, 1650)).limit(10).toList();
     rig.world.runFor(ofMillis(200));
     assertThat(large).filteredOn(sent -> sent.result instanceof Refused).hasSizeBetween(4, 7);
     assertThat(rig.await(rig.write(1))).isInstanceOf(Stored.class);

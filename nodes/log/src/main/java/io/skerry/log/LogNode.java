@@ -9,6 +9,7 @@ import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.control.LogLink;
 import io.skerry.control.wire.TopicStatus;
+import io.skerry.log.raft.Clients;
 import io.skerry.log.raft.Directory;
 import io.skerry.log.raft.Host;
 import io.skerry.log.raft.PeerMessage;
@@ -31,7 +32,7 @@ public final class LogNode implements Node {
   private final Replicas replicas = new Replicas();
   private final Directory directory;
   private final Network.Channel<PeerMessage.Envelope> peers;
-  private final Network.Channel<LogMessage> clients;
+  private final Clients clients;
   private final LogLink link;
   private final TopicGauges gauges;
   private final List<Runnable> onHandedOver = new ArrayList<>();
@@ -48,7 +49,8 @@ public final class LogNode implements Node {
     this.settings = settings;
     directory = new Directory(context, this::reconcile);
     peers = context.network().open(PeerMessage.PROTOCOL, new PeerInbox());
-    clients = context.network().open(LogMessage.PROTOCOL, this::onClientMessage);
+    clients =
+        new Clients(context, context.network().open(LogMessage.PROTOCOL, this::onClientMessage));
     link = new LogLink(context, new Orders());
     gauges = new TopicGauges(context.metrics());
     context.loop().every(Duration.ofMillis(Replica.TICK_MILLIS), this::tick);
@@ -144,6 +146,7 @@ public final class LogNode implements Node {
     if (host == null) {
       return;
     }
+    clients.tick();
     host.store().tick();
     replicas.all().forEach(Replica::tick);
     link.setReady(ready());
@@ -161,6 +164,9 @@ public final class LogNode implements Node {
   }
 
   private void onClientMessage(Address from, LogMessage message) {
+    if (message instanceof LogMessage.Hurry) {
+      clients.hurry(from);
+    }
     if (!(message instanceof LogMessage.Request request) || !exists(request.topic())) {
       return;
     }

@@ -61,7 +61,7 @@ final class Client {
     }
 
     @Override
-    public void onCommitted(long sequence) {
+    public void onCommitted(long sequence, Slice entry, boolean receiptSent) {
       while (committed < sequence) {
         history.onCommitted(region, writer.epoch(), ++committed);
       }

@@ -4,6 +4,7 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.BufferSnapshot;
 import io.skerry.lsm.WriteBuffer;
+import io.skerry.rows.Definitions;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +26,20 @@ final class Buffer {
   }
 
   /** Returns whether there is room for more. */
+  boolean append(Definitions definitions, Slice rows) {
+    WriteBuffer buffer = Objects.requireNonNull(writable);
+    buffer.append(definitions, rows);
+    return hasRoom(buffer);
+  }
+
+  /** The same for a batch that an earlier release logged. */
   boolean append(Slice batch) {
     WriteBuffer buffer = Objects.requireNonNull(writable);
     buffer.append(batch);
+    return hasRoom(buffer);
+  }
+
+  private boolean hasRoom(WriteBuffer buffer) {
     resize(buffer.memoryBytes());
     return !buffer.isFull();
   }

@@ -1,5 +1,6 @@
 package io.skerry.storage;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
@@ -186,17 +187,19 @@ final class Checkpointer {
         new ArrayList<>(rewrite == null ? current.files() : rewrite.apply(current.files()));
     long sequence = current.sequence();
     List<Mark> marks = current.marks();
+    Slice definitions = current.definitions();
     for (RegionData.Frozen frozen : data.frozen()) {
       if (!isFlushed(frozen)) {
         break;
       }
       sequence = frozen.lastSequence();
       marks = frozen.marks();
+      definitions = frozen.definitions();
       Optional.ofNullable(flushed.get(sequence)).ifPresent(files::add);
     }
     if (withRewrite || sequence > current.sequence()) {
       List<Mark> kept = sequence >= intake.uncheckedThrough() ? Marks.newestOnly(marks) : marks;
-      save(new Manifest(region, sequence, List.copyOf(files), kept), withRewrite);
+      save(new Manifest(region, sequence, List.copyOf(files), kept, definitions), withRewrite);
     }
   }
 

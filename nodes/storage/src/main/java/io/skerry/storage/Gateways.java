@@ -3,25 +3,23 @@ package io.skerry.storage;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
-import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
-import io.skerry.write.DoneRecords;
+import io.skerry.logclient.ReceiptRecords;
+import io.skerry.logclient.Recipient;
+import io.skerry.write.PartEntry;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import io.skerry.write.WriteMessage.Notice;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The gateways that write to this node, and their replies. A frame's parts commit topic by topic,
- * so acknowledgements gather until the gateway has nothing more in flight, or for a few ms.
- */
+/** The gateways that write to this node, and its replies to them. */
 final class Gateways {
-  private static final Duration GATHER = Duration.ofMillis(4);
+  private static final long REPLY_NANOS = WriteMessage.REPLY_INTERVAL.toNanos();
+  private static final long DISTRUST_NANOS = 3_000_000_000L;
   private static final long ACTIVE_NANOS = 2_000_000_000L;
   private static final long FORGET_NANOS = 600_000_000_000L;
 
@@ -30,17 +28,21 @@ final class Gateways {
     private final int slot;
     private final long generation;
     private final Address address;
+    private final Recipient recipient;
     private final ByteWriter done = new ByteWriter();
     private final List<Notice> notices = new ArrayList<>();
     private long heardNanos;
-    private int partsInFlight;
+    private long repliedNanos;
+    private long bytesUntilReply;
     private boolean owed;
-    private Loop.@Nullable Timer gathering;
+    private boolean distrustsReceipts;
+    private long distrustedNanos;
 
     private Session(int slot, long generation, Address address) {
       this.slot = slot;
       this.generation = generation;
       this.address = address;
+      recipient = new Recipient(WriteMessage.recipientId(slot, generation), address);
     }
 
     int slot() {
@@ -51,17 +53,28 @@ final class Gateways {
       return generation;
     }
 
-    void acknowledge(int region, long sequence) {
-      DoneRecords.write(done, region, sequence);
-      if (partsInFlight == 0) {
-        oweReply();
-      } else if (gathering == null && !owed) {
-        gathering = context.loop().after(GATHER, this::oweReply);
-      }
+    /** How the log is to name the gateway in receipts; null if this node must answer instead. */
+    @Nullable Recipient recipient() {
+      return distrustsReceipts ? null : recipient;
     }
 
-    void countInFlight(int parts) {
-      partsInFlight += parts;
+    void distrustReceipts() {
+      distrustsReceipts = true;
+      distrustedNanos = heardNanos;
+    }
+
+    /** Renews the gateway's credit before it has used much of it. */
+    void onFrame(int bytes) {
+      bytesUntilReply -= bytes;
+      if (bytesUntilReply < 0 || heardNanos - repliedNanos > REPLY_NANOS) {
+        oweReply();
+      }
+      distrustsReceipts &= heardNanos - distrustedNanos < DISTRUST_NANOS;
+    }
+
+    void acknowledge(int region, long cut) {
+      ReceiptRecords.write(done, region, cut);
+      oweReply();
     }
 
     void tell(Notice notice) {
@@ -85,7 +98,7 @@ final class Gateways {
   private final NodeContext context;
   private final MemoryBudget memory;
   private final Network.Channel<WriteMessage> channel;
-  private final Map<Integer, Session> bySlot = new TreeMap<>();
+  private final Map<Integer, Session> bySlot = new HashMap<>();
   private final List<Session> unanswered = new ArrayList<>();
   private List<Room.Limit> limits = List.of();
   private long roomVersion;
@@ -112,6 +125,16 @@ final class Gateways {
     return session;
   }
 
+  /** Acknowledges a committed part, unless the log's receipt does that. */
+  void onCommitted(int region, PartEntry part, boolean receiptSent) {
+    Session session = bySlot.get(part.slot());
+    if (session != null
+        && session.generation == part.generation()
+        && (!receiptSent || session.distrustsReceipts)) {
+      session.acknowledge(region, part.cut());
+    }
+  }
+
   void tellAll(Notice notice) {
     bySlot.values().forEach(session -> session.tell(notice));
   }
@@ -119,6 +142,11 @@ final class Gateways {
   /** Whether any gateway has written lately, as of the last {@link #update}. */
   boolean anyActive() {
     return active > 0;
+  }
+
+  /** How many gateways have written lately, as of the last {@link #update}. */
+  int active() {
+    return active;
   }
 
   /** Takes the regions' new limits, and tells every gateway if the room has really changed. */
@@ -158,10 +186,8 @@ final class Gateways {
       session.done.reset();
       session.notices.clear();
       session.owed = false;
-      if (session.gathering != null) {
-        session.gathering.cancel();
-        session.gathering = null;
-      }
+      session.repliedNanos = context.loop().nowNanos();
+      session.bytesUntilReply = room.creditBytes() / 8;
     }
     unanswered.clear();
   }

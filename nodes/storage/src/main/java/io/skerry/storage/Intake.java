@@ -2,75 +2,84 @@ package io.skerry.storage;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.Log;
+import io.skerry.rows.Numbering;
+import io.skerry.write.FrameReader;
+import io.skerry.write.PartEntry;
 import io.skerry.write.WriteMessage;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's write path for one epoch: logs parts in order, then applies and acknowledges them.
+ * A leader's write path for one epoch: numbers parts' keys, logs the parts in order, and applies
+ * them once they are committed.
  *
- * <p>An acknowledgement waits for the commit alone. While the region is replaying, or memory is
- * full, entries are not applied as they commit but later, and reads wait for that instead.
- *
- * <p>A shuffled request brings each region a row or two, so a part costs mostly the cache misses of
- * reaching its region's state. That is why this class keeps a flat array and a list of its own.
+ * <p>An acknowledgement waits for the commit alone. While the region is replaying, or has no room,
+ * entries are not applied as they commit but later, and reads wait for that instead.
  */
 final class Intake {
-  // For each slot, what this epoch has logged from the newest generation that it has seen there.
+  // For each gateway slot, what this epoch knows of the newest generation that it has seen there.
   private static final int GENERATION = 0;
-  private static final int LAST_PART = 1;
-  private static final int LAST_ENTRY = 2;
+  private static final int LOGGED_CUT = 1;
+  private static final int COMMITTED_CUT = 2;
 
   /** 1 once the earlier epochs' marks are taken into account, so they need no more looks. */
   private static final int CHECKED = 3;
 
   private static final int LONGS_PER_SLOT = 4;
 
-  private static final class Logged {
-    final long sequence;
-    final Slice entry;
-    final Gateways.Session from;
-    final long part;
-    @Nullable Logged next;
-
-    Logged(long sequence, Slice entry, Gateways.Session from, long part) {
-      this.sequence = sequence;
-      this.entry = entry;
-      this.from = from;
-      this.part = part;
-    }
-  }
-
   private final int region;
   private final RegionData data;
   private final Log.RegionWriter writer;
+  private final Gateways gateways;
   private final MemoryBudget memory;
   private final StorageMetrics metrics;
+  private final PartEntry scratchEntry;
   private final long inherited;
   private long[] streams = {};
-  private @Nullable Logged oldestUncommitted;
-  private @Nullable Logged newestUncommitted;
+
+  /** Null if the next entry starts the region's numbers again. */
+  private @Nullable Numbering numbering;
 
   /** Null while all that is committed is applied. */
   private @Nullable Backlog backlog;
 
+  private long logged;
   private long committed;
   private long uncheckedThrough;
   private long writtenBytes;
+  private long inFlightBytes;
+  private long numberingBytes;
+  private boolean leavesInLog;
 
   /** Takes writes after {@code inherited}, the last entry of the earlier epochs. */
-  Intake(int region, RegionData data, Log.RegionWriter writer, long inherited, Services services) {
+  Intake(
+      int region,
+      RegionData data,
+      Log.RegionWriter writer,
+      long inherited,
+      Services services,
+      Gateways gateways) {
     this.region = region;
     this.data = data;
     this.writer = writer;
     this.inherited = inherited;
+    this.gateways = gateways;
     memory = services.memory();
     metrics = services.metrics();
+    scratchEntry = services.scratchEntry();
+    logged = inherited;
     committed = inherited;
     uncheckedThrough = inherited;
   }
 
   /** Every acknowledged entry, of this epoch or an earlier one, is at or below this. */
+  long logged() {
+    return logged;
+  }
+
+  /**
+   * The last entry that is known here to be committed. The log may have acknowledged later ones.
+   */
   long committed() {
     return committed;
   }
@@ -84,6 +93,7 @@ final class Intake {
     return uncheckedThrough;
   }
 
+  /** The size of the rows that it has logged, as gateways count it. */
   long writtenBytes() {
     return writtenBytes;
   }
@@ -93,7 +103,30 @@ final class Intake {
     return backlog == null ? 0 : backlog.addedBytes();
   }
 
-  void accept(Gateways.Session from, long part, boolean first, Slice entry) {
+  long numberingBytes() {
+    return numberingBytes;
+  }
+
+  /** Whether new entries are to stay in the log alone, since the region holds too much memory. */
+  void leaveInLog(boolean leave) {
+    leavesInLog = leave;
+  }
+
+  boolean leavesInLog() {
+    return leavesInLog;
+  }
+
+  /** See {@link Numbering#warm}. */
+  long warm(FrameReader frame, int part) {
+    long sum = streams.length == 0 ? 0 : streams[0] + writer.epoch();
+    return numbering == null
+        ? sum
+        : sum + numbering.warm(frame.rows(), frame.firstRow(part), frame.endRow(part));
+  }
+
+  /** Logs a part of the frame in hand, unless it is a repeat or must be sent again. */
+  void accept(Arrival arrival, int part) {
+    Gateways.Session from = arrival.session();
     int stream = from.slot() * LONGS_PER_SLOT;
     boolean checked =
         stream < streams.length
@@ -101,28 +134,20 @@ final class Intake {
             && streams[stream + CHECKED] != 0;
     if (!checked && !check(stream, from)) {
       from.tell(new WriteMessage.Superseded(region));
-      return;
-    }
-    long known = streams[stream + LAST_PART];
-    if (part <= known) {
-      // Otherwise the commit of the stream's last entry will acknowledge this part too.
-      if (streams[stream + LAST_ENTRY] <= committed) {
-        from.acknowledge(region, part);
-      }
-      return;
-    }
-    if ((!first && part != known + 1) || !memory.mayLog()) {
+    } else if (arrival.cut() <= streams[stream + LOGGED_CUT]) {
+      onRepeat(from, arrival.cut(), streams[stream + COMMITTED_CUT]);
+    } else if (arrival.parts().previousCut(part) > streams[stream + LOGGED_CUT]
+        || arrival.late()
+        || !memory.mayLog()) {
       metrics.partsDropped.increment();
       from.tell(new WriteMessage.Wait(region));
-      return;
+    } else {
+      log(arrival, part);
+      streams[stream + LOGGED_CUT] = arrival.cut();
+      if (!checked && data.applied() < inherited) {
+        uncheckedThrough = logged;
+      }
     }
-    long sequence = writer.append(entry);
-    streams[stream + LAST_PART] = part;
-    streams[stream + LAST_ENTRY] = sequence;
-    if (!checked && data.applied() < inherited) {
-      uncheckedThrough = sequence;
-    }
-    enqueue(new Logged(sequence, entry, from, part));
   }
 
   /** Brings a stream up to date with the marks, or returns false if its sender is superseded. */
@@ -140,33 +165,81 @@ final class Intake {
       streams[stream + GENERATION] = generation;
     }
     long mark = data.marks().sequence(from.slot(), generation);
-    streams[stream + LAST_PART] = Math.max(streams[stream + LAST_PART], mark);
+    streams[stream + LOGGED_CUT] = Math.max(streams[stream + LOGGED_CUT], mark);
+    streams[stream + COMMITTED_CUT] = Math.max(streams[stream + COMMITTED_CUT], mark);
     streams[stream + CHECKED] = data.applied() >= inherited ? 1 : 0;
     return true;
   }
 
-  void onCommitted(long sequence) {
+  /** The log's receipts may not be reaching the gateway, so this node answers for a while. */
+  private void onRepeat(Gateways.Session from, long cut, long committedCut) {
+    from.distrustReceipts();
+    if (cut <= committedCut) {
+      from.acknowledge(region, cut);
+    } else {
+      writer.hurry();
+    }
+  }
+
+  private void log(Arrival arrival, int part) {
+    Numbering numbers = numbering;
+    boolean restarts = numbers == null || numbers.isFull(memory.definitionsPerRegionBytes());
+    if (numbers == null || restarts) {
+      numbers = new Numbering();
+      numbering = numbers;
+    }
+    Slice entry = arrival.encode(part, numbers, restarts);
+    logged = writer.append(entry, arrival.recipient(), arrival.cut());
+    chargeNumbering(numbers.heapBytes());
+    inFlightBytes += entry.length();
+    memory.addInFlight(entry.length());
+    writtenBytes += arrival.parts().bytes(part);
+  }
+
+  private void chargeNumbering(long bytes) {
+    if (bytes != numberingBytes) {
+      memory.addNumbers(bytes - numberingBytes);
+      numberingBytes = bytes;
+    }
+  }
+
+  /** Has the next entry start the numbers again, and returns the last that uses the old ones. */
+  long endNumbering() {
+    numbering = null;
+    chargeNumbering(0);
+    writer.hurry();
+    return logged;
+  }
+
+  void onCommitted(long sequence, Slice entry, boolean receiptSent) {
     committed = sequence;
-    while (oldestUncommitted != null && oldestUncommitted.sequence <= sequence) {
-      Logged logged = dequeue(oldestUncommitted);
-      metrics.countPart(logged.entry.length());
-      if (logged.sequence == data.applied() + 1 && memory.mayApply()) {
-        data.applyNext(logged.entry);
-      } else if (logged.sequence > data.applied()) {
-        if (backlog == null) {
-          backlog = new Backlog(memory);
-        }
-        backlog.add(logged.sequence, logged.entry);
-        metrics.entriesDeferred.increment();
+    inFlightBytes -= entry.length();
+    memory.addInFlight(-entry.length());
+    metrics.countPart(entry.length());
+
+    PartEntry part = scratchEntry;
+    part.reset(entry);
+    int stream = part.slot() * LONGS_PER_SLOT;
+    if (streams[stream + GENERATION] == part.generation()) {
+      streams[stream + COMMITTED_CUT] = Math.max(streams[stream + COMMITTED_CUT], part.cut());
+    }
+    gateways.onCommitted(region, part, receiptSent);
+
+    if (sequence == data.applied() + 1 && memory.mayApply() && !leavesInLog) {
+      data.applyNext(part);
+    } else if (sequence > data.applied()) {
+      if (backlog == null) {
+        backlog = new Backlog(memory);
       }
-      logged.from.acknowledge(region, logged.part);
+      backlog.add(sequence, entry);
+      metrics.entriesDeferred.increment();
     }
     data.wakeWaiters();
   }
 
   /** Applies the deferred entries that replay has reached. */
   void applyRecent() {
-    if (backlog != null) {
+    if (backlog != null && !leavesInLog) {
       backlog.applyTo(data);
       if (!behind()) {
         backlog = null;
@@ -174,37 +247,13 @@ final class Intake {
     }
   }
 
-  /** Ends the epoch, and tells the gateways of parts still in flight to send them again. */
-  void close(WriteMessage.Notice notice) {
-    while (oldestUncommitted != null) {
-      dequeue(oldestUncommitted).from.tell(notice);
-    }
+  /** Ends the epoch. */
+  void close() {
+    memory.addInFlight(-inFlightBytes);
+    inFlightBytes = 0;
+    chargeNumbering(0);
     if (backlog != null) {
       backlog.clear();
     }
-  }
-
-  private void enqueue(Logged logged) {
-    if (newestUncommitted == null) {
-      oldestUncommitted = logged;
-    } else {
-      newestUncommitted.next = logged;
-    }
-    newestUncommitted = logged;
-    logged.from.countInFlight(1);
-    memory.addInFlight(logged.entry.length());
-    writtenBytes += logged.entry.length();
-  }
-
-  private Logged dequeue(Logged oldest) {
-    oldestUncommitted = oldest.next;
-    if (oldest.next == null) {
-      newestUncommitted = null;
-    }
-    // A dead node that has been promoted would otherwise keep its successors' frames alive.
-    oldest.next = null;
-    oldest.from.countInFlight(-1);
-    memory.addInFlight(-oldest.entry.length());
-    return oldest;
   }
 }

@@ -31,8 +31,28 @@ final class Leader implements Role {
     this.workers = workers;
     claimed = won.state();
     writer = won.writer();
-    intake = new Intake(region, data, writer, claimed.nextSequence() - 1, services);
+    intake =
+        new Intake(
+            region,
+            data,
+            writer,
+            claimed.nextSequence() - 1,
+            services,
+            workers.writes().gateways());
     checkpointer = new Checkpointer(region, data, writer, intake, services, workers);
+  }
+
+  int region() {
+    return region;
+  }
+
+  RegionData data() {
+    return data;
+  }
+
+  /** The memory that a flush begun now would free. */
+  long liveBytes() {
+    return data.liveBytes() + intake.numberingBytes();
   }
 
   long epoch() {
@@ -80,16 +100,25 @@ final class Leader implements Role {
 
   /** Flushes every entry up to this one, once it is applied. */
   void flushThrough(long sequence) {
-    flushWantedThrough = Math.max(flushWantedThrough, Math.min(sequence, intake.committed()));
+    flushWantedThrough = Math.max(flushWantedThrough, Math.min(sequence, intake.logged()));
     afterReplay();
   }
 
-  /** Flushes what is applied. */
+  /**
+   * Flushes all that is logged, once it is applied. A region that is behind the log needs the room
+   * sooner, so it also flushes what is applied now.
+   */
   void flush() {
-    if (open) {
-      data.freeze();
-      workers.flusher().offer(checkpointer);
+    if (!open) {
+      return;
     }
+    if (!data.awaitsFreeze()) {
+      data.freezeAfter(intake.endNumbering());
+    }
+    if (intake.behind()) {
+      data.freeze();
+    }
+    workers.flusher().offer(checkpointer);
   }
 
   /** Goes on with whatever waited for entries to be applied. */
@@ -98,14 +127,19 @@ final class Leader implements Role {
       return;
     }
     intake.applyRecent();
-    if (data.frozenThrough() < flushWantedThrough && data.applied() >= flushWantedThrough) {
+    if (data.frozenThrough() < flushWantedThrough
+        && (data.applied() >= flushWantedThrough || !intake.behind())) {
       flush();
+    } else if (!data.frozen().isEmpty()) {
+      workers.flusher().offer(checkpointer);
     }
   }
 
   @Override
   public void end() {
     writer.close();
+    intake.close();
+    data.cancelFreeze();
     checkpointer.close();
   }
 }

@@ -6,6 +6,7 @@ import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.lsm.FileInfo;
+import io.skerry.storage.migration.EarlierManifest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -14,19 +15,17 @@ import java.util.List;
  * A region as of one entry of its log. It counts only once a committed checkpoint names it.
  *
  * @param files oldest first: of two values for one point, that of the later file wins
+ * @param definitions the numbers that later entries may use; none unless it was frozen in
+ *     mid-replay
  */
-record Manifest(int region, long sequence, List<FileInfo> files, List<Mark> marks) {
+record Manifest(
+    int region, long sequence, List<FileInfo> files, List<Mark> marks, Slice definitions) {
   private static final StoredFormat<Manifest> FORMAT =
-      StoredFormat.of("skerry-manifest", 2, Manifest.class);
+      StoredFormat.of("skerry-manifest", 3, Manifest.class);
 
-  private static final StoredFormat<Version1> FORMAT_1 =
-      StoredFormat.of("skerry-manifest", 1, Version1.class);
-
-  record Version1(int region, long sequence, List<FileInfo.Version1> files, List<Mark> marks) {
-    Manifest upgrade() {
-      return new Manifest(
-          region, sequence, files.stream().map(FileInfo.Version1::upgrade).toList(), marks);
-    }
+  /** A manifest after which the region's numbers start again. */
+  Manifest(int region, long sequence, List<FileInfo> files, List<Mark> marks) {
+    this(region, sequence, files, marks, Slice.EMPTY);
   }
 
   static Manifest empty(int region) {
@@ -38,7 +37,9 @@ record Manifest(int region, long sequence, List<FileInfo> files, List<Mark> mark
     String key = checkpoint.manifest();
     Slice bytes = Slice.of(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
     Manifest manifest =
-        FORMAT_1.isNamedBy(bytes) ? FORMAT_1.decode(bytes).upgrade() : FORMAT.decode(bytes);
+        EarlierManifest.decode(bytes)
+            .map(old -> new Manifest(old.region(), old.sequence(), old.files(), old.marks()))
+            .orElseGet(() -> FORMAT.decode(bytes));
     if (manifest.region != region || manifest.sequence != checkpoint.sequence()) {
       throw new MalformedException(key + " is not the manifest that its checkpoint describes");
     }

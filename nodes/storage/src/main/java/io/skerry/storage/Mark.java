@@ -1,4 +1,4 @@
 package io.skerry.storage;
 
 /** The last part that a region has applied from one generation of one gateway. */
-record Mark(int slot, long generation, long sequence) {}
+public record Mark(int slot, long generation, long sequence) {}

@@ -4,8 +4,9 @@ package io.skerry.storage;
  * The node's one account of write memory, and the levels at which it acts.
  *
  * <p>As memory fills: buffers are flushed, replay waits and large regions are slowed, those regions
- * are closed, and then credit ends. What was admitted before that is still logged and acknowledged,
- * but past the budget it is not applied: the region reads it back from the log once there is room.
+ * leave new entries in the log, and then credit ends. What was admitted before that is still logged
+ * and acknowledged, but past the budget it is not applied: the region reads it back from the log
+ * once there is room.
  */
 final class MemoryBudget {
   private static final int MIN_PAGE_BYTES = 1 << 10;
@@ -17,9 +18,12 @@ final class MemoryBudget {
 
   private static final long MIN_IN_FLIGHT_BYTES = 4 << 20;
 
+  private static final long MAX_UNHEARD_BYTES = 2 << 20;
+
   private final long limit;
   private final Runnable onDrift;
   private long bufferBytes;
+  private long numberBytes;
   private long inFlightBytes;
   private long pinnedBytes;
   private long deferredBytes;
@@ -35,9 +39,12 @@ final class MemoryBudget {
     return limit;
   }
 
-  /** Live and frozen buffers, of leaders and followers. */
+  /**
+   * Live and frozen buffers, of leaders and followers, and the numbers of their keys. A region in
+   * mid-replay cannot free its numbers, so they never count for so much that replays would stop.
+   */
   long bufferBytes() {
-    return bufferBytes;
+    return bufferBytes + Math.min(numberBytes, limit / 4);
   }
 
   /** Parts that wait for their commit, or for their turn to be applied. */
@@ -51,7 +58,7 @@ final class MemoryBudget {
   }
 
   long used() {
-    return bufferBytes + inFlightBytes;
+    return bufferBytes() + inFlightBytes;
   }
 
   void addBuffered(long bytes) {
@@ -61,6 +68,10 @@ final class MemoryBudget {
       driftBytes = 0;
       onDrift.run();
     }
+  }
+
+  void addNumbers(long bytes) {
+    numberBytes += bytes;
   }
 
   void addInFlight(long bytes) {
@@ -90,18 +101,19 @@ final class MemoryBudget {
     return limit * 6 / 10;
   }
 
-  long closeLevel() {
+  long leaveInLogLevel() {
     return limit * 7 / 10;
   }
 
-  /** How much later than the large regions the small ones are slowed and closed. */
+  /** How much later than the large regions the small ones are slowed and left in the log. */
   long smallRegionGraceBytes() {
     return limit / 5;
   }
 
   /**
-   * How much a slowed region may still grow before it can be closed. Its share also shrinks as its
-   * neighbours grow, and closing it then would refuse every mixed request and save next to nothing.
+   * How much a slowed region may still grow before it leaves entries in the log. Its share also
+   * shrinks as its neighbours grow, and stopping it then would fail its reads and save next to
+   * nothing.
    */
   long slowedGrowthBytes() {
     return limit / 64;
@@ -123,6 +135,16 @@ final class MemoryBudget {
   /** A buffer this large is flushed at once, so a hot region flushes several in parallel. */
   long chunkBytes() {
     return limit / 8;
+  }
+
+  /** A region starts its numbers again once it has given them to this much text. */
+  long definitionsPerRegionBytes() {
+    return Math.min(limit / 16, 64 << 20);
+  }
+
+  /** Whether commits may go unheard of for a while, which hides how much memory they will take. */
+  boolean mayHearLate() {
+    return used() < slowLevel() && inFlightBytes < Math.min(limit / 32, MAX_UNHEARD_BYTES);
   }
 
   /** How much of the log one read asks for. */

@@ -10,7 +10,9 @@ sealed interface PeerMessage {
 
   int region();
 
-  /** From a move's target to the leader, as it claims {@code epoch}. */
+  /**
+   * From a move's target to the leader, as it begins to catch up and as it claims {@code epoch}.
+   */
   @Tag(1)
   record Taking(int region, long epoch) implements PeerMessage {}
 

@@ -1,5 +1,6 @@
 package io.skerry.storage;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.control.wire.RegionReport;
@@ -124,7 +125,7 @@ final class Region {
       case RegionOrder.Drop _ -> {
         replayer.close();
         become(new Role.Closed());
-        data.dropBuffers();
+        data.close();
       }
     }
   }
@@ -157,9 +158,13 @@ final class Region {
     }
   }
 
-  /** A move's target is about to claim the epoch after this node's. */
+  /** A move's target is about to claim the epoch after this node's, or has just done so. */
   void onTaking(Address target, long epoch) {
-    if (role instanceof Leader leader && epoch == leader.epoch() + 1 && claimBack == null) {
+    // The log's word of the claim can overtake the target's.
+    boolean overtaken = role.equals(new Role.Following(false)) && known.epoch() == epoch;
+    boolean ahead = role instanceof Leader leader && epoch == leader.epoch() + 1;
+    if (ahead || (overtaken && claimBack == null)) {
+      cancelClaimBack();
       claimBack =
           new ClaimBack(
               id,
@@ -174,6 +179,7 @@ final class Region {
                 claimBack = null;
                 claim(epoch + 1, Optional.empty());
               });
+      claimBack.onDeposed(known);
     }
   }
 
@@ -291,6 +297,9 @@ final class Region {
       onReplayed();
     } else {
       report(Phase.CATCHING_UP, 0);
+      // Said again at the claim. A first message waits for a handshake, which a dead node never
+      // ends.
+      workers.peers().send(from.get(), new PeerMessage.Taking(id, epoch));
       var patience = services.loop().after(CATCH_UP_PATIENCE, () -> endCatchUp(epoch, from));
       become(new Role.CatchingUp(epoch, from.get(), patience));
       onReplayed();
@@ -349,9 +358,8 @@ final class Region {
     Role last = role;
     role = next;
     last.end();
-    if (last instanceof Leader leader) {
+    if (last instanceof Leader) {
       workers.writes().route(id, null);
-      leader.intake().close(redirection());
       workers.writes().gateways().tellAll(redirection());
       shownThrough = Math.max(shownThrough, shownThrough < 0 ? -1 : data.applied());
     }
@@ -387,10 +395,12 @@ final class Region {
     private @Nullable Intake intake;
 
     @Override
-    public void onCommitted(long sequence) {
-      Objects.requireNonNull(intake).onCommitted(sequence);
+    public void onCommitted(long sequence, Slice entry, boolean receiptSent) {
+      Objects.requireNonNull(intake).onCommitted(sequence, entry, receiptSent);
       if (intake.behind()) {
         replayer.proceed();
+      } else if (data.frozenThrough() == sequence) {
+        ((Leader) role).afterReplay();
       }
     }
 

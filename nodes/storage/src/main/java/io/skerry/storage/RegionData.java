@@ -4,9 +4,12 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.lsm.FileInfo;
+import io.skerry.rows.Definitions;
+import io.skerry.rows.migration.BatchUnpacker;
 import io.skerry.write.PartEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +24,9 @@ final class RegionData {
    *
    * @param buffer null if all were repeats
    * @param marks as of the last of them
+   * @param definitions those that later entries may still use
    */
-  record Frozen(@Nullable Buffer buffer, long lastSequence, List<Mark> marks) {
+  record Frozen(@Nullable Buffer buffer, long lastSequence, List<Mark> marks, Slice definitions) {
     long bytes() {
       return buffer == null ? 0 : buffer.bytes();
     }
@@ -33,6 +37,7 @@ final class RegionData {
   private Checkpoint checkpoint = Checkpoint.NONE;
   private Manifest manifest;
   private Marks marks = new Marks(List.of());
+  private @Nullable Definitions definitions;
   private @Nullable Buffer live;
   private @Nullable List<Runnable> waiters;
   private long frozenThrough;
@@ -41,6 +46,10 @@ final class RegionData {
   private long applied;
   private long stalledAt;
   private long liveSinceNanos;
+  private long definitionBytes;
+
+  /** The entry after which the numbers start again and the buffer is frozen; -1 if none is set. */
+  private long boundary = -1;
 
   RegionData(int region, Services services) {
     this.services = services;
@@ -84,7 +93,7 @@ final class RegionData {
   }
 
   long liveBytes() {
-    return live == null ? 0 : live.bytes();
+    return definitionBytes + (live == null ? 0 : live.bytes());
   }
 
   long bytes() {
@@ -106,22 +115,84 @@ final class RegionData {
 
   /** Applies the entry after {@link #applied}, whole. */
   void applyNext(Slice entry) {
+    PartEntry part = services.scratchEntry();
+    part.reset(entry);
+    applyNext(part);
+  }
+
+  void applyNext(PartEntry part) {
     if (!hasLiveEntries()) {
       liveSinceNanos = services.loop().nowNanos();
     }
     applied++;
-    PartEntry part = services.scratchEntry();
-    part.reset(entry);
-    if (!marks.advance(part.slot(), part.generation(), part.sequence())) {
-      services.metrics().repeatsSkipped.increment();
-      return;
+    if (part.restartsNumbers()) {
+      forgetDefinitions();
     }
+    // A repeat's numbers count all the same, since its leader did not know it for one.
+    if (part.defines()) {
+      define(part.definitions());
+    }
+    boolean hasRoom = true;
+    if (marks.advance(part.slot(), part.generation(), part.cut())) {
+      hasRoom = append(part);
+    } else {
+      services.metrics().repeatsSkipped.increment();
+    }
+    if (applied == boundary) {
+      freezeAtBoundary();
+    } else if (!hasRoom) {
+      freeze();
+    }
+  }
+
+  private boolean append(PartEntry part) {
     if (live == null) {
       live = new Buffer(services.memory());
     }
-    if (!live.append(services.unpacker().unpack(part.batch()))) {
-      freeze();
+    return part.numbered()
+        ? live.append(Objects.requireNonNull(definitions, "numbers are defined"), part.rows())
+        : live.append(new BatchUnpacker().unpack(part.rows()));
+  }
+
+  private void define(Slice texts) {
+    if (definitions == null) {
+      definitions = new Definitions();
     }
+    definitions.add(texts);
+    services.memory().addNumbers(definitions.heapBytes() - definitionBytes);
+    definitionBytes = definitions.heapBytes();
+  }
+
+  private void forgetDefinitions() {
+    services.memory().addNumbers(-definitionBytes);
+    definitionBytes = 0;
+    definitions = null;
+  }
+
+  /**
+   * Freezes once an entry is applied, of which the leader knows that no later one uses its numbers.
+   * The checkpoint then needs no definitions.
+   */
+  void freezeAfter(long sequence) {
+    boundary = sequence;
+    if (applied == boundary) {
+      freezeAtBoundary();
+    }
+  }
+
+  boolean awaitsFreeze() {
+    return boundary >= 0;
+  }
+
+  /** The entry of that sequence may now be another leader's. */
+  void cancelFreeze() {
+    boundary = -1;
+  }
+
+  private void freezeAtBoundary() {
+    boundary = -1;
+    forgetDefinitions();
+    freeze();
   }
 
   void freeze() {
@@ -130,9 +201,10 @@ final class RegionData {
     }
     if (live != null) {
       live.freeze();
+      frozenBytes += live.bytes();
     }
-    frozen.add(new Frozen(live, applied, marks.toList()));
-    frozenBytes += liveBytes();
+    Slice inUse = definitions == null ? Slice.EMPTY : definitions.all();
+    frozen.add(new Frozen(live, applied, marks.toList(), inUse));
     frozenThrough = applied;
     live = null;
   }
@@ -208,5 +280,15 @@ final class RegionData {
     applied = checkpoint.sequence();
     frozenThrough = applied;
     marks = new Marks(manifest.marks());
+    forgetDefinitions();
+    if (manifest.definitions().length() > 0) {
+      define(manifest.definitions());
+    }
+  }
+
+  /** Frees all memory, for good. */
+  void close() {
+    dropBuffers();
+    forgetDefinitions();
   }
 }

@@ -4,7 +4,6 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.Log;
 import io.skerry.lsm.FileStore;
-import io.skerry.rows.BatchUnpacker;
 import io.skerry.write.PartEntry;
 
 /**
@@ -20,7 +19,6 @@ record Services(
     MemoryBudget memory,
     StorageMetrics metrics,
     PartEntry scratchEntry,
-    BatchUnpacker unpacker,
     Removals removals) {
   Loop loop() {
     return context.loop();

@@ -10,7 +10,6 @@ import io.skerry.logclient.LogClient;
 import io.skerry.lsm.FileStore;
 import io.skerry.query.node.ReadService;
 import io.skerry.query.node.RegionSource;
-import io.skerry.rows.BatchUnpacker;
 import io.skerry.write.PartEntry;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -55,7 +54,6 @@ public final class StorageNode implements Node {
             new MemoryBudget(settings.writeBufferBytes(), this::reviewSoon),
             new StorageMetrics(context.metrics()),
             new PartEntry(),
-            new BatchUnpacker(),
             new Removals());
     snapshots = new Snapshots(services);
     link = new StorageLink(context, store, new Orders());

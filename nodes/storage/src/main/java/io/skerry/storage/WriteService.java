@@ -1,11 +1,10 @@
 package io.skerry.storage;
 
 import io.skerry.base.bytes.MalformedException;
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
-import io.skerry.write.PartEntry;
-import io.skerry.write.PartRecords;
+import io.skerry.logclient.Recipient;
+import io.skerry.write.FrameReader;
 import io.skerry.write.WriteMessage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,13 +23,19 @@ final class WriteService {
   private final StorageMetrics metrics;
   private final Gateways gateways;
   private final Runnable onFirstFrame;
-  private final PartRecords parts = new PartRecords();
-  private final PartEntry part = new PartEntry();
+  private final MemoryBudget memory;
+  private final Arrival arrival;
+
+  /** Keeps the reads that warm the cache from being dropped. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmed;
 
   /** Calls {@code onFirstFrame} when a frame comes after a lull. */
   WriteService(Services services, Regions regions, Runnable onFirstFrame) {
     context = services.context();
     metrics = services.metrics();
+    memory = services.memory();
+    arrival = new Arrival(context.loop().random().nextLong());
     intakes = new Intake[context.cluster().regions()];
     this.regions = regions;
     this.onFirstFrame = onFirstFrame;
@@ -51,7 +56,7 @@ final class WriteService {
   }
 
   private void receive(Address from, WriteMessage message) {
-    if (message instanceof WriteMessage.Parts frame && validSlot(frame.slot())) {
+    if (message instanceof WriteMessage.Frame frame && validSlot(frame.slot())) {
       takeApart(from, frame);
     } else if (message instanceof WriteMessage.Probe probe && validSlot(probe.slot())) {
       Gateways.Session session = heardFrom(from, probe.slot(), probe.generation());
@@ -74,35 +79,37 @@ final class WriteService {
     return session;
   }
 
-  private void takeApart(Address from, WriteMessage.Parts frame) {
+  private void takeApart(Address from, WriteMessage.Frame frame) {
     Gateways.Session session = heardFrom(from, frame.slot(), frame.generation());
-    boolean late = frame.deadline().hasPassed(context);
     try {
-      parts.reset(frame.parts());
-      while (parts.next()) {
-        if (late) {
-          session.tell(new WriteMessage.Wait(parts.region()));
-        } else {
-          accept(session, parts.entry());
-        }
-      }
+      Recipient recipient = memory.mayHearLate() ? session.recipient() : null;
+      arrival.begin(frame, session, recipient, frame.deadline().hasPassed(context));
     } catch (MalformedException e) {
-      LOG.warn("dropped the rest of a frame from {}: {}", from, e.getMessage());
+      LOG.warn("dropped a frame from {}: {}", from, e.getMessage());
+      return;
     }
+    FrameReader parts = arrival.parts();
+    // A shuffled frame brings each region a row or two. Here their cache misses overlap.
+    long sum = 0;
+    for (int part = 0; part < parts.parts(); part++) {
+      Intake intake = intakeOf(parts.region(part));
+      sum += intake == null ? 0 : intake.warm(parts, part);
+    }
+    warmed = sum;
+    for (int part = 0; part < parts.parts(); part++) {
+      Intake intake = intakeOf(parts.region(part));
+      if (intake == null) {
+        metrics.partsDropped.increment();
+        session.tell(regions.redirection(parts.region(part)));
+      } else {
+        intake.accept(arrival, part);
+      }
+    }
+    session.onFrame(frame.parts().length());
+    arrival.end();
   }
 
-  private void accept(Gateways.Session session, Slice entry) {
-    part.reset(entry);
-    if (part.slot() != session.slot() || part.generation() != session.generation()) {
-      throw new MalformedException("a part names another gateway than its frame");
-    }
-    int region = parts.region();
-    Intake intake = region < intakes.length ? intakes[region] : null;
-    if (intake == null) {
-      metrics.partsDropped.increment();
-      session.tell(regions.redirection(region));
-    } else {
-      intake.accept(session, part.sequence(), parts.first(), entry);
-    }
+  private @Nullable Intake intakeOf(int region) {
+    return region >= 0 && region < intakes.length ? intakes[region] : null;
   }
 }

@@ -135,12 +135,15 @@ class MemoryTest {
     assertThat(phases).containsExactly("open", "slow", "closed");
     assertThat(coldRefused[0]).isZero();
     assertThat(rig.metric("s1", "flushes_total")).isGreaterThan(20);
-    rig.assertWhole(0);
     rig.assertWhole(5);
+    assertThat(rig.read("s1", 0, false)).as("no answer, rather than a short one").isEmpty();
+    rig.world.store().failPuts(_ -> false);
+    rig.runMillis(10_000);
+    rig.assertWhole(0);
   }
 
   @Test
-  void aSlowedRegionIsClosedForItsOwnGrowthAndNotForItsNeighbours() {
+  void aSlowedRegionLeavesEntriesInTheLogForItsOwnGrowthAndNotForItsNeighbours() {
     Rig rig = new Rig(10, 40, SETTINGS);
     rig.world.store().failPuts(_ -> true);
     while (rig.memory("s1").used() < BUDGET * 4 / 10) {
@@ -152,10 +155,15 @@ class MemoryTest {
     long before = rig.node("s1").regions().get(0).data().bytes();
     List<Boolean> admitted = new ArrayList<>();
     rig.keepWriting(200, () -> admitted.add(rig.sender.offer(0, 1_000)));
+    rig.runMillis(600);
+    assertThat(rig.metric("s1", "entries_deferred_total")).isZero();
     rig.runMillis(20_000);
     rig.stopWriting();
-    assertThat(admitted).startsWith(true, true, true).endsWith(false);
+    assertThat(admitted).containsOnly(true);
+    assertThat(rig.metric("s1", "entries_deferred_total")).isPositive();
     assertThat(rig.node("s1").regions().get(0).data().bytes()).isLessThan(before + BUDGET / 16);
+    rig.world.store().failPuts(_ -> false);
+    rig.runMillis(10_000);
     rig.assertWhole(0);
   }
 
@@ -171,7 +179,9 @@ class MemoryTest {
       rig.write(2 + i % 38, 1, 1_000);
     }
     assertThat(rig.node("s1").regions().get(1).data().bytes()).isLessThan(BUDGET / 8);
-    rig.runMillis(200);
+    // Enough traffic for both regions' rates to be measured, if they are slowed.
+    rig.keepWriting(100, () -> List.of(0, 1).forEach(rig.sender::write));
+    rig.runMillis(1_500);
     List<Boolean> admitted = new ArrayList<>();
     rig.host("g1").post(() -> admitted.add(rig.sender.offer(0, 9_000)));
     rig.host("g1").post(() -> admitted.add(rig.sender.offer(1, 9_000)));

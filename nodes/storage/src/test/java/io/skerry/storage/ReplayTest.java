@@ -71,7 +71,8 @@ class ReplayTest {
     Rig rig = new Rig(4, 5);
     IntStream.range(0, 5).forEach(region -> rig.write(region, 3, 0));
     SimNetwork.Filter unreadable =
-        (_, _, m) -> !(m instanceof LogMessage.Read read) || read.region() == 4;
+        (_, _, m) ->
+            !(m instanceof LogMessage.Read read) || read.region() == 4 || read.maxBytes() == 0;
     rig.world.network().addFilter(unreadable);
     rig.host("s1").losePower();
     IntStream.range(0, 5).forEach(region -> rig.lead("s2", region));

@@ -1,20 +1,23 @@
 package io.skerry.storage;
 
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
+import io.skerry.logclient.ReceiptRecords;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Partitioner;
+import io.skerry.rows.RoutedRows;
 import io.skerry.write.Deadline;
-import io.skerry.write.DoneRecords;
+import io.skerry.write.FrameWriter;
 import io.skerry.write.NodeClock;
-import io.skerry.write.PartRecords;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -24,6 +27,7 @@ import java.util.TreeMap;
  * so a region's content shows which parts it has, whether each is whole, and which came last.
  */
 final class Sender {
+  private static final int HEAVY_BYTES = 8 << 10;
   private static final long LIFETIME_NANOS = 20_000_000_000L;
 
   private static final class Stream {
@@ -88,10 +92,11 @@ final class Sender {
             .flatMap(stream -> stream.held.values().stream())
             .mapToLong(Slice::length)
             .sum();
+    // Large parts stand for those of a heavy sender.
     boolean limited =
         room.limits().stream()
             .filter(limit -> limit.region() == region && limit.creditBytes() <= held)
-            .anyMatch(limit -> limit.maxBatchBytes() <= padding);
+            .anyMatch(limit -> limit.closed() || padding >= HEAVY_BYTES);
     if (limited || held >= room.creditBytes()) {
       channel.send(leader, new WriteMessage.Probe(0, generation, new int[0]));
       return false;
@@ -144,22 +149,20 @@ final class Sender {
   }
 
   private void send(int region, Stream stream, Map<Long, Slice> parts) {
-    ByteWriter out = new ByteWriter();
-    parts.forEach(
-        (part, batch) ->
-            PartRecords.write(
-                out,
-                region,
-                part.equals(stream.held.firstKey()),
-                0,
-                generation,
-                part,
-                batch.array(),
-                batch.offset(),
-                batch.length()));
     Deadline deadline =
         clockOf(stream.leader).noLaterThan(context.loop().nowNanos() + LIFETIME_NANOS);
-    channel.send(stream.leader, new WriteMessage.Parts(0, generation, deadline, out.slice()));
+    parts.forEach(
+        (part, batch) -> {
+          RoutedRows rows = RoutedRows.of(batch, new Partitioner(1, List.of()));
+          FrameWriter frame = new FrameWriter();
+          Arrays.stream(rows.schemas()).forEach(frame::addSchema);
+          Long previous = stream.held.lowerKey(part);
+          frame.beginPart(region, previous == null ? 0 : part - previous, rows.count());
+          for (int row = 0; row < rows.count(); row++) {
+            frame.addRow(rows.schemaIndexes()[row], rows.bodies(), rows.offsets()[row]);
+          }
+          channel.send(stream.leader, frame.finish(0, generation, part, deadline));
+        });
   }
 
   private NodeClock clockOf(Address node) {
@@ -178,15 +181,15 @@ final class Sender {
     if (reply.room().replaces(rooms.getOrDefault(from, Room.INITIAL))) {
       rooms.put(from, reply.room());
     }
-    DoneRecords done = new DoneRecords();
+    ReceiptRecords done = new ReceiptRecords();
     for (done.reset(reply.done()); done.next(); ) {
       Stream stream = stream(done.region());
-      if (done.sequence() > stream.acknowledged) {
+      if (done.part() > stream.acknowledged) {
         long now = context.loop().nowNanos();
         stream.longestWaitNanos = Math.max(stream.longestWaitNanos, now - stream.waitingSinceNanos);
         stream.waitingSinceNanos = now;
-        stream.acknowledged = done.sequence();
-        stream.held.headMap(done.sequence(), true).clear();
+        stream.acknowledged = done.part();
+        stream.held.headMap(done.part(), true).clear();
       }
     }
     for (WriteMessage.Notice notice : reply.notices()) {

@@ -6,42 +6,63 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One topic's appends from all of a process's regions, packed in bundles and pipelined in order. A
- * bundle stays, unchanged, until each of its regions has committed it or is fenced, so sending the
- * queue again from its head fills any gap.
+ * One topic's entries from all of a process's regions, packed in appends and pipelined in order. An
+ * append stays, unchanged, until each of its regions has committed it or is fenced, so sending the
+ * queue again from its head fills any gap. Writers hear of their entries in order.
  */
 final class AppendQueue {
-  private static final int BUNDLE_BYTES = 1 << 20;
+  private static final int APPEND_BYTES = 1 << 20;
   private static final int WINDOW_BYTES = 8 << 20;
-  private static final int SPARE_BUNDLES = 4;
+  private static final int KEPT_BYTES = 256 << 10;
   private static final long GAP_RESEND_NANOS = 20_000_000;
 
-  private static final class Bundle {
-    final ByteWriter records = new ByteWriter();
-    final List<Writer> writers = new ArrayList<>();
+  /** The log's delay in answering an append with receipts, and some slack. */
+  private static final long LAZY_NANOS = LogMessage.Committed.DELAY.toNanos() * 3 / 2;
 
-    /** For each of the writers, its last sequence here. */
-    long[] sequences = new long[8];
+  private static final class Append {
+    final LogMessage.Append message;
 
-    long id;
+    /** For each record. */
+    final Writer[] writers;
+
+    /** From when the lack of an answer counts as a delay. */
+    long dueNanos;
+
+    boolean answered;
+    boolean receiptsSent;
+
+    Append(LogMessage.Append message, Writer[] writers, long dueNanos) {
+      this.message = message;
+      this.writers = writers;
+      this.dueNanos = dueNanos;
+    }
+
+    int bytes() {
+      return message.records().length();
+    }
   }
 
   private final int topic;
   private final Loop loop;
   private final LogNodes nodes;
-  private final Deque<Bundle> sent = new ArrayDeque<>();
-  private final Deque<Bundle> unsent = new ArrayDeque<>();
-  private final Deque<Bundle> spare = new ArrayDeque<>();
-  private @Nullable Bundle open;
+  private final Deque<Append> sent = new ArrayDeque<>();
+  private final Deque<Append> unsent = new ArrayDeque<>();
+  private final AppendRecords cursor = new AppendRecords();
+
+  // The append that is being filled.
+  private final List<Writer> writers = new ArrayList<>();
+  private final ReceiptRequests receipts = new ReceiptRequests();
+  private ByteWriter records = new ByteWriter();
+  private boolean answerWanted;
+
   private long sentBytes;
 
-  /** When the oldest bundle became the oldest. */
+  /** When the oldest append became the oldest. */
   private long progressNanos;
 
   private long rewindNanos;
@@ -52,57 +73,92 @@ final class AppendQueue {
     this.loop = loop;
     this.nodes = nodes;
     rewindNanos = loop.nowNanos();
+    progressNanos = rewindNanos;
   }
 
-  void add(Writer writer, long sequence, Slice entry) {
-    Bundle bundle = open;
-    if (bundle == null) {
-      bundle = spare.isEmpty() ? new Bundle() : spare.pop();
-      bundle.id = nodes.nextRequestId();
-      open = bundle;
+  void add(Writer writer, long sequence, Slice entry, @Nullable Recipient recipient, long part) {
+    writers.add(writer);
+    AppendRecords.write(records, writer.region(), writer.epoch(), sequence, entry);
+    if (recipient == null) {
+      answerWanted = true;
+    } else {
+      receipts.add(recipient, writer.region(), part);
     }
-    int place = writer.placeInBundle;
-    if (place >= bundle.writers.size() || !writer.equals(bundle.writers.get(place))) {
-      place = bundle.writers.size();
-      writer.placeInBundle = place;
-      bundle.writers.add(writer);
-      if (place == bundle.sequences.length) {
-        bundle.sequences = Arrays.copyOf(bundle.sequences, place * 2);
-      }
-    }
-    bundle.sequences[place] = sequence;
-    AppendRecords.write(bundle.records, writer.region(), writer.epoch(), sequence, entry);
-    if (bundle.records.size() >= BUNDLE_BYTES) {
+    if (records.size() >= APPEND_BYTES) {
+      answerWanted = true;
       seal();
     }
   }
 
   void seal() {
-    if (open != null) {
-      if (isEmpty()) {
-        progressNanos = loop.nowNanos();
-      }
-      unsent.add(open);
-      open = null;
+    if (writers.isEmpty()) {
+      return;
     }
+    Slice requests = receipts.take();
+    var message =
+        new LogMessage.Append(
+            topic,
+            nodes.nextRequestId(),
+            Slice.of(records.toArray()),
+            answerWanted ? Slice.EMPTY : requests);
+    long nowNanos = loop.nowNanos();
+    unsent.add(new Append(message, writers.toArray(new Writer[0]), nowNanos + LAZY_NANOS));
+    if (answerWanted) {
+      expectAnswers();
+    }
+    writers.clear();
+    answerWanted = false;
+    records = records.array().length > KEPT_BYTES ? new ByteWriter(KEPT_BYTES) : records;
+    records.reset();
+  }
+
+  /**
+   * From now on an answer is due to all that has been added. Says whether that is news for an
+   * append that has been sent.
+   */
+  boolean expectAnswers() {
+    boolean news = !sent.isEmpty() && sent.getLast().dueNanos - loop.nowNanos() > 0;
+    long nowNanos = loop.nowNanos();
+    for (Deque<Append> appends : List.of(unsent, sent)) {
+      for (Append append : appends.reversed()) {
+        if (append.dueNanos - nowNanos <= 0) {
+          break;
+        }
+        append.dueNanos = nowNanos;
+      }
+    }
+    answerWanted = !writers.isEmpty();
+    return news;
   }
 
   boolean isEmpty() {
     return sent.isEmpty() && unsent.isEmpty();
   }
 
-  /** How long the oldest bundle has held up the queue. */
+  /** How long the oldest append has held up the queue; negative until its answer is due. */
   long stalledNanos() {
-    return isEmpty() ? 0 : loop.nowNanos() - progressNanos;
+    Append oldest = sent.isEmpty() ? unsent.peekFirst() : sent.getFirst();
+    long nowNanos = loop.nowNanos();
+    return oldest == null ? -1 : Math.min(nowNanos - oldest.dueNanos, nowNanos - progressNanos);
   }
 
   void sendNew(Address leader) {
     while (!unsent.isEmpty() && sentBytes < WINDOW_BYTES) {
-      Bundle bundle = unsent.remove();
-      sent.add(bundle);
-      sentBytes += bundle.records.size();
-      nodes.send(leader, new LogMessage.Append(topic, bundle.id, bundle.records.slice()));
+      Append append = unsent.remove();
+      sent.add(append);
+      sentBytes += append.bytes();
+      if (!append.answered) {
+        nodes.send(leader, asDue(append));
+      }
     }
+  }
+
+  /** Without receipts, an append is answered at once. */
+  private LogMessage.Append asDue(Append append) {
+    LogMessage.Append message = append.message;
+    return append.dueNanos - loop.nowNanos() > 0
+        ? message
+        : new LogMessage.Append(topic, message.id(), message.records(), Slice.EMPTY);
   }
 
   /** Treats all that is unanswered as not yet sent. */
@@ -112,6 +168,7 @@ final class AppendQueue {
     }
     sentBytes = 0;
     rewindNanos = loop.nowNanos();
+    expectAnswers();
   }
 
   void resendIfUnanswered(Address leader, long patienceNanos) {
@@ -123,61 +180,62 @@ final class AppendQueue {
     }
   }
 
-  void onAppended(LogMessage.Appended reply) {
-    boolean oldest = !sent.isEmpty() && sent.getFirst().id == reply.id();
-    Bundle bundle = find(reply.id());
-    if (bundle == null) {
+  /** Takes the answer to one append. */
+  void onAnswer(long id, List<LogMessage.Refusal> refusals, boolean receiptsSent) {
+    Append append = find(id);
+    if (append == null) {
       return;
     }
-    boolean gap = false;
-    for (int i = 0; i < bundle.writers.size(); i++) {
-      Writer writer = bundle.writers.get(i);
-      RegionState refusal = refusalOf(writer, reply);
-      if (refusal == null) {
-        writer.onCommitted(bundle.sequences[i]);
-      } else if (refusal.epoch() > writer.epoch()) {
-        writer.onFenced(refusal);
-      } else {
-        writer.onCommitted(refusal.nextSequence() - 1);
-        gap |= refusal.nextSequence() <= bundle.sequences[i];
-      }
+    append.answered |= refusals.isEmpty() || leavesNoGap(append, refusals);
+    append.receiptsSent |= receiptsSent;
+    while (!sent.isEmpty() && sent.getFirst().answered) {
+      release(sent.removeFirst());
     }
-    if (!gap) {
-      release(bundle);
-      if (oldest) {
-        progressNanos = loop.nowNanos();
-        fruitlessResends = 0;
-      }
-    } else if (loop.nowNanos() - rewindNanos > GAP_RESEND_NANOS) {
+    // The log answers in order, so an earlier append or its answer was lost.
+    if (!receiptsSent && find(id) != null && loop.nowNanos() - rewindNanos > GAP_RESEND_NANOS) {
       rewind();
     }
   }
 
-  private @Nullable Bundle find(long id) {
-    for (Bundle bundle : sent) {
-      if (bundle.id == id) {
-        return bundle;
+  private @Nullable Append find(long id) {
+    for (Append append : sent) {
+      if (append.message.id() == id) {
+        return append;
       }
     }
     return null;
   }
 
-  private static @Nullable RegionState refusalOf(Writer writer, LogMessage.Appended reply) {
-    for (int i = 0; i < reply.refusals().size(); i++) {
-      if (reply.refusals().get(i).region() == writer.region()) {
-        return reply.refusals().get(i).state();
+  /** Tells the writers that are fenced, and says whether all others have their records stored. */
+  private boolean leavesNoGap(Append append, List<LogMessage.Refusal> refusals) {
+    boolean whole = true;
+    AppendRecords own = new AppendRecords();
+    own.reset(append.message.records());
+    for (Writer writer : append.writers) {
+      own.next();
+      for (LogMessage.Refusal refusal : refusals) {
+        if (refusal.region() != writer.region()) {
+          continue;
+        }
+        if (refusal.state().epoch() > writer.epoch()) {
+          writer.onFenced(refusal.state());
+        } else {
+          whole &= refusal.state().nextSequence() > own.sequence();
+        }
       }
     }
-    return null;
+    return whole;
   }
 
-  private void release(Bundle bundle) {
-    sent.remove(bundle);
-    sentBytes -= bundle.records.size();
-    if (spare.size() < SPARE_BUNDLES && bundle.records.array().length <= BUNDLE_BYTES) {
-      bundle.records.reset();
-      bundle.writers.clear();
-      spare.push(bundle);
+  private void release(Append append) {
+    sentBytes -= append.bytes();
+    progressNanos = loop.nowNanos();
+    fruitlessResends = 0;
+    cursor.reset(append.message.records());
+    for (Writer writer : append.writers) {
+      cursor.next();
+      Slice entry = new Slice(cursor.array(), cursor.entryOffset(), cursor.entryLength());
+      writer.onCommitted(cursor.sequence(), entry, append.receiptsSent);
     }
   }
 }

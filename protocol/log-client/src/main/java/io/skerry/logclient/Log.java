@@ -3,6 +3,7 @@ package io.skerry.logclient;
 import io.skerry.base.bytes.Slice;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log as a storage node or controller uses it, on its loop.
@@ -67,7 +68,18 @@ public interface Log {
     long epoch();
 
     /** Copies the entry, sends it with its neighbours and returns its sequence. */
-    long append(Slice entry);
+    default long append(Slice entry) {
+      return append(entry, null, 0);
+    }
+
+    /**
+     * Appends an entry, and has the log tell a recipient that this part of the region is committed.
+     * The writer's own listener may then hear of it up to a second late.
+     */
+    long append(Slice entry, @Nullable Recipient recipient, long part);
+
+    /** Has the listener hear without delay of all that has been appended. */
+    void hurry();
 
     /**
      * Publishes the checkpoint after the current one, whose sequence must be committed. One at a
@@ -82,8 +94,12 @@ public interface Log {
 
   /** What happens to a {@link RegionWriter}. */
   interface WriterListener {
-    /** Every entry up to this sequence is durable. */
-    void onCommitted(long sequence);
+    /**
+     * The next entry is durable.
+     *
+     * @param receiptSent whether the log has sent the receipt that was asked for
+     */
+    void onCommitted(long sequence, Slice entry, boolean receiptSent);
 
     /**
      * A later epoch has begun, and the writer is closed. Entries not reported as committed may or

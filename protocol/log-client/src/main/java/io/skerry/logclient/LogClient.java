@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A process's one client of the log. It paces appends and hands each topic to its own link. */
 public final class LogClient implements Log {
@@ -21,6 +22,7 @@ public final class LogClient implements Log {
   private static final long PACE_NANOS = 2_000_000;
 
   private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration LAZY_TICK = LogMessage.Committed.DELAY;
   private static final int TAIL_WAIT_MILLIS = 2_000;
 
   /** Longer than a tail waits. Counted in ticks, so that a pause of this process blames nobody. */
@@ -37,7 +39,8 @@ public final class LogClient implements Log {
   private final Map<Integer, Writer> writers = new HashMap<>();
 
   private long lastSendNanos;
-  private boolean sendScheduled;
+  private final List<TopicLink> unsent = new ArrayList<>();
+  private Loop.@Nullable Timer lazyTick;
   private boolean ticking;
   private int unansweredTicks;
 
@@ -76,7 +79,7 @@ public final class LogClient implements Log {
             onResult.accept(new ClaimResult.Lost(state));
             return;
           }
-          Writer writer = new Writer(link, nodes, region, state, listener, this::sendSoon);
+          Writer writer = new Writer(link, nodes, region, state, listener);
           writers.put(region, writer);
           onResult.accept(new ClaimResult.Won(state, writer));
         });
@@ -176,14 +179,15 @@ public final class LogClient implements Log {
 
   private TopicLink link(int topic) {
     keepTicking();
-    return links.computeIfAbsent(topic, _ -> new TopicLink(topic, loop, nodes, this::keepTicking));
+    return links.computeIfAbsent(
+        topic, _ -> new TopicLink(topic, loop, nodes, this::keepTicking, this::sendSoon));
   }
 
-  private void sendSoon() {
-    if (sendScheduled) {
+  private void sendSoon(TopicLink link) {
+    unsent.add(link);
+    if (unsent.size() > 1) {
       return;
     }
-    sendScheduled = true;
     long waitNanos = lastSendNanos + PACE_NANOS - loop.nowNanos();
     if (waitNanos > 0) {
       loop.after(Duration.ofNanos(waitNanos), this::sendAppends);
@@ -193,10 +197,27 @@ public final class LogClient implements Log {
   }
 
   private void sendAppends() {
-    sendScheduled = false;
     lastSendNanos = loop.nowNanos();
-    links.values().forEach(TopicLink::sendAppends);
-    keepTicking();
+    for (TopicLink link : unsent) {
+      link.sendAppends();
+      watch(link);
+    }
+    unsent.clear();
+  }
+
+  /** Appends whose answers are not yet due need only a slow timer. */
+  private void watch(TopicLink link) {
+    if (link.busy()) {
+      keepTicking();
+    } else if (lazyTick == null && link.waiting()) {
+      lazyTick =
+          loop.after(
+              LAZY_TICK,
+              () -> {
+                lazyTick = null;
+                links.values().forEach(this::watch);
+              });
+    }
   }
 
   /** The timer runs only while something is unanswered, so an idle process stays asleep. */
@@ -212,8 +233,8 @@ public final class LogClient implements Log {
     for (TopicLink link : links.values()) {
       if (link.busy()) {
         link.tick();
-        keepTicking();
       }
+      watch(link);
     }
     if (!ticking) {
       unansweredTicks = 0;
@@ -242,7 +263,15 @@ public final class LogClient implements Log {
             }
           }
         }
-        case LogMessage.Request _ -> {}
+        case LogMessage.Committed(int[] topics, long[] ids) -> {
+          for (int i = 0; i < ids.length; i++) {
+            TopicLink link = links.get(topics[i]);
+            if (link != null) {
+              link.onCommitted(from, ids[i]);
+            }
+          }
+        }
+        case LogMessage.Request _, LogMessage.Hurry _ -> {}
       }
     }
 

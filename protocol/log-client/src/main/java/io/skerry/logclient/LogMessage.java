@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Protocol;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,9 +34,12 @@ public sealed interface LogMessage {
   /**
    * Adds {@link AppendRecords}, each judged alone. One at the region's epoch is stored if it has
    * the next sequence, and counts as stored already if it has an earlier one. Others are refused.
+   *
+   * @param receipts {@link ReceiptRequests} for all the records, or none. If the log sends them, it
+   *     answers with {@link Committed}, and otherwise with {@link Appended}
    */
   @Tag(1)
-  record Append(int topic, long id, Slice records) implements Request {}
+  record Append(int topic, long id, Slice records, Slice receipts) implements Request {}
 
   /**
    * Raises the epoch by one and sets the owner, if the epoch is as expected. Gets a {@link State}.
@@ -72,6 +76,23 @@ public sealed interface LogMessage {
       long knownEpoch,
       long knownCheckpointVersion)
       implements Request {}
+
+  /**
+   * Asks a log node for the {@link Committed} that it holds back, and that of appends under way.
+   */
+  @Tag(6)
+  record Hurry() implements LogMessage {}
+
+  /**
+   * Every record of these appends is committed, and their receipts were sent. Nobody waits for
+   * this, so it is held back for a while, or until another answer goes to the same client.
+   *
+   * @param topics for each id
+   */
+  @Tag(15)
+  record Committed(int[] topics, long[] ids) implements LogMessage {
+    public static final Duration DELAY = Duration.ofSeconds(1);
+  }
 
   /** Every record is committed, but for some of those of the refused regions. */
   @Tag(10)

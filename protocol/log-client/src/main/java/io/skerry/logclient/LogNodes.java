@@ -36,8 +36,8 @@ final class LogNodes {
     return nextRequestId++;
   }
 
-  void send(Address to, LogMessage.Request request) {
-    channel.send(to, request);
+  void send(Address to, LogMessage message) {
+    channel.send(to, message);
   }
 
   List<Address> all() {

@@ -3,6 +3,7 @@ package io.skerry.logclient;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,16 +36,20 @@ final class TopicLink {
   private final Loop loop;
   private final LogNodes nodes;
   private final Runnable onBusy;
+  private final Consumer<TopicLink> onUnsent;
   private final LeaderSearch search;
   private final AppendQueue appends;
   private final Map<Long, Pending> calls = new LinkedHashMap<>();
   private @Nullable Address leader;
   private long pressureUntilNanos;
   private long leaderSeenNanos;
+  private boolean unsent;
   private boolean pressed;
   private boolean askingForRelief;
 
-  TopicLink(int topic, Loop loop, LogNodes nodes, Runnable onBusy) {
+  /** After a call of {@code onUnsent}, {@link #sendAppends} must follow soon. */
+  TopicLink(int topic, Loop loop, LogNodes nodes, Runnable onBusy, Consumer<TopicLink> onUnsent) {
+    this.onUnsent = onUnsent;
     this.topic = topic;
     this.loop = loop;
     this.nodes = nodes;
@@ -58,8 +63,34 @@ final class TopicLink {
     return topic;
   }
 
-  AppendQueue appends() {
+  /** The queue, for adding to. */
+  AppendQueue queueToSend() {
+    if (!unsent) {
+      unsent = true;
+      onUnsent.accept(this);
+    }
     return appends;
+  }
+
+  void hurry() {
+    if (appends.expectAnswers() && leader != null) {
+      nodes.send(leader, new LogMessage.Hurry());
+    }
+    onBusy.run();
+  }
+
+  void onCommitted(Address from, long id) {
+    if (from.equals(leader)) {
+      leaderSeenNanos = loop.nowNanos();
+    }
+    onAnswer(id, List.of(), true);
+  }
+
+  private void onAnswer(long id, List<LogMessage.Refusal> refusals, boolean receiptsSent) {
+    appends.onAnswer(id, refusals, receiptsSent);
+    if (leader != null) {
+      appends.sendNew(leader);
+    }
   }
 
   <R extends LogMessage.Reply> Log.Call call(
@@ -86,16 +117,24 @@ final class TopicLink {
   }
 
   void sendAppends() {
+    unsent = false;
     appends.seal();
     if (leader != null) {
       appends.sendNew(leader);
     } else if (!appends.isEmpty()) {
+      appends.expectAnswers();
       search.proceed(loop.nowNanos());
     }
   }
 
+  /** Whether an answer is due. */
   boolean busy() {
-    return pressed || !calls.isEmpty() || !appends.isEmpty();
+    return pressed || !calls.isEmpty() || appends.stalledNanos() >= 0;
+  }
+
+  /** Whether an answer is due, or will be. */
+  boolean waiting() {
+    return busy() || !appends.isEmpty();
   }
 
   boolean congested() {
@@ -139,10 +178,7 @@ final class TopicLink {
       leaderSeenNanos = loop.nowNanos();
     }
     if (reply instanceof LogMessage.Appended appended) {
-      appends.onAppended(appended);
-      if (leader != null) {
-        appends.sendNew(leader);
-      }
+      onAnswer(appended.id(), appended.refusals(), false);
       return;
     }
     Pending pending = calls.remove(reply.id());
@@ -164,6 +200,7 @@ final class TopicLink {
       leader = node;
       appends.rewind();
       appends.sendNew(node);
+      onBusy.run();
       calls.values().forEach(this::send);
     }
   }
@@ -171,7 +208,9 @@ final class TopicLink {
   void onLeaderLost(Address node) {
     if (node.equals(leader)) {
       leader = null;
-      if (busy()) {
+      if (waiting()) {
+        appends.expectAnswers();
+        onBusy.run();
         search.proceed(loop.nowNanos());
       }
     }

@@ -10,7 +10,6 @@ final class Writer implements Log.RegionWriter {
   private final LogNodes nodes;
   private final int region;
   private final long epoch;
-  private final Runnable onAppend;
   private long nextSequence;
   private long committedSequence;
   private Log.@Nullable Call publishing;
@@ -18,21 +17,16 @@ final class Writer implements Log.RegionWriter {
   /** Null once closed, so that a closed writer keeps nothing of its region alive. */
   private Log.@Nullable WriterListener listener;
 
-  /** Where the open bundle lists this writer, if it does. */
-  int placeInBundle;
-
   Writer(
       TopicLink link,
       LogNodes nodes,
       int region,
       RegionState claimed,
-      Log.WriterListener listener,
-      Runnable onAppend) {
+      Log.WriterListener listener) {
     this.link = link;
     this.nodes = nodes;
     this.region = region;
     this.listener = listener;
-    this.onAppend = onAppend;
     epoch = claimed.epoch();
     nextSequence = claimed.nextSequence();
     committedSequence = nextSequence - 1;
@@ -48,11 +42,17 @@ final class Writer implements Log.RegionWriter {
   }
 
   @Override
-  public long append(Slice entry) {
+  public long append(Slice entry, @Nullable Recipient recipient, long part) {
     Invariant.check(listener != null, "only an open writer appends");
-    link.appends().add(this, nextSequence, entry);
-    onAppend.run();
+    link.queueToSend().add(this, nextSequence, entry, recipient, part);
     return nextSequence++;
+  }
+
+  @Override
+  public void hurry() {
+    if (committedSequence < nextSequence - 1) {
+      link.hurry();
+    }
   }
 
   @Override
@@ -86,13 +86,11 @@ final class Writer implements Log.RegionWriter {
     }
   }
 
-  void onCommitted(long sequence) {
-    if (sequence > committedSequence) {
-      Invariant.check(sequence < nextSequence, "an epoch has one writer");
+  void onCommitted(long sequence, Slice entry, boolean receiptSent) {
+    if (listener != null) {
+      Invariant.check(sequence == committedSequence + 1, "entries commit in order");
       committedSequence = sequence;
-      if (listener != null) {
-        listener.onCommitted(sequence);
-      }
+      listener.onCommitted(sequence, entry, receiptSent);
     }
   }
 

@@ -6,8 +6,8 @@ import java.util.List;
  * What one gateway may admit for one storage node, until it hears otherwise.
  *
  * <p>A request may be admitted if, for every node it touches, the gateway's admitted and
- * unacknowledged batch bytes are below {@code creditBytes} <i>before</i> the request is counted (so
- * any size can get in), and none of its batches is over its region's limit.
+ * unacknowledged bytes are below {@code creditBytes} <i>before</i> the request is counted (so any
+ * size can get in), and no region's limit holds it back.
  *
  * <p>A node says when its room shrinks or grows, but that may be lost, so a gateway probes a node
  * about every 100 ms while that node's room holds requests back. When the connection breaks, the
@@ -22,16 +22,19 @@ public record Room(long incarnation, long version, long creditBytes, List<Limit>
   public static final Room INITIAL = new Room(0, 0, 256 << 10, List.of());
 
   /**
-   * A region over its share of memory takes only small batches, so that the heaviest senders wait
-   * first and requests that merely touch it do not.
+   * A region over its share of memory holds back its heavy senders, whatever the size of their
+   * batches, and goes on taking the writes of the others.
    *
-   * @param maxBatchBytes the most that one request may have for the region; 0 closes it
-   * @param creditBytes a larger batch is admitted all the same while the gateway holds less than
-   *     this for the region, so that stalled requests come in a few at a time when it opens again
+   * @param closed whether it takes nothing from anyone
+   * @param heavyBytesPerSecond a sender that gives the region more than this is heavy
+   * @param burstBytes by how much a sender must pass that rate
+   * @param creditBytes a heavy sender is admitted while the gateway holds less than this for the
+   *     region, so that stalled requests come in a few at a time when there is room again
    */
-  public record Limit(int region, int maxBatchBytes, int creditBytes) {
-    public Limit(int region, int maxBatchBytes) {
-      this(region, maxBatchBytes, 0);
+  public record Limit(
+      int region, boolean closed, long heavyBytesPerSecond, long burstBytes, int creditBytes) {
+    public static Limit closing(int region) {
+      return new Limit(region, true, 0, 0, 0);
     }
   }
 

@@ -14,22 +14,33 @@ public sealed interface WriteMessage {
   /** How long a gateway leaves a region alone after a {@link Wait}, unless its epoch rises. */
   Duration RETRY_AFTER_WAIT = Duration.ofMillis(20);
 
+  /** A storage node replies to a frame if it has not replied for this long. */
+  Duration REPLY_INTERVAL = Duration.ofMillis(500);
+
+  /** How a gateway process is named in the log's {@link io.skerry.logclient.Receipts}. */
+  static long recipientId(int slot, long generation) {
+    return generation << Character.SIZE | slot;
+  }
+
   /**
-   * To a storage node.
+   * To a storage node: its regions' parts from one cut.
    *
    * @param slot the gateway's number, the same across its restarts
    * @param generation higher at each start of the gateway
-   * @param parts packed by {@link PartRecords}, all with this slot and generation
-   * @param deadline past it, every part gets {@link Wait}
+   * @param cut the number of all its parts
+   * @param deadline past it, a part that is not yet logged gets {@link Wait}
+   * @param parts packed, like the schemas, by {@link FrameWriter}
    */
   @Tag(1)
-  record Parts(int slot, long generation, Deadline deadline, Slice parts) implements WriteMessage {}
+  record Frame(int slot, long generation, long cut, Deadline deadline, Slice schemas, Slice parts)
+      implements WriteMessage {}
 
   /**
    * To a gateway, which ignores it unless the slot and generation are its own. It answers no frame
    * in particular, and also comes unasked when the room or a region's leader changes.
    *
-   * @param done packed by {@link DoneRecords}; true whoever leads the regions by now
+   * @param done parts that are durable, packed as in a {@link io.skerry.logclient.Receipts}; true
+   *     whoever leads the regions by now
    * @param clockNanos the node's monotonic clock, for {@link NodeClock}
    */
   @Tag(2)

@@ -3,15 +3,19 @@
  *
  * <h2>Parts</h2>
  *
- * <p>A <i>part</i> is one batch for one region, and becomes one log entry. A gateway numbers its
- * parts 1, 2, 3 for each region, and never changes the batch behind a number. It holds each part
- * until it is acknowledged or abandoned (answered as in doubt), and may have many in flight. The
- * oldest part that it holds for a region is sent with the {@code first} flag, worked out anew at
- * each sending.
+ * <p>A gateway gathers requests into <i>cuts</i>, which it numbers 1, 2, 3. A <i>part</i> is a
+ * cut's rows for one region. It has the cut's number, never changes, and becomes one log entry. A
+ * <i>frame</i> carries a cut's parts for one storage node. The gateway holds each part until it is
+ * acknowledged or abandoned (answered as in doubt), and may have many in flight.
  *
- * <p>A leader takes a part that is {@code first} or directly follows one that it knows. Any other
- * gets {@link io.skerry.write.WriteMessage.Wait}. A region applies a part only if its number is
- * above the region's mark for that gateway generation, so a resend never undoes a later write.
+ * <p>Each part names the one before it that the gateway holds for the region, if any. A leader
+ * takes a part only if it knows that one, and otherwise says {@link
+ * io.skerry.write.WriteMessage.Wait}. A region applies a part only if its number is above the
+ * region's mark for that gateway generation, so a resend never undoes a later write.
+ *
+ * <p>A part is acknowledged by a {@link io.skerry.logclient.Receipts receipt} straight from the
+ * log. The storage node acknowledges it instead if the log refused other records, if either is
+ * short of room, or if the gateway has lately had to repeat a part.
  *
  * <p>Sending again always means <b>all</b> of the region's held parts, oldest first. A gateway does
  * so at once when it learns of a higher epoch (even at the same address), {@link

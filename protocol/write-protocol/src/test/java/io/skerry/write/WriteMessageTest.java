@@ -6,35 +6,55 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Codec;
 import io.skerry.base.env.Address;
+import io.skerry.logclient.ReceiptRecords;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Numbering;
+import io.skerry.rows.Partitioner;
+import io.skerry.rows.RoutedRows;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class WriteMessageTest {
   @Test
-  void partsReadBackAsWritten() {
-    byte[] batch = {9, 1, 2, 3};
-    ByteWriter out = new ByteWriter();
-    PartRecords.write(out, 79_999, true, 200, 1L << 40, 128, batch, 1, 3);
-    PartRecords.write(out, 0, false, 0, 1, 1, batch, 0, 0);
+  void aFrameBecomesEntriesThatReadBackAsWritten() {
+    Slice batch = new BatchBuilder().point("m", Map.of("k", "v"), 5, 1.5).build();
+    RoutedRows rows = RoutedRows.of(batch, new Partitioner(1, List.of()));
+    FrameWriter writer = new FrameWriter();
+    int schema = writer.addSchema(rows.schema(0));
+    writer.beginPart(79_999, 0, 2);
+    writer.addRow(schema, rows.bodies(), 0);
+    writer.addRow(schema, rows.bodies(), 0);
+    writer.beginPart(3, 28, 1);
+    writer.addRow(schema, rows.bodies(), 0);
+    var frame =
+        (WriteMessage.Frame) overTheWire(writer.finish(200, 1L << 40, 128, new Deadline(1, -2)));
 
-    PartRecords parts = new PartRecords();
+    FrameReader reader = new FrameReader(1);
+    reader.read(frame);
+    assertThat(reader.parts()).isEqualTo(2);
+    assertThat(List.of(reader.region(0), reader.previousCut(0), reader.endRow(0)))
+        .isEqualTo(List.of(79_999, 0L, 2));
+    assertThat(List.of(reader.region(1), reader.previousCut(1), reader.endRow(1)))
+        .isEqualTo(List.of(3, 100L, 3));
+
+    ByteWriter definitions = new ByteWriter();
+    ByteWriter numbered = new ByteWriter();
+    new Numbering().write(reader.rows(), 0, 2, definitions, numbered);
+    ByteWriter out = new ByteWriter();
+    PartEntry.write(out, frame, true, definitions, numbered);
     PartEntry entry = new PartEntry();
-    parts.reset(out.slice());
-    assertThat(parts.next()).isTrue();
-    entry.reset(parts.entry());
-    assertThat(List.of(parts.region(), parts.first(), entry.slot(), entry.generation()))
-        .isEqualTo(List.of(79_999, true, 200, 1L << 40));
-    assertThat(entry.sequence()).isEqualTo(128);
-    assertThat(entry.batch().toArray()).containsExactly(1, 2, 3);
-    assertThat(parts.next()).isTrue();
-    assertThat(parts.first()).isFalse();
-    assertThat(parts.next()).isFalse();
+    entry.reset(out.slice());
+    assertThat(List.of(entry.slot(), entry.generation(), entry.cut(), entry.restartsNumbers()))
+        .isEqualTo(List.of(200, 1L << 40, 128L, true));
+    assertThat(entry.definitions()).isEqualTo(definitions.slice());
+    assertThat(entry.rows()).isEqualTo(numbered.slice());
   }
 
   @Test
   void replyReadsBackAsWritten() {
     ByteWriter done = new ByteWriter();
-    DoneRecords.write(done, 7, 300);
+    ReceiptRecords.write(done, 7, 300);
     WriteMessage reply =
         new WriteMessage.Reply(
             1,
@@ -44,9 +64,13 @@ class WriteMessageTest {
                 new WriteMessage.Wait(3),
                 new WriteMessage.Leader(4, 5, "s1", new Address("127.0.0.1", 9)),
                 new WriteMessage.Superseded(6)),
-            new Room(8, 9, 10, List.of(new Room.Limit(3, 0))),
+            new Room(8, 9, 10, List.of(Room.Limit.closing(3))),
             -11);
+    assertThat(overTheWire(reply)).isEqualTo(reply);
+  }
+
+  private static WriteMessage overTheWire(WriteMessage message) {
     Codec<WriteMessage> codec = WriteMessage.PROTOCOL.codec();
-    assertThat(codec.decode(Slice.of(codec.encode(reply)))).isEqualTo(reply);
+    return codec.decode(Slice.of(codec.encode(message)));
   }
 }

@@ -105,6 +105,7 @@ public final class FakeLog {
                       .mapToLong(region -> state(region).nextSequence())
                       .toArray()));
       case LogMessage.Read read -> read(new Waiter(from, read));
+      case LogMessage.Hurry _ -> {}
       default -> throw new IllegalArgumentException("not a request: " + message);
     }
   }

@@ -25,7 +25,7 @@ final class LogClientTest {
     long fencedBy;
 
     @Override
-    public void onCommitted(long sequence) {
+    public void onCommitted(long sequence, Slice entry, boolean receiptSent) {
       assertThat(sequence).isGreaterThan(committed);
       committed = sequence;
     }

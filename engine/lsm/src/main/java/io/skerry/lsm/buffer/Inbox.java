@@ -2,6 +2,9 @@ package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.BatchReader;
+import io.skerry.rows.Definitions;
+import io.skerry.rows.Rows;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
@@ -9,10 +12,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches on their way into a {@link RowTable}. A shuffled request brings a region a row or two,
- * and looking each up at once would wait for main memory at every step. So the one writer only
- * copies batches here, and they are loaded thousands of rows at a time: by the writer when the
- * inbox is full, or by a reader that needs them.
+ * Parts on their way into a {@link RowTable}. A shuffled request brings a region a row or two, and
+ * looking each up at once would wait for main memory at every step. So the one writer only copies
+ * parts here, and they are loaded thousands of rows at a time: by the writer when the inbox is
+ * full, or by a reader that needs them.
  *
  * <p>The lock guards the table and the array's identity. The writer adds to the array without it,
  * beyond every {@link Mark}.
@@ -24,7 +27,7 @@ public final class Inbox {
   private static final int BYTES_MIN = 4 << 10;
 
   /** Otherwise the inbox takes at most this fraction of the table's memory. */
-  private static final int SHARE_DIVISOR = 6;
+  private static final int SHARE_DIVISOR = 8;
 
   private static final int LENGTH_BYTES_MAX = 5;
 
@@ -32,11 +35,13 @@ public final class Inbox {
   private final RowTable table = new RowTable(labels);
   private final Queue<Mark> marks = new ConcurrentLinkedQueue<>();
   private byte[] array = Slice.EMPTY.array();
+  private @Nullable NumberedStreams numbers;
+  private @Nullable Definitions definitions;
   private int size;
   private int loaded;
   private volatile long tableBytes = table.heapBytes();
 
-  /** A point between two batches, and the table as it is there. */
+  /** A point between two parts, and the table as it is there. */
   public final class Mark {
     private final int position = size;
     private volatile @Nullable BufferContents contents;
@@ -53,15 +58,30 @@ public final class Inbox {
   }
 
   /** For the writer, like all that follow. */
-  public void add(Slice batch) {
-    int needed = LENGTH_BYTES_MAX + batch.length();
-    if (array.length - size >= needed || makeRoom(needed)) {
-      int start = Bytes.putVarLong(array, size, batch.length());
-      System.arraycopy(batch.array(), batch.offset(), array, start, batch.length());
-      size = start + batch.length();
-    } else {
-      loadDirectly(batch);
+  public void add(Definitions meanings, Slice rows) {
+    if (!meanings.equals(definitions)) {
+      renumber(meanings);
     }
+    int needed = LENGTH_BYTES_MAX + rows.length();
+    if (array.length - size >= needed || makeRoom(needed)) {
+      int start = Bytes.putVarLong(array, size, rows.length());
+      System.arraycopy(rows.array(), rows.offset(), array, start, rows.length());
+      size = start + rows.length();
+    } else {
+      loadDirectly(rows);
+    }
+  }
+
+  /** Loads a batch that spells out its keys and schemas. */
+  public synchronized void addBatch(Slice batch) {
+    empty();
+    BatchReader rows = new BatchReader();
+    for (rows.reset(batch); rows.next(); ) {
+      int stream = table.stream(rows.key(), rows.schema().bytes());
+      int valuesLength = Rows.valuesLength(rows.array(), rows.bodyOffset());
+      table.add(stream, rows.timestamp(), rows.array(), rows.valuesOffset(), valuesLength);
+    }
+    measure();
   }
 
   public Mark mark() {
@@ -76,8 +96,19 @@ public final class Inbox {
 
   /** Loads what is left and frees the array. */
   public synchronized void close() {
-    empty();
+    renumber(null);
     array = Slice.EMPTY.array();
+  }
+
+  private synchronized void renumber(@Nullable Definitions meanings) {
+    empty();
+    definitions = meanings;
+    numbers = meanings == null ? null : new NumberedStreams(meanings);
+    measure();
+  }
+
+  private synchronized void measure() {
+    tableBytes = table.heapBytes() + (numbers == null ? 0 : numbers.heapBytes());
   }
 
   /** Grows or empties the array, and says whether the bytes now fit. */
@@ -95,9 +126,9 @@ public final class Inbox {
     return array.length - size >= needed;
   }
 
-  private synchronized void loadDirectly(Slice batch) {
-    RowLoader.loadBatch(table, batch);
-    tableBytes = table.heapBytes();
+  private synchronized void loadDirectly(Slice rows) {
+    RowLoader.loadPart(table, Objects.requireNonNull(numbers), rows);
+    measure();
   }
 
   private synchronized void empty() {
@@ -120,9 +151,10 @@ public final class Inbox {
 
   private synchronized void loadUpTo(int position) {
     if (position > loaded) {
-      RowLoader.loadBatches(table, array, loaded, position);
+      RowLoader.loadParts(
+          table, Objects.requireNonNull(numbers), new Slice(array, loaded, position - loaded));
       loaded = position;
-      tableBytes = table.heapBytes();
+      measure();
     }
   }
 }

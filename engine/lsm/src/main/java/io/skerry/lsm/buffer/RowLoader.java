@@ -2,76 +2,82 @@ package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.coding.IntList;
-import io.skerry.rows.BatchReader;
-import io.skerry.rows.Partitioner;
+import io.skerry.rows.NumberedRows;
 
 /**
- * Moves batches into a {@link RowTable} a group of rows at a time. It holds nothing between calls,
- * and there is one for each thread rather than for each buffer, so that its arrays stay cached.
+ * Moves numbered rows into a {@link RowTable} a group at a time. A row's look-up is two cache
+ * misses in a chain, and doing each step for the whole group lets the misses overlap. There is one
+ * loader for each thread rather than for each buffer, so that its own arrays stay cached.
  */
 final class RowLoader {
   private static final int GROUP_ROWS = 64;
   private static final ThreadLocal<RowLoader> OF_THREAD = ThreadLocal.withInitial(RowLoader::new);
 
-  private final BatchReader batch = new BatchReader();
-  private final ByteReader framing = new ByteReader(Slice.EMPTY);
-  private final IntList schemasOfBatch = new IntList();
-  private final int[] bodies = new int[GROUP_ROWS];
+  private final NumberedRows rows = new NumberedRows();
+  private final int[] keys = new int[GROUP_ROWS];
   private final int[] schemas = new int[GROUP_ROWS];
-  private final int[] hashes = new int[GROUP_ROWS];
-  private final int[] scratch = new int[GROUP_ROWS + 1];
+  private final long[] nanos = new long[GROUP_ROWS];
+  private final int[] valueOffsets = new int[GROUP_ROWS];
+  private final int[] valueLengths = new int[GROUP_ROWS];
+
+  /** The last is a sum that keeps the warming reads from being dropped. */
+  private final int[] streams = new int[GROUP_ROWS + 1];
+
   private int count;
 
   private RowLoader() {}
 
-  static void loadBatch(RowTable table, Slice rows) {
-    RowLoader loader = start(table, rows.length());
-    loader.read(table, rows.array(), rows.offset(), rows.length());
-    loader.addGroup(table, rows.array());
-  }
-
-  /** Loads batches that each follow their length as a varint. */
-  static void loadBatches(RowTable table, byte[] source, int from, int to) {
-    RowLoader loader = start(table, to - from);
-    loader.framing.reset(source, from, to - from);
-    while (loader.framing.hasRemaining()) {
-      int length = loader.framing.readVarInt();
-      loader.read(table, source, loader.framing.skip(length), length);
-    }
-    loader.addGroup(table, source);
-  }
-
-  private static RowLoader start(RowTable table, int bytes) {
+  static void loadPart(RowTable table, NumberedStreams numbers, Slice part) {
     RowLoader loader = OF_THREAD.get();
-    loader.count = 0;
-    loader.scratch[GROUP_ROWS] = table.streams().warmAll(bytes);
-    return loader;
+    loader.read(table, numbers, part.array(), part.offset(), part.length());
+    loader.finish(table, numbers, part.array());
   }
 
-  private void read(RowTable table, byte[] source, int offset, int length) {
-    batch.reset(source, offset, length);
-    schemasOfBatch.clear();
-    while (batch.next()) {
-      if (batch.definesSchema()) {
-        schemasOfBatch.add(table.schemaNumber(source, batch.schemaOffset(), batch.schemaLength()));
-      }
-      int schema = schemasOfBatch.get(batch.schemaNumber());
-      bodies[count] = batch.bodyOffset();
-      schemas[count] = schema;
-      // The low half: the high bits chose the region, so they are alike for all its keys.
-      hashes[count] = (int) Partitioner.hash(source, batch.keyOffset(), batch.keyLength());
+  /** Loads parts that each follow their length as a varint. */
+  static void loadParts(RowTable table, NumberedStreams numbers, Slice parts) {
+    RowLoader loader = OF_THREAD.get();
+    for (ByteReader in = new ByteReader(parts); in.hasRemaining(); ) {
+      int length = in.readVarInt();
+      loader.read(table, numbers, parts.array(), in.skip(length), length);
+    }
+    loader.finish(table, numbers, parts.array());
+  }
+
+  private void read(
+      RowTable table, NumberedStreams numbers, byte[] source, int offset, int length) {
+    for (rows.reset(source, offset, length); rows.next(); ) {
+      keys[count] = rows.key();
+      schemas[count] = rows.schema();
+      nanos[count] = rows.nanos();
+      valueOffsets[count] = rows.valuesOffset();
+      valueLengths[count] = rows.valuesLength();
       if (++count == GROUP_ROWS) {
-        addGroup(table, source);
+        addGroup(table, numbers, source);
       }
     }
   }
 
-  private void addGroup(RowTable table, byte[] source) {
-    scratch[GROUP_ROWS] = table.streams().warm(hashes, schemas, count, scratch);
-    for (int row = 0; row < count; row++) {
-      table.add(source, bodies[row], schemas[row], hashes[row]);
-    }
+  private void finish(RowTable table, NumberedStreams numbers, byte[] source) {
+    addGroup(table, numbers, source);
+    rows.reset(Slice.EMPTY.array(), 0, 0);
+  }
+
+  private void addGroup(RowTable table, NumberedStreams numbers, byte[] source) {
+    int size = count;
     count = 0;
+    int sum = 0;
+    for (int row = 0; row < size; row++) {
+      sum += numbers.touch(keys[row], schemas[row]);
+    }
+    for (int row = 0; row < size; row++) {
+      streams[row] = numbers.stream(keys[row], schemas[row], table);
+    }
+    for (int row = 0; row < size; row++) {
+      sum += table.touch(streams[row]);
+    }
+    streams[GROUP_ROWS] = sum;
+    for (int row = 0; row < size; row++) {
+      table.add(streams[row], nanos[row], source, valueOffsets[row], valueLengths[row]);
+    }
   }
 }

@@ -2,7 +2,7 @@ package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
-import io.skerry.rows.Rows;
+import io.skerry.rows.Partitioner;
 import io.skerry.rows.Schema;
 import io.skerry.series.ByteKeyTable;
 
@@ -58,7 +58,7 @@ final class RowTable {
         maxNanos);
   }
 
-  int schemaNumber(byte[] source, int offset, int length) {
+  private int schemaNumber(byte[] source, int offset, int length) {
     int known = schemas.size();
     int schema = schemas.intern(source, offset, offset + length);
     if (schema == known) {
@@ -68,15 +68,21 @@ final class RowTable {
     return schema;
   }
 
-  StreamIndex streams() {
-    return streams;
+  /** Finds or makes the stream of a key and a schema. */
+  int stream(Slice key, Slice schema) {
+    // The low half: the high bits chose the region, so they are alike for all its keys.
+    int hash = (int) Partitioner.hash(key.array(), key.offset(), key.length());
+    int number = schemaNumber(schema.array(), schema.offset(), schema.length());
+    return streams.stream(key.array(), key.offset(), key.length(), hash, number);
   }
 
-  void add(byte[] source, int body, int schema, int keyHash) {
-    int stream =
-        streams.stream(source, Rows.keyOffset(body), Rows.keyLength(source, body), keyHash, schema);
+  /** Brings a stream's record into the cache. The caller must keep the result. */
+  int touch(int stream) {
+    return Streams.touch(streams.records(), stream);
+  }
+
+  void add(int stream, long nanos, byte[] source, int valuesOffset, int valuesLength) {
     long[] records = streams.records();
-    long nanos = Rows.timestamp(source, body);
     int address =
         rows.append(
             stream,
@@ -84,8 +90,8 @@ final class RowTable {
             nanos >= Streams.maxNanos(records, stream),
             nanos,
             source,
-            Rows.valuesOffset(source, body),
-            Rows.valuesLength(source, body));
+            valuesOffset,
+            valuesLength);
     Streams.addRow(records, stream, address, nanos);
     rowCount++;
     minNanos = Math.min(minNanos, nanos);

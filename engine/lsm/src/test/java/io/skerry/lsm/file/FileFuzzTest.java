@@ -66,7 +66,7 @@ final class FileFuzzTest {
           List.of("on", Double.NaN, 7).get(random.nextInt(3)));
     }
     Inbox inbox = new Inbox();
-    inbox.add(batch.build());
+    inbox.addBatch(batch.build());
     return inbox.mark().contents().toFile().content().toArray();
   }
 

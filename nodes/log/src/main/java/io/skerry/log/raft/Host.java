@@ -5,7 +5,6 @@ import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.log.LogSettings;
 import io.skerry.log.store.LogStore;
-import io.skerry.logclient.LogMessage;
 
 /**
  * What the replicas on one node share.
@@ -19,7 +18,7 @@ public record Host(
     LogStore store,
     Directory directory,
     Network.Channel<PeerMessage.Envelope> peers,
-    Network.Channel<LogMessage> clients,
+    Clients clients,
     Metrics.Counter fenced,
     Metrics.Counter elections,
     Runnable onChange) {}

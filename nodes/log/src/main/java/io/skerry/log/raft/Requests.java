@@ -29,7 +29,7 @@ final class Requests implements TopicLog.Listener {
   private static final int TICKS_BEHIND_UNTIL_PRESSURE = 5;
 
   /** An answer that is due when an entry is committed. */
-  private record Promise(long index, Address client, long id) {}
+  private record Promise(long index, Address client, LogMessage.Request request) {}
 
   /** An answer that is due when a round, begun after the request came, has been confirmed. */
   private record Confirmation(long round, Address client, LogMessage.Confirm request) {}
@@ -124,7 +124,7 @@ final class Requests implements TopicLog.Listener {
     if (leader.transferring()) {
       turnedAway.put(client, request.id());
     } else if (!host.store().backlogged() && uncommitted() < 2L * host.settings().tailBytes()) {
-      promises.addLast(new Promise(leader.propose(command), client, request.id()));
+      promises.addLast(new Promise(leader.propose(command), client, request));
     }
   }
 
@@ -141,14 +141,22 @@ final class Requests implements TopicLog.Listener {
       return;
     }
     promises.removeFirst();
+    if (promise.request instanceof LogMessage.Append append
+        && append.receipts().length() > 0
+        && verdict.refused().isEmpty()
+        && leader.quorumHasPlenty()) {
+      host.clients().onCommitted(promise.client, append);
+      return;
+    }
     TopicState state = log.state();
+    long id = promise.request.id();
     LogMessage.Reply reply =
         switch (entry.command()) {
           case Command.Claim claim ->
-              new LogMessage.State(log.topic(), promise.id, state.region(claim.region()));
+              new LogMessage.State(log.topic(), id, state.region(claim.region()));
           case Command.Publish publish ->
-              new LogMessage.State(log.topic(), promise.id, state.region(publish.region()));
-          default -> new LogMessage.Appended(log.topic(), promise.id, refusals(verdict));
+              new LogMessage.State(log.topic(), id, state.region(publish.region()));
+          default -> new LogMessage.Appended(log.topic(), id, refusals(verdict));
         };
     answer(promise.client, reply);
   }
@@ -231,7 +239,7 @@ final class Requests implements TopicLog.Listener {
   void abandon() {
     abandoned = true;
     Map<Address, Long> waiting = new LinkedHashMap<>(turnedAway);
-    promises.forEach(promise -> waiting.put(promise.client, promise.id));
+    promises.forEach(promise -> waiting.put(promise.client, promise.request.id()));
     confirmations.forEach(due -> waiting.put(due.client, due.request.id()));
     reads.forEachWaiting(waiting::put);
     waiting.forEach(replica::redirect);

@@ -11,6 +11,7 @@ import io.skerry.logclient.RegionState;
 import io.skerry.testkit.SimNetwork;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -37,13 +38,18 @@ public final class OneLeaderAtATime implements SimNetwork.Filter {
   @Override
   public boolean allow(String from, String to, Object message) {
     switch (message) {
-      case LogMessage.Append(int topic, long id, Slice records) ->
+      case LogMessage.Append(int topic, long id, Slice records, Slice _) ->
           requests.computeIfAbsent(
-              id, _ -> new LogMessage.Append(topic, id, Slice.of(records.toArray())));
+              id, _ -> new LogMessage.Append(topic, id, Slice.of(records.toArray()), Slice.EMPTY));
       case LogMessage.Confirm(int _, long id, int[] asked) ->
           epochsWhenAsked.putIfAbsent(
               id, Arrays.stream(asked).mapToLong(this::latestEpoch).toArray());
       case LogMessage.Confirmed confirmed -> onConfirmed(confirmed);
+      case LogMessage.Committed(int[] topics, long[] ids) -> {
+        for (int i = 0; i < ids.length; i++) {
+          onReply(new LogMessage.Appended(topics[i], ids[i], List.of()));
+        }
+      }
       case LogMessage.Request request -> requests.put(request.id(), request);
       case LogMessage.Reply reply -> onReply(reply);
       default -> {}

@@ -19,6 +19,9 @@ import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.lsm.Merge;
 import io.skerry.lsm.WriteBuffer;
+import io.skerry.rows.Definitions;
+import io.skerry.rows.HashedRows;
+import io.skerry.rows.Numbering;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
@@ -89,8 +92,9 @@ public final class LsmBenchmark implements Callable<Integer> {
   private long latestNanos;
 
   private static final class Region {
-    final ByteWriter batch = new ByteWriter();
-    final List<Schema> schemas = new ArrayList<>();
+    final ByteWriter rows = new ByteWriter();
+    Numbering numbering = new Numbering();
+    Definitions definitions = new Definitions();
     WriteBuffer buffer = new WriteBuffer();
     List<FileInfo> files = new ArrayList<>();
   }
@@ -158,7 +162,8 @@ public final class LsmBenchmark implements Callable<Integer> {
 
   private long write(Grid grid) throws IOException {
     Encoder encoder = remoteWrite ? new RemoteWriteEncoder(grid) : new LineProtocolEncoder(grid);
-    WriteParser parser = new WriteParser(new Partitioner(regionCount, List.of()));
+    Partitioner partitioner = new Partitioner(regionCount, List.of());
+    WriteParser parser = new WriteParser(partitioner);
     long written = 0;
     for (long request = 0; written < points; request++) {
       Body encoded = encoder.encode(request, false);
@@ -170,11 +175,11 @@ public final class LsmBenchmark implements Callable<Integer> {
                   .lineProtocol(body, false, Precision.NANOSECONDS, RequestLabels.NONE, 0)
                   .rows();
       written += rows.points();
-      split(rows);
+      split(rows, partitioner);
       long start = cpuNanos();
       for (Region region : regions) {
-        if (region.batch.size() > 0) {
-          region.buffer.append(region.batch.slice());
+        if (region.rows.size() > 0) {
+          region.buffer.append(region.definitions, region.rows.slice());
         }
       }
       apply.nanos += cpuNanos() - start;
@@ -188,41 +193,37 @@ public final class LsmBenchmark implements Callable<Integer> {
     return written;
   }
 
-  /** Builds each region's batch, as a gateway does. */
-  private void split(RoutedRows rows) {
-    for (Region region : regions) {
-      region.batch.reset();
-      region.schemas.clear();
-    }
-    for (int run = 0; run < rows.runs(); run++) {
-      addRun(rows, run, regions.get(rows.regions()[run]));
-    }
-  }
-
-  private void addRun(RoutedRows rows, int run, Region region) {
-    region.batch.writeByte(Rows.BATCH_VERSION);
-    int body = rows.offsets()[run];
-    for (int row = rows.firstRows()[run]; row < rows.firstRows()[run + 1]; row++) {
-      Schema schema = rows.schemas()[row];
-      int known = 0;
-      while (known < region.schemas.size() && !schema.equals(region.schemas.get(known))) {
-        known++;
+  /** Numbers each region's rows, as a gateway and a leader do between them. */
+  private void split(RoutedRows rows, Partitioner partitioner) {
+    ByteWriter texts = new ByteWriter();
+    texts.write(Slice.of(rows.bodies()));
+    Arrays.stream(rows.schemas()).forEach(schema -> texts.write(schema.bytes()));
+    for (int id = 0; id < regions.size(); id++) {
+      HashedRows hashed = new HashedRows(1);
+      int offset = rows.bodies().length;
+      for (Schema schema : rows.schemas()) {
+        hashed.addSchema(texts.array(), offset, schema.bytes().length());
+        offset += schema.bytes().length();
       }
-      region.batch.writeVarInt(known);
-      if (known == region.schemas.size()) {
-        region.schemas.add(schema);
-        region.batch.writeSized(schema.bytes());
+      for (int row = 0; row < rows.count(); row++) {
+        if (partitioner.regionOf(rows.partitions()[row]) == id) {
+          hashed.addRow(rows.schemaIndexes()[row], rows.offsets()[row]);
+          latestNanos = Math.max(latestNanos, Rows.timestamp(rows.bodies(), rows.offsets()[row]));
+        }
       }
-      int length = Rows.length(rows.bodies(), body);
-      region.batch.write(rows.bodies(), body, length);
-      latestNanos = Math.max(latestNanos, Rows.timestamp(rows.bodies(), body));
-      body += length;
+      Region region = regions.get(id);
+      ByteWriter defined = new ByteWriter();
+      region.rows.reset();
+      region.numbering.write(hashed, 0, hashed.count(), defined, region.rows);
+      region.definitions.add(defined.slice());
     }
   }
 
   private void flush(Region region) throws IOException {
     long start = cpuNanos();
     BufferSnapshot frozen = region.buffer.freeze();
+    region.numbering = new Numbering();
+    region.definitions = new Definitions();
     region.buffer = new WriteBuffer();
     region.files.add(store.flush(frozen, "files/" + nextName++));
     flush.nanos += cpuNanos() - start;

@@ -1,10 +1,9 @@
-package io.skerry.rows;
+package io.skerry.rows.migration;
 
 import io.skerry.base.bytes.Bytes;
 
 /**
- * The form in which a batch travels and is logged. Most of a row is label text that the row before
- * it also had, and every byte is copied a dozen times on its way to three disks.
+ * Version 2 of a batch, in which releases up to 0.3.0 logged rows.
  *
  * <pre>
  * packed = version:u8 row*

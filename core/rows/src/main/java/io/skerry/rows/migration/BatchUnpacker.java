@@ -1,9 +1,11 @@
-package io.skerry.rows;
+package io.skerry.rows.migration;
 
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Keys;
+import io.skerry.rows.Rows;
 
 /** Turns {@link Packing packed} batches back into plain ones, in a buffer that it reuses. */
 public final class BatchUnpacker {

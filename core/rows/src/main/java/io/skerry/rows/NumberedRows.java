@@ -1,0 +1,91 @@
+package io.skerry.rows;
+
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
+
+/**
+ * A reusable cursor over rows as the log holds them, with numbers in place of key and schema.
+ * {@link Numbering} writes them, and {@link Definitions} says what the numbers stand for.
+ *
+ * <pre>
+ * row  = schema:varint key:varint lengths:varint step value*
+ * step = byte*     zigzag nanoseconds since the row before, or since 1970; low byte first
+ * </pre>
+ *
+ * <p>The low four bits of {@code lengths} count the step's bytes, and the rest the values'.
+ */
+public final class NumberedRows {
+  static final int STEP_BITS = 4;
+
+  private byte[] array = Slice.EMPTY.array();
+  private int position;
+  private int end;
+  private int schema;
+  private int key;
+  private long nanos;
+  private int valuesOffset;
+
+  public void reset(byte[] source, int offset, int length) {
+    array = source;
+    position = offset;
+    end = offset + length;
+    nanos = 0;
+  }
+
+  /** Moves to the next row, if there is one. */
+  public boolean next() {
+    if (position >= end) {
+      return false;
+    }
+    schema = readVarInt();
+    key = readVarInt();
+    int lengths = readVarInt();
+    nanos += Bytes.unzigzag(readStep(lengths & ((1 << STEP_BITS) - 1)));
+    valuesOffset = position;
+    position += lengths >>> STEP_BITS;
+    return true;
+  }
+
+  public int schema() {
+    return schema;
+  }
+
+  public int key() {
+    return key;
+  }
+
+  public long nanos() {
+    return nanos;
+  }
+
+  public int valuesOffset() {
+    return valuesOffset;
+  }
+
+  public int valuesLength() {
+    return position - valuesOffset;
+  }
+
+  private int readVarInt() {
+    int next = array[position++];
+    int value = next & 0x7F;
+    for (int shift = 7; next < 0; shift += 7) {
+      next = array[position++];
+      value |= (next & 0x7F) << shift;
+    }
+    return value;
+  }
+
+  private long readStep(int bytes) {
+    int offset = position;
+    position += bytes;
+    if (offset <= array.length - Long.BYTES) {
+      return Bytes.getLong(array, offset) & ~(-1L << (bytes << 2) << (bytes << 2));
+    }
+    long step = 0;
+    for (int index = bytes - 1; index >= 0; index--) {
+      step = step << 8 | (array[offset + index] & 0xFF);
+    }
+    return step;
+  }
+}

@@ -1,0 +1,119 @@
+package io.skerry.rows;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
+
+/**
+ * The writer's side of {@link NumberedRows}: gives each key and schema of a region the next number
+ * when it first appears. It knows a text by 104 bits of its hash, and keeps none of its bytes.
+ */
+public final class Numbering {
+  private static final int NUMBER_BITS = 24;
+  private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
+
+  /** Leaves room for the texts of the largest part, which has under 2^22 rows. */
+  private static final int FULL_COUNT = 1 << 22;
+
+  private static final int MAX_HEAD_BYTES = 3 * 5 + 1 + Long.BYTES;
+
+  /**
+   * Open addressing, with two words a slot: the low half of a hash, and the top of its high half
+   * above the number plus one. The second is zero in a free slot.
+   */
+  private long[] slots = new long[2 * 8];
+
+  private int count;
+  private long definedBytes;
+
+  /** Whether it must be replaced before more rows are written. */
+  public boolean isFull(long maxDefinedBytes) {
+    return count >= FULL_COUNT || definedBytes >= maxDefinedBytes;
+  }
+
+  public long heapBytes() {
+    return (long) Long.BYTES * slots.length;
+  }
+
+  /**
+   * Pulls into the processor's cache what writing some rows will look up.
+   *
+   * @return a sum of what was read, which the caller must keep so that the reads are not dropped
+   */
+  public long warm(HashedRows rows, int from, int to) {
+    long sum = 0;
+    int mask = slots.length - 2;
+    for (int text = rows.schemaCount + from; text < rows.schemaCount + to; text++) {
+      sum += slots[(int) rows.hashes[2 * text] & mask];
+      sum += slots[(int) rows.hashes[2 * rows.schemaOf(text)] & mask];
+    }
+    return sum;
+  }
+
+  /** Writes some rows to {@code out}, and the texts that get a number to {@code definitions}. */
+  public void write(HashedRows rows, int from, int to, ByteWriter definitions, ByteWriter out) {
+    byte[] source = rows.array;
+    long lastNanos = 0;
+    for (int row = from; row < to; row++) {
+      int key = rows.schemaCount + row;
+      int body = rows.body(row);
+      int valuesLength = Rows.valuesLength(source, body);
+      byte[] array = out.reserve(MAX_HEAD_BYTES + valuesLength);
+      int at = Bytes.putVarLong(array, out.size(), number(rows, rows.schemaOf(key), definitions));
+      at = Bytes.putVarLong(array, at, number(rows, key, definitions));
+
+      long nanos = Rows.timestamp(source, body);
+      long step = Bytes.zigzag(nanos - lastNanos);
+      int stepBytes = (Long.SIZE + 7 - Long.numberOfLeadingZeros(step)) >>> 3;
+      at = Bytes.putVarLong(array, at, valuesLength << NumberedRows.STEP_BITS | stepBytes);
+      Bytes.putLong(array, at, step);
+      at += stepBytes;
+      lastNanos = nanos;
+
+      System.arraycopy(source, Rows.valuesOffset(source, body), array, at, valuesLength);
+      out.setSize(at + valuesLength);
+    }
+  }
+
+  private int number(HashedRows rows, int text, ByteWriter definitions) {
+    long low = rows.hashes[2 * text];
+    long high = rows.hashes[2 * text + 1] & ~NUMBER_MASK;
+    int mask = slots.length - 2;
+    int at = (int) low & mask;
+    for (; slots[at + 1] != 0; at = (at + 2) & mask) {
+      if (slots[at] == low && (slots[at + 1] & ~NUMBER_MASK) == high) {
+        return (int) (slots[at + 1] & NUMBER_MASK) - 1;
+      }
+    }
+    slots[at] = low;
+    slots[at + 1] = high | ++count;
+    define(rows, text, definitions);
+    return count - 1;
+  }
+
+  private void define(HashedRows rows, int text, ByteWriter definitions) {
+    Invariant.check(count < NUMBER_MASK, "a full numbering takes no more rows");
+    definitions.writeVarInt(rows.length(text));
+    definitions.write(rows.array, rows.offset(text), rows.length(text));
+    definedBytes += rows.length(text);
+    if (3L * count > slots.length) {
+      grow();
+    }
+  }
+
+  private void grow() {
+    long[] old = slots;
+    slots = new long[2 * old.length];
+    int mask = slots.length - 2;
+    for (int from = 0; from < old.length; from += 2) {
+      if (old[from + 1] != 0) {
+        int at = (int) old[from] & mask;
+        while (slots[at + 1] != 0) {
+          at = (at + 2) & mask;
+        }
+        slots[at] = old[from];
+        slots[at + 1] = old[from + 1];
+      }
+    }
+  }
+}

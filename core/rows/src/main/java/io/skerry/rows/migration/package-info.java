@@ -1,0 +1,5 @@
+/** Readers of the row formats that only earlier releases wrote. */
+@NullMarked
+package io.skerry.rows.migration;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,99 @@
+package io.skerry.gateway;
+
+import io.skerry.base.env.Address;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where each region's rows go, and how many bytes of them are held. A shuffled request touches a
+ * region for each row, so this state is in flat arrays that stay in the processor's cache.
+ */
+final class Destinations {
+  private final Map<Address, Peer> peers = new LinkedHashMap<>();
+
+  /** Null until the region has had a leader. */
+  private final @Nullable Peer[] leaders;
+
+  /** The bytes of admitted rows that are not acknowledged. They also count in the leader's. */
+  private final long[] heldBytes;
+
+  /** Whether its oldest part is so old that more writes would likely end in doubt too. */
+  final boolean[] stalled;
+
+  Destinations(int regions) {
+    leaders = new Peer[regions];
+    heldBytes = new long[regions];
+    stalled = new boolean[regions];
+  }
+
+  int regions() {
+    return leaders.length;
+  }
+
+  @Nullable Peer leader(int region) {
+    return leaders[region];
+  }
+
+  long heldBytes(int region) {
+    return heldBytes[region];
+  }
+
+  void hold(int region, long bytes) {
+    heldBytes[region] += bytes;
+    Peer leader = leaders[region];
+    if (leader != null) {
+      leader.heldBytes += bytes;
+    }
+  }
+
+  /** Its leader is changing. If it is closed, it stays so until the next one has spoken for it. */
+  void keepClosed(int region) {
+    Peer leader = leaders[region];
+    if (leader != null && (!leader.reachable || leader.closes(region))) {
+      leader.doubt(region);
+    }
+  }
+
+  Peer route(int region, Address address) {
+    Peer next = peers.computeIfAbsent(address, Peer::new);
+    Peer last = leaders[region];
+    keepClosed(region);
+    if (last == null || last.confirm(region)) {
+      next.doubt(region);
+    }
+    if (last != null) {
+      last.regions--;
+      last.heldBytes -= heldBytes[region];
+    }
+    next.regions++;
+    next.heldBytes += heldBytes[region];
+    leaders[region] = next;
+    return next;
+  }
+
+  /** The node may come back as a new process, which leads nothing yet. */
+  void disconnected(Peer peer) {
+    peer.disconnected();
+    forEachRegionOf(peer, this::keepClosed);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void forEachRegionOf(Peer peer, IntConsumer action) {
+    for (int region = 0; region < leaders.length; region++) {
+      if (leaders[region] == peer) {
+        action.accept(region);
+      }
+    }
+  }
+
+  @Nullable Peer peer(Address address) {
+    return peers.get(address);
+  }
+
+  Collection<Peer> peers() {
+    return peers.values();
+  }
+}

@@ -1,0 +1,122 @@
+package io.skerry.gateway;
+
+import io.skerry.write.Room;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a region's {@link Room.Limit}: finds who gives the region most of its bytes, so that only
+ * they wait.
+ *
+ * <p>Senders often share an address and a token, so a request's rows count in two <i>flows</i>: the
+ * sender's to their partition key, and the sender's to the whole region. Requests that are mostly
+ * for this region count apart from those that merely touch it. A flow that passes the limit's rate
+ * is heavy for as long as the region has a limit.
+ */
+final class RegionLimit {
+  private static final int MAX_FLOWS = 1024;
+
+  /** Stands for all partition keys, which are unsigned 32-bit numbers. */
+  private static final long WHOLE_REGION = -1;
+
+  /** What one request has for the region. */
+  static final class Share {
+    private final Map<Integer, Long> bytesByPartition = new LinkedHashMap<>();
+    private final Write write;
+    private long bytes;
+
+    Share(Write write) {
+      this.write = write;
+    }
+
+    void add(int partition, long rowBytes) {
+      bytesByPartition.merge(partition, rowBytes, Long::sum);
+      bytes += rowBytes;
+    }
+
+    private FlowKey flow(long partition) {
+      return new FlowKey(
+          write.listener.sender(), 2 * bytes > write.rows.bodies().length, partition);
+    }
+  }
+
+  private record FlowKey(int sender, boolean aimed, long partition) {}
+
+  /** A leaky bucket. */
+  private static final class Flow {
+    double levelBytes;
+    long filledNanos;
+    boolean heavy;
+  }
+
+  private final Room.Limit limit;
+
+  /** Least recently used first. */
+  private final LinkedHashMap<FlowKey, Flow> flows;
+
+  /** Goes on with the flows of the region's earlier limit, if it had one. */
+  RegionLimit(Room.Limit limit, @Nullable RegionLimit earlier) {
+    this.limit = limit;
+    flows = earlier == null ? new LinkedHashMap<>(16, 0.75f, true) : earlier.flows;
+  }
+
+  boolean closed() {
+    return limit.closed();
+  }
+
+  /** Whether heavy flows may go on, given what the gateway holds for the region. */
+  boolean admitsHeavy(long heldBytes) {
+    return heldBytes < limit.creditBytes();
+  }
+
+  boolean isHeavy(Share share) {
+    return isHeavy(share.flow(WHOLE_REGION))
+        || share.bytesByPartition.keySet().stream()
+            .anyMatch(partition -> isHeavy(share.flow(Integer.toUnsignedLong(partition))));
+  }
+
+  private boolean isHeavy(FlowKey key) {
+    Flow flow = flows.get(key);
+    return flow != null && flow.heavy;
+  }
+
+  /** Counts an admitted request. */
+  void charge(Share share, long nowNanos) {
+    Flow whole = flow(share.flow(WHOLE_REGION));
+    share.bytesByPartition.forEach(
+        (partition, bytes) -> {
+          Flow flow = flow(share.flow(Integer.toUnsignedLong(partition)));
+          if (flow.heavy) {
+            return;
+          }
+          fill(flow, bytes, limit.burstBytes(), nowNanos);
+          if (flow.heavy) {
+            // The key explains its sender's excess, so the sender's other keys start afresh.
+            whole.levelBytes = 0;
+            whole.heavy = false;
+          } else {
+            // A larger burst, so that one hot key is found first.
+            fill(whole, bytes, 2 * limit.burstBytes(), nowNanos);
+          }
+        });
+    while (flows.size() > MAX_FLOWS) {
+      flows.pollFirstEntry();
+    }
+  }
+
+  private Flow flow(FlowKey key) {
+    return flows.computeIfAbsent(key, _ -> new Flow());
+  }
+
+  /** The level is judged before it rises, so that no single request makes a flow heavy. */
+  private void fill(Flow flow, long bytes, long burstBytes, long nowNanos) {
+    if (flow.levelBytes > 0) {
+      double leakedBytes = (nowNanos - flow.filledNanos) / 1e9 * limit.heavyBytesPerSecond();
+      flow.levelBytes = Math.max(0, flow.levelBytes - leakedBytes);
+    }
+    flow.heavy |= flow.levelBytes > burstBytes;
+    flow.levelBytes += bytes;
+    flow.filledNanos = nowNanos;
+  }
+}

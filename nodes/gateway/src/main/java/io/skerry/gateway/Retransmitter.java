@@ -1,0 +1,222 @@
+package io.skerry.gateway;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Metrics;
+import io.skerry.logclient.ReceiptRecords;
+import io.skerry.write.WriteMessage;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives parts to their regions' leaders, by the rules in {@link io.skerry.write}, until each is
+ * acknowledged or abandoned. A write ends when the last of its rows is one or the other.
+ */
+final class Retransmitter {
+  /** A resend also waits for the held bytes to arrive at this pace: about 16 MB/s. */
+  private static final long NANOS_PER_HELD_BYTE = 64;
+
+  private static final int MAX_DOUBLINGS = 2;
+
+  /** A region whose parts were slow, or were sent again. */
+  private static final class Delay {
+    /** When it last sent everything that it holds. */
+    long resentNanos;
+
+    int resends;
+    long oldestCut;
+    long sweep;
+  }
+
+  private final Loop loop;
+  private final GatewaySettings settings;
+  private final Destinations destinations;
+  private final Frames frames;
+  private final Consumer<Write> onEnd;
+  private final Metrics.Counter resends;
+  private final ReceiptRecords receipts = new ReceiptRecords();
+
+  /** The cuts with open parts by number, oldest first. */
+  private final Map<Long, Cut> cuts = new LinkedHashMap<>();
+
+  // By region.
+  private final int[] openParts;
+  private final long[] newestCuts;
+  private final @Nullable Delay[] delays;
+
+  /** These regions send nothing until they send everything again. */
+  private final BitSet paused = new BitSet();
+
+  private final BitSet waiting = new BitSet();
+  private final BitSet due = new BitSet();
+  private long sweeps;
+
+  Retransmitter(
+      NodeContext context,
+      GatewaySettings settings,
+      Destinations destinations,
+      Frames frames,
+      Consumer<Write> onEnd) {
+    this.loop = context.loop();
+    this.settings = settings;
+    this.destinations = destinations;
+    this.frames = frames;
+    this.onEnd = onEnd;
+    openParts = new int[destinations.regions()];
+    newestCuts = new long[openParts.length];
+    delays = new Delay[openParts.length];
+    resends =
+        context
+            .metrics()
+            .counter("skerry_gateway_resends_total", "Times a region's parts were sent again");
+  }
+
+  /** Sends a new cut, and returns how many nodes it went to. */
+  int send(Cut cut) {
+    cuts.put(cut.number, cut);
+    for (int part = 0; part < cut.parts(); part++) {
+      int region = cut.region(part);
+      if (openParts[region]++ == 0) {
+        newestCuts[region] = 0;
+        paused.clear(region);
+      }
+      if (!paused.get(region)) {
+        addToFrame(cut, part);
+      }
+    }
+    return frames.flush(cut);
+  }
+
+  private void addToFrame(Cut cut, int part) {
+    int region = cut.region(part);
+    frames.add(Objects.requireNonNull(destinations.leader(region)), part, newestCuts[region]);
+    newestCuts[region] = cut.number;
+  }
+
+  /** Takes {@link ReceiptRecords}, from the log or from a storage node. */
+  void acknowledge(Slice records) {
+    Cut cut = null;
+    for (receipts.reset(records); receipts.next(); ) {
+      if (cut == null || cut.number != receipts.part()) {
+        cut = cuts.get(receipts.part());
+      }
+      int part = cut == null ? -1 : cut.partOf(receipts.region());
+      if (cut != null && part >= 0 && cut.isOpen(part)) {
+        close(cut, part, null);
+        if (cut.isDone()) {
+          cuts.remove(cut.number);
+        }
+      }
+    }
+  }
+
+  private void close(Cut cut, int part, @Nullable String doubt) {
+    int region = cut.region(part);
+    openParts[region]--;
+    destinations.stalled[region] = false;
+    destinations.hold(region, -cut.bytes(part));
+    cut.close(part, doubt, onEnd);
+  }
+
+  /** Leaves a region alone for a moment, then sends again. */
+  void pause(int region) {
+    if (openParts[region] > 0 && !paused.get(region)) {
+      paused.set(region);
+      if (waiting.isEmpty()) {
+        loop.after(WriteMessage.RETRY_AFTER_WAIT, () -> resendAll(waiting));
+      }
+      waiting.set(region);
+    }
+  }
+
+  /** Sends again at the end of this turn, so that many regions share their frames. */
+  void resendSoon(int region) {
+    if (openParts[region] > 0) {
+      paused.set(region);
+      if (due.isEmpty()) {
+        loop.atTurnEnd(() -> resendAll(due));
+      }
+      due.set(region);
+    }
+  }
+
+  /** Acts on the parts that have had no answer for too long. */
+  void sweep(long nowNanos) {
+    sweeps++;
+    long doubtNanos = settings.doubtAfter().toNanos();
+    long resendNanos = settings.resendAfter().toNanos();
+    for (Cut cut : cuts.values()) {
+      long ageNanos = nowNanos - cut.nanos;
+      if (ageNanos < resendNanos) {
+        break;
+      }
+      cut.shrink();
+      for (int part = 0; part < cut.parts(); part++) {
+        if (cut.isOpen(part) && ageNanos >= doubtNanos) {
+          close(cut, part, "region " + cut.region(part) + " did not answer in time");
+        } else if (cut.isOpen(part)) {
+          judgeIfOldest(cut, cut.region(part), nowNanos);
+        }
+      }
+    }
+    cuts.values().removeIf(Cut::isDone);
+  }
+
+  private void judgeIfOldest(Cut cut, int region, long nowNanos) {
+    Delay delay = delayOf(region, cut.nanos);
+    if (delay.sweep == sweeps) {
+      return;
+    }
+    delay.sweep = sweeps;
+    if (delay.oldestCut != cut.number) {
+      delay.oldestCut = cut.number;
+      delay.resends = 0;
+    }
+    long ageNanos = nowNanos - cut.nanos;
+    destinations.stalled[region] = ageNanos >= settings.admissionDeadline().toNanos() / 2;
+    long patienceNanos =
+        (settings.resendAfter().toNanos() << Math.min(delay.resends, MAX_DOUBLINGS))
+            + destinations.heldBytes(region) * NANOS_PER_HELD_BYTE;
+    if (Math.min(ageNanos, nowNanos - delay.resentNanos) >= patienceNanos) {
+      delay.resends++;
+      resendSoon(region);
+    }
+  }
+
+  private Delay delayOf(int region, long sentNanos) {
+    Delay delay = delays[region];
+    if (delay == null) {
+      delay = new Delay();
+      delay.resentNanos = sentNanos;
+      delays[region] = delay;
+    }
+    return delay;
+  }
+
+  private void resendAll(BitSet regions) {
+    long nowNanos = loop.nowNanos();
+    regions.and(paused);
+    paused.andNot(regions);
+    regions.stream()
+        .forEach(
+            region -> {
+              newestCuts[region] = 0;
+              delayOf(region, nowNanos).resentNanos = nowNanos;
+            });
+    resends.add(regions.cardinality());
+    for (Cut cut : cuts.values()) {
+      for (int part = 0; part < cut.parts(); part++) {
+        if (regions.get(cut.region(part)) && cut.isOpen(part)) {
+          addToFrame(cut, part);
+        }
+      }
+      frames.flush(cut);
+    }
+    regions.clear();
+  }
+}

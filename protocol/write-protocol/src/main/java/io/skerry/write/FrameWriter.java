@@ -1,0 +1,54 @@
+package io.skerry.write;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.rows.Rows;
+import io.skerry.rows.Schema;
+
+/**
+ * Builds the content of a {@link WriteMessage.Frame}. Reusable.
+ *
+ * <pre>
+ * schemas = (length:varint schema)*
+ * parts   = (region:varint gap:varint rows:varint (schema:varint body)*)*
+ * </pre>
+ *
+ * <p>A gap is the frame's cut less that of the part which this one follows, or 0 for none.
+ */
+public final class FrameWriter {
+  private static final int KEPT_BYTES = 8 << 20;
+
+  private ByteWriter schemas = new ByteWriter();
+  private ByteWriter parts = new ByteWriter();
+  private int schemaCount;
+
+  public void reset() {
+    schemas = schemas.array().length > KEPT_BYTES ? new ByteWriter() : schemas;
+    parts = parts.array().length > KEPT_BYTES ? new ByteWriter() : parts;
+    schemas.reset();
+    parts.reset();
+    schemaCount = 0;
+  }
+
+  /** Returns the number by which the frame's rows name the schema. */
+  public int addSchema(Schema schema) {
+    schemas.writeSized(schema.bytes());
+    return schemaCount++;
+  }
+
+  /** Exactly this many rows must follow. */
+  public void beginPart(int region, long gap, int rows) {
+    parts.writeVarInt(region);
+    parts.writeVarLong(gap);
+    parts.writeVarInt(rows);
+  }
+
+  public void addRow(int schema, byte[] source, int body) {
+    parts.writeVarInt(schema);
+    parts.write(source, body, Rows.length(source, body));
+  }
+
+  /** The frame, valid until the next {@link #reset}. */
+  public WriteMessage.Frame finish(int slot, long generation, long cut, Deadline deadline) {
+    return new WriteMessage.Frame(slot, generation, cut, deadline, schemas.slice(), parts.slice());
+  }
+}
