@@ -155,14 +155,21 @@ class ConsoleTest {
     browser.awaitText("#locate-note", "no such series is stored");
     browser.screenshot(Path.of("target/console-small.png"));
 
-    browser.click("[data-action=drain][data-subject=s2]");
+    cluster.node(to).kill();
+    browser.awaitText("#storage tbody tr", to + "down");
+    browser.awaitText("#moves", "failover");
+    browser.awaitText("#problems", "runs without node " + to);
+    cluster.node(to).start();
+    browser.awaitText("#storage", to + "up");
+
+    browser.click("[data-action=drain][data-subject=" + from + "]");
     browser.click("#confirm-yes");
-    browser.awaitText("#storage", "s2drained0");
-    browser.click("[data-action=drain][data-subject=s1]");
+    browser.awaitText("#storage", from + "drained0");
+    browser.click("[data-action=drain][data-subject=" + to + "]");
     browser.click("#confirm-yes");
-    browser.awaitText("#action-note", "Draining s1 failed: draining s1 needs 1 other storage");
+    browser.awaitText("#action-note", "failed: draining " + to + " needs 1 other storage");
     browser.click("[data-action=undrain]");
-    browser.awaitText("#storage", "s2up");
+    browser.awaitText("#storage", from + "up");
   }
 
   private static void namesAFailingStore(Browser browser, LocalCluster cluster) throws Exception {
@@ -187,15 +194,17 @@ class ConsoleTest {
     browser.screenshot(Path.of("target/console-store.png"));
     Files.delete(store);
     Files.move(away, store);
-    Await.until("all is well", () -> cluster.client().get("/admin/problems").isEmpty());
+    browser.await("document.querySelector('#problems li, #storage .bad') === null");
   }
 
   private static void namesALostQuorum(Browser browser, LocalCluster cluster) throws Exception {
+    cluster.awaitHealthy();
     cluster.node("l1").sendKill();
     cluster.node("l2").kill();
     // Nothing can be recorded now, so this move stays under way.
     browser.click("#regions [data-action=move]");
     browser.click("#confirm-yes");
+    browser.awaitText("#summary", "Moves under way1");
     browser.awaitText("#problems .blocking", "log nodes l1, l2 are down");
     browser.awaitText("#summary", "Regions served0 of 9");
     browser.awaitText("#summary", "Writes0 B/s");

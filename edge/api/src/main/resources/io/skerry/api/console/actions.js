@@ -3,6 +3,8 @@
 import { call } from "./client.js";
 import { byId, count, element, millis, note } from "./dom.js";
 
+const OUTCOME_MILLIS = 20000;
+
 /** Asks before a change. Resolves to the chosen option, "" if there are none, or null on cancel. */
 function confirmed(question, verb, options = []) {
   const dialog = byId("confirm");
@@ -18,10 +20,15 @@ function confirmed(question, verb, options = []) {
   return new Promise((resolve) => { dialog.onclose = () => resolve(dialog.returnValue ? choice.value : null); });
 }
 
+// An outcome fades by itself, and an error stays until it is clicked.
+byId("action-note").onclick = () => getSelection().isCollapsed && note("action-note", "");
+
 async function change(path, doing, done) {
   note("action-note", `${doing}…`);
   try {
-    note("action-note", done(await call(`admin/${path}`, { method: "POST" })));
+    const outcome = done(await call(`admin/${path}`, { method: "POST" }));
+    note("action-note", outcome);
+    setTimeout(() => byId("action-note").textContent === outcome && note("action-note", ""), OUTCOME_MILLIS);
   } catch (error) {
     note("action-note", `${doing} failed: ${error.message}`, true);
   }
@@ -63,6 +70,6 @@ export async function locate(series, cluster) {
     note("locate-note", `Region ${id}${place}.${warning ? ` But ${warning}.` : ""}`, Boolean(warning));
     return id;
   } catch (error) {
-    note("locate-note", error.message, true);
+    note("locate-note", error.message.replace('invalid parameter "series":', "Cannot place it:"), true);
   }
 }

@@ -92,14 +92,14 @@ function showTip(self, index, zone) {
   }
 }
 
-/** As few digits as tell the ticks apart. */
+/** Short labels such as 1.5M, or else every digit. */
 function valueLabels(_, ticks) {
   const largest = Math.max(...ticks.map(Math.abs));
-  const notation = largest >= 1e15 || (largest > 0 && largest < 1e-3) ? "scientific" : largest >= 1e5 ? "compact" : "standard";
-  for (let digits = 7; ; digits++) {
-    const labels = ticks.map((tick) => tick.toLocaleString("en", { notation, maximumSignificantDigits: digits }));
-    if (new Set(labels).size === labels.length || digits === 17) return labels;
-  }
+  const extreme = largest >= 1e15 || (largest > 0 && largest < 1e-3);
+  const write = (notation, maximumSignificantDigits) =>
+    ticks.map((tick) => tick.toLocaleString("en", { notation: extreme ? "scientific" : notation, maximumSignificantDigits }));
+  const short = write(largest >= 1e5 ? "compact" : "standard", 15);
+  return short.every((label) => label.length <= 8) ? short : write("standard", 15);
 }
 
 function widthOfLabels(self, labels) {

@@ -18,7 +18,7 @@ export function showProblems(problems) {
 
 export function showSummary({ nodes, regions, topics, moves }) {
   const storage = nodes.filter((node) => node.role === "storage");
-  const serving = storage.filter((node) => node.state === "up");
+  const serving = storage.filter((node) => node.state === "up" || node.leads > 0);
   const writes = sum(storage, (node) => node.bytes_per_second);
   const busiest = Math.max(0, ...storage.map((node) => node.bytes_per_second));
   const fullest = Math.max(0, ...storage.map(fullness));
@@ -73,7 +73,7 @@ export function showMoves(moves) {
     ["Phase", (move) => state(move.phase)],
     ["Took", (move) => millis(move.duration_millis), "number"],
     ["Pause", (move) => (paused(move) ? millis(move.pause_micros / 1000) : ""), "number"],
-    ["Cause", (move) => move.cause],
+    ["Cause", (move) => move.cause, "wrap"],
   ], moves, "None since this controller took over", (move) => `${move.region} ${move.started_at_millis} ${move.to}`);
 }
 
@@ -86,7 +86,7 @@ export function showTopics(topics) {
     ["Replicas", replicas],
     ["Retained", (topic) => bytes(topic.retained_bytes), "number"],
     ["Pinned by regions", (topic) => topic.pinned_by.join(", ")],
-    ...(topics.some((topic) => topic.waiting) ? [["Waiting for", (topic) => topic.waiting]] : []),
+    ...(topics.some((topic) => topic.waiting) ? [["Waiting for", (topic) => topic.waiting, "wrap"]] : []),
   ], topics.toSorted((a, b) => inSync(a) - inSync(b) || b.retained_bytes - a.retained_bytes), "No topic");
 }
 
