@@ -126,9 +126,8 @@ After these changes `sim/plant-bugs 500` still caught all 18 bugs. No new seed f
 `sim/simulate 7020000 30000` at `0f5717b`, and 30,000 of `ChaosTest` from 7100000 at `de45f10`. At `c95762a`, after the
 work on [full disks](full-log-disks.md), 4,000 more from 7063000 passed, and 3,000 of `ChaosTest` from 7300000.
 
-### Left open
+### Left open then
 
-While a voter's removal is uncommitted, only replicas without gaps count toward a commit, and the leaving voter is not asked for entries.
-If a follower then finds damage in one of the last entries, and neither a restarted leader nor the learner knows that entry to be
-committed, we see nothing that ends the wait. No data is lost. This comes from reading the code: no seed has shown it, and we have not
-scripted it. A leader could end it by committing the entries before the removal by the ordinary rule.
+While a voter's removal was uncommitted, only replicas without gaps counted toward a commit, and the leaving voter was not asked for
+entries. A follower that then found damage could stop the topic. [Demotion](log-quorum.md#two-older-stalls) ended that, and the wait
+for a dead node described under "The price".
