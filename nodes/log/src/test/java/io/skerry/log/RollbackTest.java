@@ -1,5 +1,6 @@
 package io.skerry.log;
 
+import io.skerry.log.state.ProgressNote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
@@ -52,7 +53,14 @@ class RollbackTest {
     return images;
   }
 
+  /** Without the leader's note of its progress, so that the manifests alone must tell. */
   private void restartOn(Map<String, SimDisk.Image> images) {
+    images.keySet().forEach(id -> cluster.host(id).losePower());
+    world.store().delete(ProgressNote.key(0));
+    startOn(images);
+  }
+
+  private void startOn(Map<String, SimDisk.Image> images) {
     images.keySet().forEach(id -> cluster.host(id).losePower());
     images.forEach((id, image) -> cluster.host(id).disk().restore(image));
     images.keySet().forEach(cluster::start);
@@ -87,6 +95,19 @@ class RollbackTest {
     assertHeld();
     restartOn(right);
     assertThat(client.takeOver(0).committed).isEqualTo(9);
+  }
+
+  @Test
+  void aLogThatLacksOnlyUnflushedEntriesIsHeldUntilItIsForced() throws IOException {
+    client.write(lease, 5, 10);
+    var old = images();
+    client.write(lease, 1, 10);
+    world.runFor(Duration.ofSeconds(11));
+    startOn(old);
+    assertHeld();
+
+    ForcedRecovery.force(world.store(), 0, cluster.ids(), new Baseline(100, List.of()));
+    assertThat(state().nextSequence()).isEqualTo(6);
   }
 
   @Test

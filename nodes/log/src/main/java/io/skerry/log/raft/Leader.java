@@ -260,6 +260,7 @@ final class Leader implements Phase {
     reviewHighWaterMark();
     if (replica.rollbackGuard().reached()) {
       reconfiguration.proceed();
+      replica.rollbackGuard().noteProgress();
     }
     sendTimeoutNow();
   }

@@ -5,7 +5,6 @@ import io.skerry.base.env.Loop;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.HighWaterMark;
 import io.skerry.log.state.TopicState;
-import io.skerry.logclient.ManifestKey;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +33,7 @@ public final class RollbackGuard {
   private static final int TICKS_BETWEEN_READS_WHILE_HELD = 100;
 
   private final Replica replica;
+  private final ProgressNotes notes;
 
   /** Those that have restarted since the topic last had a leader. */
   private final Set<String> restartedPeers = new HashSet<>();
@@ -58,6 +58,7 @@ public final class RollbackGuard {
 
   RollbackGuard(Replica replica) {
     this.replica = replica;
+    notes = new ProgressNotes(replica);
   }
 
   /** Forgets what it knew, as at a start. */
@@ -87,6 +88,11 @@ public final class RollbackGuard {
     }
   }
 
+  /** Runs each tick of a leader that has reached the mark, which its notes then raise. */
+  void noteProgress() {
+    notes.tick();
+  }
+
   /** Whether it could judge its state without the store, and so is fit to lead. */
   boolean informed() {
     return reached || mark != null;
@@ -103,7 +109,7 @@ public final class RollbackGuard {
     }
     TopicState state = replica.log().state();
     Optional<Command.Advance> advance = mark.advance(state);
-    Optional<ManifestKey> proof = mark.proofAgainst(state);
+    Optional<String> proof = mark.proofAgainst(state);
     if (advance.isEmpty() && proof.isEmpty()) {
       mark = null;
       reached = true;
@@ -123,7 +129,7 @@ public final class RollbackGuard {
   }
 
   /** A listing taken while the topic ran may have missed a manifest, so it asks again first. */
-  private void hold(ManifestKey proof) {
+  private void hold(String proof) {
     if (askedInTerm != replica.log().term()) {
       askedInTerm = replica.log().term();
       mark = null;
@@ -131,7 +137,7 @@ public final class RollbackGuard {
     } else if (ticksUntilReading == 0 && !reading) {
       ticksUntilReading = TICKS_BETWEEN_READS_WHILE_HELD;
       int topic = replica.log().topic();
-      complaint = BEHIND + ", which holds " + proof.key() + wayOut(replica);
+      complaint = BEHIND + ", which holds " + proof + wayOut(replica);
       LOG.error("topic {} serves nothing: {}", topic, complaint);
     }
   }

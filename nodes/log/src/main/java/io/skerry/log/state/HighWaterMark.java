@@ -15,19 +15,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * What the object store proves that a topic has committed. A state below it comes from disks that
- * were rolled back or lost: it lacks flushed points, and would take their files for orphans.
+ * were rolled back or lost: it lacks acknowledged points, and would take their files for orphans.
  */
 public final class HighWaterMark {
+  private final int topic;
   private final List<Integer> regions;
   private final Baseline baseline;
   private final List<ManifestKey> manifests;
+  private final ProgressNote note;
   private final Set<String> keys = new HashSet<>();
 
-  HighWaterMark(List<Integer> regions, Baseline baseline, List<ManifestKey> manifests) {
+  private HighWaterMark(int topic, List<Integer> regions, Baseline baseline, List<ManifestKey> manifests, ProgressNote note) {
+    this.topic = topic;
+    this.note = note;
     this.regions = regions;
     this.baseline = baseline;
     this.manifests = manifests;
@@ -37,12 +40,11 @@ public final class HighWaterMark {
   /** Blocks. */
   public static HighWaterMark read(ObjectStore store, ClusterSpec cluster, int topic, boolean born)
       throws IOException {
-    TopicRegions places = TopicRegions.of(cluster, topic);
-    List<Integer> regions = IntStream.range(0, places.count()).mapToObj(places::regionAt).toList();
+    List<Integer> regions = TopicRegions.of(cluster, topic).ids();
     List<ManifestKey> manifests =
         new ArrayList<>(ManifestKey.among(store.list(ManifestKey.topicPrefix(topic))));
     manifests.addAll(OldManifests.ofTopic(store, cluster, topic, regions, born));
-    return new HighWaterMark(regions, Baseline.load(store, topic), manifests);
+    return new HighWaterMark(topic, regions, Baseline.load(store, topic), manifests, ProgressNote.load(store, topic));
   }
 
   /** The command that brings a state up to the baseline, unless it is there. */
@@ -66,12 +68,19 @@ public final class HighWaterMark {
         : Optional.of(new Command.Advance(baseline.epoch(), moved));
   }
 
-  /** A manifest which proves that the topic has been further than this state, if there is one. */
-  public Optional<ManifestKey> proofAgainst(TopicState state) {
+  /** The key of an object which proves that the topic has been further than this state, if there is one. */
+  public Optional<String> proofAgainst(TopicState state) {
     return manifests.stream()
         .filter(manifest -> manifest.epoch() > baseline.epoch())
         .filter(manifest -> isAhead(manifest, state.region(manifest.region())))
-        .findFirst();
+        .map(ManifestKey::key)
+        .findFirst()
+        .or(() -> isNoteAhead(state) ? Optional.of(ProgressNote.key(topic)) : Optional.empty());
+  }
+
+  private boolean isNoteAhead(TopicState state) {
+    return note.regions().stream()
+        .anyMatch(noted -> noted.epoch() > baseline.epoch() && noted.isAheadOf(state.region(noted.id())));
   }
 
   /**

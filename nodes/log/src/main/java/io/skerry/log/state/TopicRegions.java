@@ -1,5 +1,7 @@
 package io.skerry.log.state;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import io.skerry.base.cluster.ClusterSpec;
 
 /**
@@ -31,6 +33,11 @@ public record TopicRegions(int first, int ordinary, int control) {
       return region - first;
     }
     return region == control && control >= 0 ? ordinary : -1;
+  }
+
+  /** The regions, by place. */
+  public List<Integer> ids() {
+    return IntStream.range(0, count()).mapToObj(this::regionAt).toList();
   }
 
   public int regionAt(int place) {

@@ -99,6 +99,11 @@ public final class Disasters {
       disks.keySet().forEach(SimHost::losePower);
       disks.forEach((host, image) -> host.disk().restore(image));
       disks.keySet().forEach(cluster::start);
+      if (disks.equals(old)) {
+        // A topic that served would now demote this node.
+        runUpTo(4);
+        world.pick(world.hosts(Role.LOG)).kill();
+      }
       world.runFor(QUIET);
     }
   }

@@ -1,0 +1,57 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Loop;
+import io.skerry.log.state.ProgressNote;
+import io.skerry.log.state.TopicRegions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores a leader's {@link ProgressNote} when it has changed: every 10 s, and sooner at first, for
+ * a cluster that runs only briefly. Nothing waits for it.
+ */
+final class ProgressNotes {
+  private static final Logger LOG = LoggerFactory.getLogger(ProgressNotes.class);
+  private static final int FIRST_INTERVAL_TICKS = 5;
+  private static final int LAST_INTERVAL_TICKS = 100;
+
+  private final Replica replica;
+  private ProgressNote stored = ProgressNote.NONE;
+  private int intervalTicks = FIRST_INTERVAL_TICKS;
+  private int ticks;
+  private boolean storing;
+
+  ProgressNotes(Replica replica) {
+    this.replica = replica;
+  }
+
+  void tick() {
+    if (storing || ++ticks < intervalTicks) {
+      return;
+    }
+    ticks = 0;
+    NodeContext context = replica.host().context();
+    int topic = replica.log().topic();
+    ProgressNote note =
+        ProgressNote.of(replica.log().state(), TopicRegions.of(context.cluster(), topic).ids());
+    if (note.equals(stored)) {
+      return;
+    }
+    storing = true;
+    intervalTicks = Math.min(intervalTicks + FIRST_INTERVAL_TICKS, LAST_INTERVAL_TICKS);
+    context
+        .loop()
+        .offload(
+            Loop.Pool.BACKGROUND,
+            () -> note.store(context.store(), topic),
+            done -> {
+              storing = false;
+              stored = done;
+            },
+            failure -> {
+              storing = false;
+              LOG.debug("topic {} cannot note its progress: {}", topic, failure.toString());
+            });
+  }
+}
