@@ -45,6 +45,13 @@ groups:
         annotations:
           summary: "Topic {{ $labels.topic }} has no leader"
 
+      - alert: SkerryTopicLeaderWaits
+        expr: max by (topic) (skerry_log_leader * skerry_log_waiting) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The leader of topic {{ $labels.topic }} is not ready; its log may be behind the store"
+
       - alert: SkerryTopicsUnderReplicated
         expr: max(skerry_controller_topics_under_replicated) > 0
         for: 5m
