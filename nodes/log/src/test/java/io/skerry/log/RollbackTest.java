@@ -1,11 +1,11 @@
 package io.skerry.log;
 
-import io.skerry.log.state.ProgressNote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.log.raft.RollbackGuard;
+import io.skerry.log.state.ProgressNote;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.ManifestKey;

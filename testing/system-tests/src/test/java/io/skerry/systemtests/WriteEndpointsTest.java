@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,6 +56,21 @@ class WriteEndpointsTest {
   @AfterAll
   static void stop() {
     cluster.close();
+  }
+
+  @Test
+  void linesWithoutATimestampThatArriveTogetherAreAllKept() throws Exception {
+    var ownConnections = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    var answers =
+        IntStream.range(0, 200)
+            .mapToObj(
+                i -> request("/write").POST(BodyPublishers.ofString("untimed v=" + i)).build())
+            .map(
+                request ->
+                    ownConnections.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
+            .toList();
+    assertThat(answers).allMatch(answer -> answer.join().statusCode() == 204);
+    assertThat(export("untimed_v").getFirst().get("values")).hasSize(200);
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.skerry.api.write;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.GatewayLink;
 import io.skerry.gateway.GatewayNode;
@@ -19,10 +18,11 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +37,6 @@ public final class WriteApi {
 
   private static final int TYPICAL_SNAPPY_RATIO = 4;
 
-  private final Loop loop;
   private final Pauses pauses;
   private final Parsers parsers;
   private final Mailbox mailbox;
@@ -48,9 +47,8 @@ public final class WriteApi {
   private final Metrics.Counter rejectedBodies;
 
   public WriteApi(NodeContext context, GatewayNode gateway) {
-    loop = context.loop();
     link = gateway.controlLink();
-    mailbox = new Mailbox(loop, gateway);
+    mailbox = new Mailbox(context.loop(), gateway);
     expiry = new ClusterExpiry(gateway.controlLink());
     pauses = gateway.pauses();
     parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4);
@@ -87,7 +85,7 @@ public final class WriteApi {
                 parameters.isGzip(),
                 parameters.precision(byDefault),
                 parameters.labels(),
-                TimeUnit.MILLISECONDS.toNanos(loop.wallMillis()));
+                ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()));
     return exchange -> write(InfluxHandshake.announce(exchange), decoder, Style.PLAIN);
   }
 

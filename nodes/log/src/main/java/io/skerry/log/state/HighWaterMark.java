@@ -28,7 +28,12 @@ public final class HighWaterMark {
   private final ProgressNote note;
   private final Set<String> keys = new HashSet<>();
 
-  private HighWaterMark(int topic, List<Integer> regions, Baseline baseline, List<ManifestKey> manifests, ProgressNote note) {
+  private HighWaterMark(
+      int topic,
+      List<Integer> regions,
+      Baseline baseline,
+      List<ManifestKey> manifests,
+      ProgressNote note) {
     this.topic = topic;
     this.note = note;
     this.regions = regions;
@@ -44,7 +49,8 @@ public final class HighWaterMark {
     List<ManifestKey> manifests =
         new ArrayList<>(ManifestKey.among(store.list(ManifestKey.topicPrefix(topic))));
     manifests.addAll(OldManifests.ofTopic(store, cluster, topic, regions, born));
-    return new HighWaterMark(topic, regions, Baseline.load(store, topic), manifests, ProgressNote.load(store, topic));
+    return new HighWaterMark(
+        topic, regions, Baseline.load(store, topic), manifests, ProgressNote.load(store, topic));
   }
 
   /** The command that brings a state up to the baseline, unless it is there. */
@@ -68,7 +74,10 @@ public final class HighWaterMark {
         : Optional.of(new Command.Advance(baseline.epoch(), moved));
   }
 
-  /** The key of an object which proves that the topic has been further than this state, if there is one. */
+  /**
+   * The key of an object which proves that the topic has been further than this state, if there is
+   * one.
+   */
   public Optional<String> proofAgainst(TopicState state) {
     return manifests.stream()
         .filter(manifest -> manifest.epoch() > baseline.epoch())
@@ -80,7 +89,8 @@ public final class HighWaterMark {
 
   private boolean isNoteAhead(TopicState state) {
     return note.regions().stream()
-        .anyMatch(noted -> noted.epoch() > baseline.epoch() && noted.isAheadOf(state.region(noted.id())));
+        .anyMatch(
+            noted -> noted.epoch() > baseline.epoch() && noted.isAheadOf(state.region(noted.id())));
   }
 
   /**

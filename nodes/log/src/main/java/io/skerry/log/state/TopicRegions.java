@@ -1,8 +1,8 @@
 package io.skerry.log.state;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import io.skerry.base.cluster.ClusterSpec;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Gives each region of a topic a place from 0, for use as an array index.
