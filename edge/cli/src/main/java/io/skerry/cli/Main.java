@@ -3,6 +3,7 @@ package io.skerry.cli;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.bench.BenchCommand;
 import io.skerry.cli.admin.BackupCommand;
+import io.skerry.cli.admin.DeleteCommand;
 import io.skerry.cli.admin.DrainCommand;
 import io.skerry.cli.admin.ExportCommand;
 import io.skerry.cli.admin.ForceRecoveryCommand;
@@ -60,6 +61,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ImportCommand.class,
       ExportCommand.class,
       RetentionCommand.class,
+      DeleteCommand.class,
       LookbackCommand.class,
       UpgradeCommand.class,
       BackupCommand.class,

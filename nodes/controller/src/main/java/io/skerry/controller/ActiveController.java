@@ -42,6 +42,7 @@ final class ActiveController implements ControllerNode.Duty {
   private final Views views;
   private final SettingsKeeper settings;
   private final RetentionKeeper retention;
+  private final DeleteKeeper deletes;
   private final Admin admin;
   private final Metrics.Counter messages;
   private final Metrics.Counter regionVisits;
@@ -73,7 +74,8 @@ final class ActiveController implements ControllerNode.Duty {
     views = new Views(around, roster, regions);
     settings = new SettingsKeeper(around, roster);
     retention = new RetentionKeeper(around, roster, settings);
-    admin = new Admin(around, roster, regions, moves, surveys, views, settings, retention);
+    deletes = new DeleteKeeper(around, roster, settings);
+    admin = new Admin(around, roster, regions, moves, surveys, views, settings, retention, deletes);
     Metrics metrics = around.metrics();
     messages = metrics.counter("skerry_controller_messages_total", "Messages taken while active");
     regionVisits =
@@ -99,6 +101,7 @@ final class ActiveController implements ControllerNode.Duty {
     switch (message) {
       case Heartbeat heartbeat -> onHeartbeat(heartbeat);
       case ControlMessage.Reports reports -> onReports(reports);
+      case ControlMessage.DeleteProgress progress -> deletes.onProgress(progress);
       case ControlMessage.Call call -> admin.onCall(from, call);
       case ControlMessage.StoreProbed probed -> storeChecks.onProbed(probed);
       case ControlMessage.Loads loads -> {
@@ -125,6 +128,7 @@ final class ActiveController implements ControllerNode.Duty {
     surveys.finishRounds();
     settings.tick();
     retention.tick();
+    deletes.tick();
     admin.tick();
     if (ticks.every(Ticks.PER_SECOND)) {
       if (founding.placed() && !regionKeeper.gathering() && !drainer.working()) {
@@ -157,6 +161,7 @@ final class ActiveController implements ControllerNode.Duty {
     writer.close();
     settings.stop();
     retention.stop();
+    deletes.stop();
     admin.stop();
     views.publishMetrics(views.topics(), false);
   }

@@ -31,6 +31,7 @@ final class Admin {
   private final Views views;
   private final SettingsKeeper settings;
   private final RetentionKeeper retention;
+  private final DeleteKeeper deletes;
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private final SequencedMap<Long, AdminReply> answered = new LinkedHashMap<>();
   private final Map<Long, Member> drains = new LinkedHashMap<>();
@@ -46,13 +47,15 @@ final class Admin {
       Surveys surveys,
       Views views,
       SettingsKeeper settings,
-      RetentionKeeper retention) {
+      RetentionKeeper retention,
+      DeleteKeeper deletes) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;
     this.moves = moves;
     this.surveys = surveys;
     this.views = views;
+    this.deletes = deletes;
     this.retention = retention;
     this.settings = settings;
   }
@@ -123,6 +126,9 @@ final class Admin {
           waiting.remove(id);
         }
       }
+      case AdminRequest.Delete delete -> deletes.delete(id, delete, reply -> answer(id, reply));
+      case AdminRequest.Purge() -> deletes.purge(id, reply -> answer(id, reply));
+      case AdminRequest.ListDeletes() -> answer(id, deletes.list());
       case AdminRequest.FlushAll() -> {
         if (flushes.size() >= MAX_FLUSHES) {
           answer(id, busy(MAX_FLUSHES + " flushes"));
@@ -254,6 +260,7 @@ final class Admin {
 
   private void answer(long id, AdminReply reply) {
     drains.remove(id);
+    deletes.forget(id);
     FlushAll flush = flushes.remove(id);
     if (flush != null) {
       flush.cancel();

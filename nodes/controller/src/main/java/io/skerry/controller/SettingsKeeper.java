@@ -32,8 +32,15 @@ final class SettingsKeeper {
   static final class Refusal extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    private final Failed.Kind kind;
+
     Refusal(String cause) {
+      this(Failed.Kind.CONFLICT, cause);
+    }
+
+    Refusal(Failed.Kind kind, String cause) {
       super(cause);
+      this.kind = kind;
     }
   }
 
@@ -99,6 +106,13 @@ final class SettingsKeeper {
     }
   }
 
+  /** Saves a node the wait for its next heartbeat. */
+  void sendIfBehind(Member node) {
+    if (versionOfNode.getOrDefault(node.id(), 0L) < current().version()) {
+      send(node.address());
+    }
+  }
+
   void tick() {
     if (updates.isEmpty() && around.ticks().every(loaded ? REFRESH_TICKS : Ticks.PER_SECOND)) {
       refresh();
@@ -140,8 +154,8 @@ final class SettingsKeeper {
               finish(new AdminReply.Done());
             },
             failure -> {
-              if (failure instanceof Refusal) {
-                finish(Admin.conflict(String.valueOf(failure.getMessage())));
+              if (failure instanceof Refusal refusal) {
+                finish(new Failed(refusal.kind, String.valueOf(failure.getMessage())));
               } else {
                 LOG.warn("cannot update the cluster's settings: {}", failure.toString());
                 String cause = "the object store failed, and may yet make the change: " + failure;

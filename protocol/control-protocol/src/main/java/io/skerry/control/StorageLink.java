@@ -14,6 +14,8 @@ import io.skerry.control.wire.RegionReport;
 import io.skerry.control.wire.RollCallMessage;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A storage node's link: orders come in, and reports and load go out. */
 public final class StorageLink extends ControlLink {
@@ -24,6 +26,7 @@ public final class StorageLink extends ControlLink {
   private final StoreMonitor store;
   private final Network.Channel<RollCallMessage> rollCall;
   private FeedCursor cursor = new FeedCursor(reports);
+  private @Nullable Supplier<ControlMessage.DeleteProgress> deleter;
   private boolean sendScheduled;
   private boolean hasOrders;
 
@@ -85,6 +88,11 @@ public final class StorageLink extends ControlLink {
     }
   }
 
+  /** Has the controller's surveys of deletes answered from now on. */
+  public void onDeleteSurvey(Supplier<ControlMessage.DeleteProgress> answer) {
+    deleter = answer;
+  }
+
   /** Whether this process has had its orders, even if there are none. */
   public boolean hasOrders() {
     return hasOrders;
@@ -135,6 +143,7 @@ public final class StorageLink extends ControlLink {
       case ControlMessage.Survey survey when survey.session().equals(session()) ->
           send(from, new ControlMessage.Loads(context.self().id(), meter.loads()));
       case ControlMessage.ProbeStore(long round) -> store.probe(round, done -> send(from, done));
+      case ControlMessage.DeleteSurvey _ when deleter != null -> send(from, deleter.get());
       case ControlMessage.Flush flush when flush.session().equals(session()) -> {
         for (int i = 0; i < flush.regions().length; i++) {
           listener.onFlushWanted(flush.regions()[i], flush.sequences()[i]);

@@ -5,6 +5,9 @@ import java.util.List;
 
 /** The points, in an inclusive range of time, of the series that match any of the selectors. */
 public record Deletion(List<Selector> selectors, long minNanos, long maxNanos) {
+  /** The most {@link #characters} of one request. */
+  public static final int CHARACTERS_MAX = 128 << 10;
+
   /** About its size, for limits. */
   public long characters() {
     return selectors.stream()

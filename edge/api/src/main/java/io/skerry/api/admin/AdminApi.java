@@ -38,6 +38,7 @@ public final class AdminApi {
   }
 
   public List<Route> routes() {
+    DeleteApi deletes = new DeleteApi(context.cluster());
     return List.of(
         listing("/admin/regions", new AdminRequest.ListRegions()),
         listing("/admin/nodes", new AdminRequest.ListNodes()),
@@ -54,11 +55,22 @@ public final class AdminApi {
         action(RetentionApi.PATH, RetentionApi::change),
         Route.get("/admin/lookback", Access.ADMIN, this::showLookback),
         action("/admin/lookback", AdminApi::setLookback),
+        listing("/admin/deletes", new AdminRequest.ListDeletes()),
+        prometheusAction("delete_series", deletes::prometheus),
+        prometheusAction("clean_tombstones", _ -> new AdminRequest.Purge()),
+        action("/api/v2/delete", deletes::influx),
         action("/admin/flush", _ -> new AdminRequest.FlushAll()));
   }
 
   private Route listing(String path, AdminRequest request) {
     return Route.get(path, Access.ADMIN, exchange -> call(request, exchange));
+  }
+
+  private Route prometheusAction(String name, Function<HttpExchange, AdminRequest> request) {
+    return Route.postOrPutForm(
+        "/api/v1/admin/tsdb/" + name,
+        Access.ADMIN,
+        exchange -> call(request.apply(exchange), exchange));
   }
 
   private Route action(String path, Function<HttpExchange, AdminRequest> request) {
@@ -127,6 +139,10 @@ public final class AdminApi {
 
   private static void answer(AdminRequest request, HttpExchange exchange, AdminReply reply) {
     switch (reply) {
+      case AdminReply.Done()
+          when request instanceof AdminRequest.Delete || request instanceof AdminRequest.Purge ->
+          exchange.respond(204);
+      case AdminReply.DeleteList deletes -> respond(exchange, DeleteApi.views(deletes));
       case AdminReply.Done() -> respond(exchange, Map.of("status", "done"));
       case AdminReply.Moved(long epoch, long pauseMicros) ->
           respond(exchange, new MoveResult(epoch, (double) pauseMicros / 1000));

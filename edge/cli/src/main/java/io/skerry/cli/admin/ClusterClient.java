@@ -16,6 +16,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.StringJoiner;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -65,6 +66,13 @@ public final class ClusterClient {
 
   static String escape(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+
+  /** Adds a parameter to a URL's query, if it has a value. */
+  static void addParameter(StringJoiner query, String name, @Nullable String value) {
+    if (value != null) {
+      query.add(escape(name) + "=" + escape(value));
+    }
   }
 
   public JsonNode get(String url) throws IOException {

@@ -45,11 +45,11 @@ public final class RetentionCommand extends AdminCommand {
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
     StringJoiner query = new StringJoiner("&");
-    add(query, "period", period);
-    add(query, "match", match);
-    add(query, "grace", grace);
-    add(query, "remove", remove ? "true" : null);
-    add(query, "accept_clock", acceptClock ? "true" : null);
+    ClusterClient.addParameter(query, "period", period);
+    ClusterClient.addParameter(query, "match", match);
+    ClusterClient.addParameter(query, "grace", grace);
+    ClusterClient.addParameter(query, "remove", remove ? "true" : null);
+    ClusterClient.addParameter(query, "accept_clock", acceptClock ? "true" : null);
     String url = admin + "/retention";
     if (query.length() == 0) {
       JsonNode view = client.get(url);
@@ -64,19 +64,13 @@ public final class RetentionCommand extends AdminCommand {
     return new Result(view, describe(view));
   }
 
-  private static void add(StringJoiner query, String name, @Nullable String value) {
-    if (value != null) {
-      query.add(name + "=" + ClusterClient.escape(value));
-    }
-  }
-
   private String effect(JsonNode preview, ClusterClient client) {
     List<String> lines = new ArrayList<>();
     for (JsonNode drop : preview.path("drops")) {
       StringJoiner selection = new StringJoiner("&");
-      add(selection, "match%5B%5D", drop.path("match").stringValue(null));
-      add(selection, "start", drop.path("from").stringValue(null));
-      add(selection, "end", drop.path("before").asString());
+      ClusterClient.addParameter(selection, "match[]", drop.path("match").stringValue(null));
+      ClusterClient.addParameter(selection, "start", drop.path("from").stringValue(null));
+      ClusterClient.addParameter(selection, "end", drop.path("before").asString());
       lines.add(
           "This drops %s; %s."
               .formatted(

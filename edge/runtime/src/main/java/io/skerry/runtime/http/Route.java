@@ -41,6 +41,11 @@ public record Route(
     return of(List.of("GET", "POST"), path, access, true, handler);
   }
 
+  /** Serves POST and PUT, with parameters from the URL and from a form of up to 1 MiB. */
+  public static Route postOrPutForm(String path, Access access, HttpHandler handler) {
+    return of(List.of("POST", "PUT"), path, access, true, handler);
+  }
+
   private static Route of(
       List<String> methods, String path, Access access, boolean form, HttpHandler handler) {
     return new Route(methods, path, access, DEFAULT_MAX_BODY_BYTES, form, _ -> {}, handler);

@@ -1,6 +1,7 @@
 package io.skerry.control.admin;
 
 import io.skerry.base.codec.Tag;
+import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Retention;
 import java.util.List;
 
@@ -59,6 +60,15 @@ public sealed interface AdminReply {
   /** What is wrong, the worst first. */
   @Tag(50)
   record Problems(List<Problem> problems) implements AdminReply {}
+
+  /**
+   * The recent deletes.
+   *
+   * @param regionsLeft for each, how many regions have yet to finish its current stage
+   */
+  @Tag(32)
+  record DeleteList(Deletes deletes, List<Integer> regionsLeft, long purgeDelayMillis)
+      implements AdminReply {}
 
   /**
    * One region.

@@ -2,6 +2,8 @@ package io.skerry.control.admin;
 
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.codec.Tag;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.RetentionChange;
 
 /** Something an operator asks for. Asking twice does no harm. */
@@ -62,4 +64,16 @@ public sealed interface AdminRequest {
   @Tag(31)
   record ChangeRetention(RetentionChange change, boolean confirmed, boolean dryRun)
       implements AdminRequest {}
+
+  /** Gets {@link AdminReply.Done} once the delete is durable and no read shows its points. */
+  @Tag(32)
+  record Delete(Deletion deletion, Deletes.Reach reach) implements AdminRequest {}
+
+  /** Gets {@link AdminReply.Done} once the store holds nothing of the deletes so far. */
+  @Tag(33)
+  record Purge() implements AdminRequest {}
+
+  /** Gets {@link AdminReply.DeleteList}. */
+  @Tag(34)
+  record ListDeletes() implements AdminRequest {}
 }

@@ -132,4 +132,21 @@ public sealed interface ControlMessage {
   /** The cluster's settings, for a node whose heartbeat showed an older version. */
   @Tag(30)
   record Settings(ClusterSettings settings) implements ToNode {}
+
+  /** Asks a storage node to go on with the deletes in the settings, and for its progress. */
+  @Tag(31)
+  record DeleteSurvey() implements ToNode {}
+
+  /**
+   * The answer to a {@link DeleteSurvey}.
+   *
+   * @param regions those that the node leads
+   * @param appliedByFollowers the latest delete that all the regions it follows have applied
+   */
+  @Tag(32)
+  record DeleteProgress(String node, List<RegionProgress> regions, long appliedByFollowers)
+      implements ToController {}
+
+  /** The latest deletes that one region has committed, and has purged from the store. */
+  record RegionProgress(int region, long appliedThrough, long purgedThrough) {}
 }

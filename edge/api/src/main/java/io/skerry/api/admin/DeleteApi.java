@@ -1,0 +1,108 @@
+package io.skerry.api.admin;
+
+import io.skerry.api.read.PointSelection;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.promql.model.QueryException;
+import io.skerry.query.fanout.ReadRequest;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.runtime.http.HttpException;
+import io.skerry.runtime.http.HttpExchange;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Selector;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that delete points, and the listing of deletes. */
+record DeleteApi(ClusterSpec cluster) {
+  /**
+   * One delete.
+   *
+   * @param state {@code applying}, {@code hidden}, {@code purging} or {@code purged}
+   * @param regionsLeft those that have yet to apply it or, once all have, to purge it
+   * @param purgeBy when its purge starts at the latest, while it waits for that
+   */
+  record View(
+      long id,
+      String state,
+      List<String> match,
+      @Nullable String start,
+      @Nullable String end,
+      String requestedAt,
+      @Nullable String purgeBy,
+      int regionsLeft) {}
+
+  AdminRequest prometheus(HttpExchange exchange) {
+    try {
+      return request(PointSelection.of(exchange));
+    } catch (QueryException bad) {
+      throw new HttpException(400, String.valueOf(bad.getMessage()));
+    }
+  }
+
+  AdminRequest influx(HttpExchange exchange) {
+    return request(List.of(InfluxDelete.filter(exchange)));
+  }
+
+  private AdminRequest request(List<ReadTask.Filter> filters) {
+    Deletion deletion =
+        new Deletion(
+            filters.stream().map(filter -> Selector.of(filter.compile().matchers())).toList(),
+            filters.getFirst().minNanos(),
+            filters.getFirst().maxNanos());
+    if (deletion.characters() > Deletion.CHARACTERS_MAX) {
+      throw new HttpException(
+          400, "the selectors are over " + Deletion.CHARACTERS_MAX + " characters");
+    }
+    int[] regions = ReadRequest.of(new ReadTask.ListSeries(filters), cluster, false).regions();
+    return new AdminRequest.Delete(
+        deletion,
+        regions.length == cluster.regions()
+            ? Deletes.Reach.EVERYWHERE
+            : new Deletes.Reach(Arrays.stream(regions).boxed().toList(), cluster.regions()));
+  }
+
+  /** Newest first. */
+  static List<View> views(AdminReply.DeleteList listing) {
+    return IntStream.range(0, listing.deletes().list().size())
+        .mapToObj(index -> view(listing, index))
+        .toList()
+        .reversed();
+  }
+
+  private static View view(AdminReply.DeleteList listing, int index) {
+    Deletes all = listing.deletes();
+    Deletes.Delete delete = all.list().get(index);
+    Deletion deletion = delete.deletion();
+    Instant requested = Instant.ofEpochMilli(delete.startedAtMillis());
+    boolean waits = delete.id() > all.purgeThrough();
+    String state;
+    if (delete.id() > all.appliedThrough()) {
+      state = "applying";
+    } else if (delete.id() > all.purgedThrough()) {
+      state = waits ? "hidden" : "purging";
+    } else {
+      state = "purged";
+    }
+    return new View(
+        delete.id(),
+        state,
+        deletion.selectors().stream().map(Selector::toString).toList(),
+        time(deletion.minNanos()),
+        time(deletion.maxNanos()),
+        requested.toString(),
+        waits ? requested.plusMillis(listing.purgeDelayMillis()).toString() : null,
+        listing.regionsLeft().get(index));
+  }
+
+  private static @Nullable String time(long nanos) {
+    return nanos == Long.MIN_VALUE || nanos == Long.MAX_VALUE
+        ? null
+        : Instant.EPOCH.plusNanos(nanos).toString();
+  }
+}
