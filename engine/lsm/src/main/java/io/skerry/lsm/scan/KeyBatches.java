@@ -86,13 +86,48 @@ final class KeyBatches {
 
   private void numberKeys(int source, byte @Nullable [] last) {
     guard.check();
-    int end = Math.min(scans.get(source).keyCount(), from[source] + keysPerSource);
-    numberMemory.growTo(IntList.heapBytesToHold(numbers.size() + end - from[source]));
+    to[source] = endOf(source, last);
+    numberMemory.growTo(IntList.heapBytesToHold(numbers.size() + to[source] - from[source]));
     firstNumber[source] = numbers.size();
-    for (; to[source] < end && !isAfter(keyOf(source, to[source]), last); to[source]++) {
-      keyMemory.growTo(keys.heapBytesToAdd(key.length()));
-      numbers.add(keys.intern(key.bytes(), key.offset(), key.offset() + key.length()));
+    int number = -1;
+    for (int at = from[source]; at < to[source]; at++) {
+      keyOf(source, at);
+      // Sources mostly have the same keys in the same order, and comparing is quicker than hashing.
+      if (!isKey(++number)) {
+        keyMemory.growTo(keys.heapBytesToAdd(key.length()));
+        number = keys.intern(key.bytes(), key.offset(), key.offset() + key.length());
+      }
+      numbers.add(number);
     }
+  }
+
+  private boolean isKey(int number) {
+    return number < keys.size()
+        && Arrays.equals(
+            keys.arena(),
+            keys.start(number),
+            keys.end(number),
+            key.bytes(),
+            key.offset(),
+            key.offset() + key.length());
+  }
+
+  /** The number of a source's first key after the batch. */
+  private int endOf(int source, byte @Nullable [] last) {
+    int low = from[source];
+    int high = Math.min(scans.get(source).keyCount(), low + keysPerSource);
+    if (low == high || last == null || !isAfter(keyOf(source, high - 1), last)) {
+      return high;
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (isAfter(keyOf(source, middle), last)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 
   private SeriesKey keyOf(int source, int number) {
