@@ -42,16 +42,24 @@ class FidelityTest {
   private final Random random = new Random(SEED);
   private final Map<Point, Object> model = new HashMap<>();
 
+  /** Of the request being made: each point's measurement, and how many lines must be refused. */
+  private final Map<Point, String> spellings = new HashMap<>();
+
+  private int refusedLines;
+
   @Test
   void everyPointReadsBackAsWritten(@TempDir Path dir) throws Exception {
     try (var cluster = LocalCluster.start(dir, "--storage 2 --regions 3 --balance off")) {
       for (int round = 0; round < ROUNDS; round++) {
         StringBuilder lines = new StringBuilder();
+        spellings.clear();
+        refusedLines = 0;
         for (int line = 1 << random.nextInt(12); line > 0; line--) {
           lines.append(line()).append(random.nextBoolean() ? "\n" : "\r\n");
         }
         var response = cluster.write(lines.toString());
-        assertThat(response.statusCode()).as(response.body()).isEqualTo(204);
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(refusedLines == 0 ? 204 : 400);
+        assertThat(response.body().split("both name m_f_g", -1)).hasSize(Math.min(refusedLines, 100) + 1);
         int region = random.nextInt(3);
         for (var node : cluster.nodes("storage")) {
           if (!cluster.regionsLedBy(node).contains(region)) {
@@ -71,7 +79,7 @@ class FidelityTest {
     }
   }
 
-  /** Measurement {@code m} with field {@code f_g} and {@code m_f} with {@code g} are one series. */
+  /** Measurement {@code m} with field {@code f_g} and {@code m_f} with {@code g} are one series. Across requests the later wins; within one, the later line is refused. */
   private String line() {
     String measurement = pick(List.of("m", "m_f"));
     String place = pick(PLACES);
@@ -81,13 +89,20 @@ class FidelityTest {
     tags.add(unit.isEmpty() ? "" : ",unit=" + unit);
     Collections.shuffle(tags, random);
     List<String> fields = new ArrayList<>();
+    Map<Point, Object> points = new HashMap<>();
     for (int count = 1 + random.nextInt(6); count > 0; count--) {
       String field = pick(FIELDS);
       // Some series keep to one kind of value, so that each packed encoding gets its turn.
       int kind = unit.isEmpty() ? random.nextInt(8) : (FIELDS.indexOf(field) + place.length()) % 8;
       Object value = value(kind);
-      model.put(new Point(measurement + "_" + field, place, unit, nanos), value);
+      points.put(new Point(measurement + "_" + field, place, unit, nanos), value);
       fields.add(escape(field) + "=" + spell(value));
+    }
+    if (points.keySet().stream().allMatch(point -> spellings.getOrDefault(point, measurement).equals(measurement))) {
+      model.putAll(points);
+      points.keySet().forEach(point -> spellings.put(point, measurement));
+    } else {
+      refusedLines++;
     }
     return measurement + String.join("", tags) + " " + String.join(",", fields) + " " + nanos;
   }
