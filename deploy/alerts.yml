@@ -88,6 +88,12 @@ groups:
         annotations:
           summary: Writes have ended with 504
 
+      - alert: SkerryRowsNotPartitioned
+        expr: sum(increase(skerry_gateway_unpartitioned_rows_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Rows have none of the partition labels, so they all go to one region
+
       - alert: SkerryWritesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(skerry_gateway_write_seconds_bucket[5m]))) > 0.1
         for: 10m

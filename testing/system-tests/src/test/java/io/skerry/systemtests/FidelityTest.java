@@ -58,8 +58,11 @@ class FidelityTest {
           lines.append(line()).append(random.nextBoolean() ? "\n" : "\r\n");
         }
         var response = cluster.write(lines.toString());
-        assertThat(response.statusCode()).as(response.body()).isEqualTo(refusedLines == 0 ? 204 : 400);
-        assertThat(response.body().split("both name m_f_g", -1)).hasSize(Math.min(refusedLines, 100) + 1);
+        assertThat(response.statusCode())
+            .as(response.body())
+            .isEqualTo(refusedLines == 0 ? 204 : 400);
+        assertThat(response.body().split("both name m_f_g", -1))
+            .hasSize(Math.min(refusedLines, 100) + 1);
         int region = random.nextInt(3);
         for (var node : cluster.nodes("storage")) {
           if (!cluster.regionsLedBy(node).contains(region)) {
@@ -79,7 +82,10 @@ class FidelityTest {
     }
   }
 
-  /** Measurement {@code m} with field {@code f_g} and {@code m_f} with {@code g} are one series. Across requests the later wins; within one, the later line is refused. */
+  /**
+   * Measurement {@code m} with field {@code f_g} and {@code m_f} with {@code g} are one series.
+   * Across requests the later wins; within one, the later line is refused.
+   */
   private String line() {
     String measurement = pick(List.of("m", "m_f"));
     String place = pick(PLACES);
@@ -98,7 +104,8 @@ class FidelityTest {
       points.put(new Point(measurement + "_" + field, place, unit, nanos), value);
       fields.add(escape(field) + "=" + spell(value));
     }
-    if (points.keySet().stream().allMatch(point -> spellings.getOrDefault(point, measurement).equals(measurement))) {
+    if (points.keySet().stream()
+        .allMatch(point -> spellings.getOrDefault(point, measurement).equals(measurement))) {
       model.putAll(points);
       points.keySet().forEach(point -> spellings.put(point, measurement));
     } else {
