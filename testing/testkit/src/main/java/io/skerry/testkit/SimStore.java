@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,8 @@ import java.util.function.Predicate;
  * change that failed has then happened, will happen within a few seconds, or never does.
  */
 public final class SimStore implements ObjectStore {
+  private static final long UPLOAD_DEADLINE_NANOS = 30_000_000_000L;
+
   private final SimWorld world;
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
   private final TreeMap<String, Link> links = new TreeMap<>();
@@ -144,8 +147,12 @@ public final class SimStore implements ObjectStore {
       byte[] copy = content.toArray();
       if (link.bytesPerSecond > 0) {
         long nanos = copy.length * 1_000_000_000L / link.bytesPerSecond;
-        link.freeAtNanos = Math.max(link.freeAtNanos, world.nowNanos()) + nanos;
+        long waitNanos = Math.max(0, link.freeAtNanos - world.nowNanos()) + nanos;
+        link.freeAtNanos = world.nowNanos() + Math.min(waitNanos, UPLOAD_DEADLINE_NANOS);
         process.prolongJob(link.freeAtNanos - world.nowNanos());
+        if (waitNanos > UPLOAD_DEADLINE_NANOS) {
+          throw new InterruptedIOException("the simulated upload timed out");
+        }
       }
       change(failingPuts.test(key), () -> objects.put(key, copy) == null);
     }
