@@ -100,7 +100,8 @@ final class Views {
       List<Problem> problems = new Problems(logNodes, topicViews(topics)).ofBlockedTopics();
       var outage =
           new ControlMessage.Outage(
-              problems.stream().limit(OUTAGES_TOLD).map(Problem::text).collect(joining(" ")));
+              problems.stream().limit(OUTAGES_TOLD).map(Problem::text).collect(joining(" ")),
+              IntStream.range(0, topics.count()).allMatch(topics::blocked));
       roster.withRole(Role.GATEWAY).stream()
           .filter(Member::up)
           .forEach(gateway -> around.link().send(gateway.address(), outage));

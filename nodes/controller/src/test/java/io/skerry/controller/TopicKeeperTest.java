@@ -9,6 +9,7 @@ import io.skerry.control.GatewayLink;
 import io.skerry.control.LogLink;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.admin.Problem;
 import io.skerry.control.wire.TopicStatus;
 import io.skerry.testkit.SimWorld;
 import java.util.ArrayList;
@@ -47,14 +48,20 @@ class TopicKeeperTest {
   @Test
   void gatewaysKnowOfALostQuorumForAsLongAsItLasts() {
     GatewayLink gateway = cluster.gateways.values().iterator().next();
-    assertThat(gateway.outage()).isEmpty();
+    assertThat(gateway.explain("no room")).isEqualTo("no room");
     topics.forEach(topic -> topic.leader = "");
     cluster.world.host("a1").kill();
     cluster.world.host("b1").kill();
     cluster.await(
-        "the gateway knows", 4_000, () -> gateway.outage().contains("log nodes a1, b1 are down"));
+        "the gateway knows",
+        4_000,
+        () -> gateway.explain("no room").contains("log nodes a1, b1 are down"));
+    assertThat(gateway.explain("no room")).startsWith("All writes").doesNotContain("no room");
+    topics.getFirst().leader = "c0";
+    cluster.run(3_000);
+    assertThat(gateway.explain("no room")).contains("log topics 1, 2, 3, 4, 5").endsWith("no room");
     topics.forEach(topic -> topic.leader = "c0");
-    cluster.await("the gateway forgets", 4_000, () -> gateway.outage().isEmpty());
+    cluster.await("the gateway forgets", 4_000, () -> gateway.explain("no room").equals("no room"));
   }
 
   @Test
@@ -63,8 +70,18 @@ class TopicKeeperTest {
     cluster.activeController().kill();
     for (int i = 0; i < 50; i++) {
       cluster.run(100);
-      assertThat(gateway.outage()).isEmpty();
+      assertThat(gateway.explain("no room")).isEqualTo("no room");
     }
+  }
+
+  @Test
+  void withNoControllerTheGatewaySaysSo() {
+    GatewayLink gateway = cluster.gateways.values().iterator().next();
+    cluster.controllers.keySet().forEach(id -> cluster.world.host(id).kill());
+    cluster.run(10_000);
+    assertThat(gateway.explain("no room")).startsWith("No controller").endsWith("no room");
+    assertThat(cluster.call(new AdminRequest.ListProblems()))
+        .isEqualTo(new AdminReply.Problems(List.of(Problem.NO_CONTROLLER)));
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway's link: its identity and routes come in, and operators' requests go out. */
 public final class GatewayLink extends ControlLink {
@@ -25,6 +26,9 @@ public final class GatewayLink extends ControlLink {
 
   /** An outage is over once the controller has not repeated it for 2 s. */
   private static final int BEATS_PER_OUTAGE = 8;
+
+  /** After 5 s, longer than a takeover, errors also say that no controller is active. */
+  private static final int BEATS_UNTIL_ALONE = 20;
 
   private static final class PendingCall {
     final ControlMessage.Call message;
@@ -43,8 +47,9 @@ public final class GatewayLink extends ControlLink {
   private final RollCaller rollCaller;
   private boolean identified;
   private boolean complaining;
-  private volatile String outage = "";
+  private volatile ControlMessage.@Nullable Outage outage;
   private int outageBeatsLeft;
+  private long beatsAlone;
 
   /**
    * Starts to look for the controller.
@@ -63,11 +68,18 @@ public final class GatewayLink extends ControlLink {
   }
 
   /**
-   * Which topics are blocked, why and what to do, for the text of errors; empty if none is known to
-   * be. It decides nothing, since the controller may be wrong. Any thread may ask.
+   * The text of an error. When the log stops, a gateway sees only what follows from that, such as
+   * silence and full queues, so the controller's account goes first. It decides nothing, since the
+   * controller may be wrong. Any thread may ask.
    */
-  public String outage() {
-    return outage;
+  public String explain(String symptom) {
+    ControlMessage.Outage known = outage;
+    if (known == null) {
+      return symptom;
+    }
+    return known.total()
+        ? known.explanation()
+        : known.explanation() + " This request met: " + symptom;
   }
 
   /** Drives a request to exactly one reply, across changes of controller. */
@@ -118,8 +130,8 @@ public final class GatewayLink extends ControlLink {
       if (call != null) {
         call.onReply.accept(answer.reply());
       }
-    } else if (message instanceof ControlMessage.Outage(String explanation)) {
-      outage = explanation;
+    } else if (message instanceof ControlMessage.Outage told) {
+      outage = told;
       outageBeatsLeft = BEATS_PER_OUTAGE;
     } else if (message instanceof ControlMessage.Working working) {
       PendingCall call = calls.get(working.id());
@@ -137,7 +149,12 @@ public final class GatewayLink extends ControlLink {
   @Override
   protected void beforeBeat(boolean withStatus) {
     if (outageBeatsLeft > 0 && --outageBeatsLeft == 0) {
-      outage = "";
+      outage = null;
+    }
+    beatsAlone = connected() ? 0 : beatsAlone + 1;
+    if (beatsAlone > BEATS_UNTIL_ALONE) {
+      outage = new ControlMessage.Outage(Problem.NO_CONTROLLER.text(), false);
+      outageBeatsLeft = 1;
     }
     Address controller = active();
     if (complaining && controller != null) {

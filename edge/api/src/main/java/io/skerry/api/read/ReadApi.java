@@ -40,6 +40,7 @@ public final class ReadApi {
   }
 
   private final NodeContext context;
+  private final GatewayLink link;
   private final ClusterReader reader;
   private final QueryMemory memory;
   private final RunningQueries running;
@@ -55,6 +56,7 @@ public final class ReadApi {
   /** Call it on the gateway's loop. */
   public ReadApi(NodeContext context, GatewayLink link, ReadSettings settings) {
     this.context = context;
+    this.link = link;
     reader = new ClusterReader(context, link.routes(), settings);
     running = new RunningQueries(context);
     lookbackMillis = link.settings().get(Lookback.SETTING);
@@ -181,7 +183,8 @@ public final class ReadApi {
     }
     var json = new JsonWriter();
     json.raw("{\"status\":\"error\",\"errorType\":").string(outcome.type);
-    json.raw(",\"error\":").string(failure.getMessage()).raw("}\n");
+    String cause = String.valueOf(failure.getMessage());
+    json.raw(",\"error\":").string(outcome.status == 503 ? link.explain(cause) : cause).raw("}\n");
     exchange.respond(outcome.status, HttpExchange.JSON, json.bytes().toArray());
   }
 }

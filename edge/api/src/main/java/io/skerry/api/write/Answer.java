@@ -38,19 +38,13 @@ record Answer(
   public void onResult(WriteResult result) {
     switch (result) {
       case WriteResult.Stored _ -> style.stored(exchange, points, rejected, listCauses());
-      case WriteResult.Refused refused -> refuse(exchange, style, explain(refused.cause()));
+      case WriteResult.Refused refused -> refuse(exchange, style, link.explain(refused.cause()));
       case WriteResult.InDoubt doubt ->
           style.failed(
               exchange,
               504,
-              "the outcome is unknown, and it is safe to resend: " + explain(doubt.cause()));
+              "the outcome is unknown, and it is safe to resend: " + link.explain(doubt.cause()));
     }
-  }
-
-  /** When the log stops, the gateway sees only what follows from that: silence and full queues. */
-  private String explain(String symptom) {
-    String outage = link.outage();
-    return outage.isEmpty() ? symptom : outage + " (The gateway saw: " + symptom + ".)";
   }
 
   @Override

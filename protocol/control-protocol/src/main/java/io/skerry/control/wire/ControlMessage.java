@@ -117,9 +117,13 @@ public sealed interface ControlMessage {
   @Tag(17)
   record TransferLeader(Session session, int topic, String to) implements ToNode {}
 
-  /** To gateways, every second while a topic is blocked: what to tell the writers that it fails. */
+  /**
+   * To gateways, every second while a topic is blocked: what to tell the clients that it fails.
+   *
+   * @param total whether every topic is blocked
+   */
   @Tag(50)
-  record Outage(String explanation) implements ToNode {}
+  record Outage(String explanation, boolean total) implements ToNode {}
 
   /** The end of a {@link Call}. */
   @Tag(18)
