@@ -30,7 +30,7 @@ trust differences of a half and not of a tenth. The harness was thrown away.
   would exist three times: in a `.proto` file, as a record, and in a mapping each way. Dropping the
   records would cost the exhaustive switches. We had guessed that builders would be slower than
   reflection; they were not.
-- **Chosen:** the library does tags, varints and skipping, and about 500 lines of ours map records to
+- **Chosen:** the library does tags, varints and skipping, and about 650 lines of ours map records to
   fields. It costs 0.1 to 0.2 µs more than before for a small message and 0.9 µs for a batch of eight
   entries, and nothing for each byte. No record needed an edit.
 
