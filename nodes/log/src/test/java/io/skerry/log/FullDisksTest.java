@@ -2,6 +2,7 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.log.raft.PeerMessage;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
@@ -201,6 +202,35 @@ class FullDisksTest {
     cluster.ids().forEach(id -> cluster.host(id).disk().setCapacity(1L << 40));
     client.settle();
     assertThat(other.readAll(0, 1 << 20)).isEqualTo(1);
+  }
+
+  @Test
+  void checkpointsGetPastAnAppendThatOneFollowerDeclinesWhileTheOtherIsBehind() {
+    Client.Lease large = client.takeOver(0);
+    Client.Lease small = other.takeOver(1);
+    String tight = cluster.followers(0).getFirst();
+    String behind = cluster.followers(0).getLast();
+    world
+        .network()
+        .addFilter(
+            (_, _, message) ->
+                !(message instanceof PeerMessage.Envelope envelope
+                    && envelope.body() instanceof PeerMessage.FetchRegionResponse));
+    // The first snapshot leaves gaps, so the second has to wait for its entries.
+    for (int absence = 0; absence < 2; absence++) {
+      world.network().isolate(behind);
+      other.write(small, 20, 1000);
+      world.network().heal();
+      world.runFor(Duration.ofMillis(500));
+    }
+    SimDisk disk = cluster.host(tight).disk();
+    disk.setCapacity(disk.usedBytes() + 45_000);
+    world.runFor(Duration.ofSeconds(1));
+    client.run(() -> large.append(50_000));
+    world.runFor(Duration.ofMillis(20));
+
+    other.flush(small);
+    assertThat(small.checkpoint.sequence()).isEqualTo(40);
   }
 
   @Test

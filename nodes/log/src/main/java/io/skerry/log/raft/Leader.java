@@ -266,18 +266,20 @@ final class Leader implements Phase {
   }
 
   /**
-   * An append that no other voter has room for holds up the checkpoints that would make room. A
-   * leader cannot take an entry back, so it has one of them elected, which overwrites the entry.
+   * An append that no other voter takes holds up the checkpoints that would make room. A leader
+   * cannot take an entry back, so it has the furthest of them elected, which overwrites the entry.
+   * That one has no room for it, and the other has none either, or is still further behind.
    */
   private void yieldIfNobodyHasRoom() {
-    Membership membership = replica.membership();
-    List<Progress> stuck =
+    List<Progress> others =
         followers.values().stream()
-            .filter(
-                follower -> follower.outOfRoom() && membership.voters().contains(follower.peer()))
+            .filter(follower -> follower.present() && voters.contains(follower.peer()))
             .toList();
-    if (stuck.size() >= membership.quorum()) {
-      Progress furthest = Collections.max(stuck, Comparator.comparingLong(Progress::durable));
+    if (others.size() < replica.membership().quorum()) {
+      return;
+    }
+    Progress furthest = Collections.max(others, Comparator.comparingLong(Progress::durable));
+    if (others.stream().allMatch(Progress::outOfRoom) || furthest.reserveSpent()) {
       replica.send(furthest.peer(), new PeerMessage.TimeoutNow(log.term()));
     }
   }

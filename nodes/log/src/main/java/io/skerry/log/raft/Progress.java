@@ -17,6 +17,9 @@ final class Progress {
 
   private static final int TICKS_UNTIL_OUT_OF_ROOM = 10;
 
+  /** By now a follower has tried the last of its reserve too. */
+  private static final int TICKS_UNTIL_RESERVE_SPENT = 40;
+
   private final Replica replica;
   private final TopicLog log;
   private final String peer;
@@ -86,6 +89,10 @@ final class Progress {
   /** Whether it has lacked the room for its next append for a while. */
   boolean outOfRoom() {
     return decliningTicks >= TICKS_UNTIL_OUT_OF_ROOM;
+  }
+
+  boolean reserveSpent() {
+    return decliningTicks >= TICKS_UNTIL_RESERVE_SPENT;
   }
 
   boolean inSync() {
