@@ -74,6 +74,21 @@ final class RunTest {
   }
 
   @Test
+  void aLogNodeRestartsOnAnyDiskWhileAnotherIsDead() {
+    assertThat(run(Scenario.RESTART_BESIDE_DEAD_LOG_NODE, 12).inDoubt()).isZero();
+  }
+
+  @Test
+  void twoLostLogNodesNeedNoOperator() {
+    assertThat(run(Scenario.TWO_LOG_NODES_LOST, 8).inDoubt()).isZero();
+  }
+
+  @Test
+  void everyPromiseHoldsWhileTheLogsVotersChange() {
+    assertThat(run(Scenario.VOTER_CHURN, 12).acknowledged()).isPositive();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     for (long seed = 0; seed < 10; seed++) {
       assertThat(Run.of(seed)).isEqualTo(Run.of(seed));

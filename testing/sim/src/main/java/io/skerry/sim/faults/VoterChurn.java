@@ -1,14 +1,18 @@
 package io.skerry.sim.faults;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.control.wire.TopicStatus;
+import io.skerry.log.LogNode;
 import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.state.Command;
 import io.skerry.sim.cluster.SimCluster;
 import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,7 +20,7 @@ import java.util.random.RandomGenerator;
  * Chaos} seldom holds a log node down for that long, and seldom hits the moment of a change.
  */
 public final class VoterChurn {
-  private static final int STEPS = 12;
+  private static final int STEPS = 10;
 
   private final SimCluster cluster;
   private final SimWorld world;
@@ -38,8 +42,27 @@ public final class VoterChurn {
 
   /** Returns with every fault ended and every node started. */
   public void run() {
-    if (world.chance(0.5)) {
-      temptAPairToCountItsLearner();
+    SimHost demoted = world.host(world.pick(leadersView().voters()));
+    world.network().isolate(demoted.id());
+    world.runFor(Duration.ofSeconds(4));
+    SimHost forgetful = leader();
+    SimHost cutOff =
+        world.host(
+            leadersView().voters().stream()
+                .filter(id -> !id.equals(forgetful.id()))
+                .findFirst()
+                .orElseThrow());
+    disks.takeImage(forgetful);
+    world.runFor(Duration.ofMillis(500));
+    world.network().heal();
+    switch (random.nextInt(3)) {
+      case 0 -> temptThePairToCountItsLearner(cutOff, forgetful);
+      case 1 -> temptAnOldDiskToGoOnWithTheLearner(cutOff, forgetful);
+      default -> {
+        // The promotion that follows is struck at.
+        active = true;
+        world.runFor(Duration.ofSeconds(3));
+      }
     }
     active = true;
     for (int step = 0; step < STEPS; step++) {
@@ -62,36 +85,76 @@ public final class VoterChurn {
     nodes.forEach(this::start);
   }
 
-  /**
-   * A demoted node is back, but its promotion cannot be stored. One of the pair is then cut off,
-   * and the other loses its disk. Whatever was committed with the learner's help alone would be
-   * gone.
-   */
-  private void temptAPairToCountItsLearner() {
-    List<SimHost> rest = new ArrayList<>(nodes);
-    SimHost demoted = rest.remove(random.nextInt(rest.size()));
-    SimHost cutOff = rest.remove(random.nextInt(rest.size()));
-    SimHost emptied = world.pick(rest);
-    world.network().isolate(demoted.id());
-    world.runFor(Duration.ofSeconds(4));
-    world.store().failPuts(key -> key.startsWith("log/"));
-    world.network().heal();
+  /** A demoted node is back and takes new entries, but has gaps, so it is not promoted. */
+  private void temptThePairToCountItsLearner(SimHost cutOff, SimHost leader) {
+    SimNetwork.Filter noFetches =
+        (_, _, message) ->
+            !(message instanceof PeerMessage.Envelope envelope
+                && envelope.body() instanceof PeerMessage.FetchRegionResponse);
+    world.network().addFilter(noFetches);
     world.runFor(Duration.ofMillis(random.nextInt(500, 1_500)));
     world.network().isolate(cutOff.id());
     world.runFor(Duration.ofMillis(random.nextInt(100, 800)));
-    disks.apply(Fault.EMPTY_DISK, emptied);
-    world.network().heal();
-    world.network().isolate(demoted.id());
-    start(emptied);
+    leaveOnlyAnEmptyDiskAnd(cutOff, leader);
     world.runFor(Duration.ofSeconds(2));
+    world.network().removeFilter(noFetches);
+  }
+
+  /** What the leader committed without this follower is then gone, unless the two wait for more. */
+  private void leaveOnlyAnEmptyDiskAnd(SimHost follower, SimHost leader) {
+    disks.apply(Fault.EMPTY_DISK, leader);
+    world.network().heal();
+    nodes.stream()
+        .filter(host -> !host.equals(follower) && !host.equals(leader))
+        .forEach(host -> world.network().isolate(host.id()));
+    start(leader);
+  }
+
+  /** Only the node that is cut off has what the pair committed, so the other two must wait. */
+  private void temptAnOldDiskToGoOnWithTheLearner(SimHost cutOff, SimHost forgetful) {
+    world.network().isolate(cutOff.id());
+    disks.apply(Fault.OLD_DISK, forgetful);
+    start(forgetful);
+    world.runFor(Duration.ofSeconds(4));
+  }
+
+  /** The node that leads topic 0 in the highest term. */
+  private SimHost leader() {
+    world.await(
+        "a leader of topic 0", Duration.ofSeconds(5), () -> nodes.stream().anyMatch(this::leads));
+    return nodes.stream()
+        .filter(this::leads)
+        .max(Comparator.comparingLong(host -> statusOn(host).orElseThrow().term()))
+        .orElseThrow();
+  }
+
+  private boolean leads(SimHost host) {
+    return statusOn(host).filter(TopicStatus::leader).isPresent();
+  }
+
+  private TopicStatus leadersView() {
+    return statusOn(leader()).orElseThrow();
+  }
+
+  private Optional<TopicStatus> statusOn(SimHost host) {
+    return ((LogNode) cluster.node(host))
+        .topics().stream().filter(status -> status.topic() == 0).findFirst();
   }
 
   private boolean aim(String from, String to, Object message) {
-    if (message instanceof PeerMessage.Envelope envelope
+    if (active
+        && message instanceof PeerMessage.Envelope envelope
         && announcesChange(envelope.body())
         && world.chance(eagerness)) {
-      SimHost victim = world.host(world.chance(0.5) ? from : to);
-      world.after(Duration.ofMillis(random.nextInt(150)), () -> strike(victim));
+      Duration delay = Duration.ofMillis(random.nextInt(150));
+      if (world.chance(0.5)) {
+        SimHost victim = world.host(world.chance(0.5) ? from : to);
+        world.after(delay, () -> strike(victim));
+      } else {
+        world.network().cut(from, to);
+        world.after(delay, () -> strikeBoth(world.host(to), world.host(from)));
+        return false;
+      }
     }
     return true;
   }
@@ -101,6 +164,12 @@ public final class VoterChurn {
         || (message instanceof PeerMessage.AppendEntries append
             && append.entries().stream()
                 .anyMatch(entry -> entry.command() instanceof Command.Configure));
+  }
+
+  private void strikeBoth(SimHost follower, SimHost leader) {
+    if (active) {
+      leaveOnlyAnEmptyDiskAnd(follower, leader);
+    }
   }
 
   private void strike(SimHost host) {
