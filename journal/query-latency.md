@@ -67,3 +67,21 @@ only, in 23 of its 1,978 event-loop samples.
 Alert queries left the write p99 unchanged. Back-to-back fleet sums raised it from 28 to 70 ms: six storage
 nodes on one machine each ran 12 scan threads, on 26 cores. `up` now divides the cores among its nodes. That
 change has not been timed.
+
+## On 32 cores
+
+These figures are from `testing/system-tests/query-latency --seed 1
+--seconds 0.5`, with 2M series on all 32 cores, at a load average of 12 to 75. They are two runs of the first
+release, and the fleet rows rest on as few as three queries a run.
+
+| Query | Skerry, buffers | Skerry, files | VictoriaMetrics | Ratio |
+| --- | --: | --: | --: | --: |
+| One substation, one field, a day | 2.5–3.5 | 2.3–3.7 | 1.5–2.1 | **1.4–1.9** |
+| One substation, ten fields, a day | 6.7–7.8 | 4.1–6.5 | 5.5–7.9 | **0.75–1.0** |
+| One meter, ten fields, a day | 2.5–3.6 | 2.2–3.9 | 6.3–15 | 0.21–0.34 |
+| A zone's `max by (site)`, instant | 3.0–4.2 | 2.9–4.8 | 20–36 | 0.10–0.15 |
+| The same over a day | 7.6–8.0 | 4.3–6.0 | 50–71 | 0.08–0.13 |
+| `sum` of 200,000 series, instant | 11–12 | 17–31 | 520–890 | 0.01–0.04 |
+| The same over a day | 240–280 | 47–63 | 1,200–2,300 | 0.03–0.14 |
+| `sum` of a product of two fields | 26–31 | 34–57 | 1,700–2,700 | 0.01–0.02 |
+| `sum` of all 2M series, instant | 43–60 | 110–160 | 6,500–9,700 | 0.01–0.02 |

@@ -43,5 +43,10 @@
       <artifactId>jazzer-junit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.skerry</groupId>
+      <artifactId>skerry-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

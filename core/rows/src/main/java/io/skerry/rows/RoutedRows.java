@@ -21,6 +21,12 @@ public record RoutedRows(
     int[] schemaIndexes,
     Schema[] schemas,
     int points) {
+  /** A row's entries in the three arrays. */
+  private static final int HEAP_PER_ROW = 3 * Integer.BYTES;
+
+  /** A schema's objects and its place in the list. */
+  private static final int HEAP_PER_SCHEMA = 80;
+
   /** The rows of a batch, whatever their regions. */
   public static RoutedRows of(Slice batch, Partitioner partitioner) {
     Builder builder = new Builder(partitioner);
@@ -32,6 +38,17 @@ public record RoutedRows(
       builder.add(rows.schema(), rows.schema().size());
     }
     return builder.build();
+  }
+
+  /**
+   * The heap that they keep alive. With a new measurement in each line it is ten times the text.
+   */
+  public long heapBytes() {
+    long bytes = bodies.length + (long) HEAP_PER_ROW * count();
+    for (Schema schema : schemas) {
+      bytes += HEAP_PER_SCHEMA + schema.bytes().length();
+    }
+    return bytes;
   }
 
   public int count() {
@@ -68,6 +85,7 @@ public record RoutedRows(
     private int schemaCount;
     private int points;
     private long batchBytes;
+    private long schemaHeapBytes;
 
     public Builder(Partitioner partitioner) {
       this.partitioner = partitioner;
@@ -111,6 +129,7 @@ public record RoutedRows(
         schemas = Arrays.copyOf(schemas, 2 * schemaCount);
       }
       schemas[schemaCount] = schema;
+      schemaHeapBytes += HEAP_PER_SCHEMA + schema.bytes().length();
       schemaSlots[slot] = schemaCount;
       return schemaCount++;
     }
@@ -118,6 +137,11 @@ public record RoutedRows(
     /** The size of these rows with each one's schema spelled out. */
     public long batchBytes() {
       return batchBytes;
+    }
+
+    /** The {@link RoutedRows#heapBytes} of the rows so far. */
+    public long heapBytes() {
+      return bodies.size() + (long) HEAP_PER_ROW * count + schemaHeapBytes;
     }
 
     /** Must be followed by {@link #reset} before the next use. */
@@ -138,6 +162,7 @@ public record RoutedRows(
       schemaCount = 0;
       points = 0;
       batchBytes = 0;
+      schemaHeapBytes = 0;
     }
   }
 }

@@ -391,7 +391,7 @@ final class LineParser {
     last.schema = schema;
     last.replaced = kept.size() < count ? replaced : null;
     int ambiguous = last.ambiguous == null ? 0 : last.ambiguous.size();
-    tokens.charge(schema.bytes().length() + count + ambiguous * (100 + measurement.length));
+    tokens.charge(schema.bytes().length() + count + ambiguous * 40);
     return schema;
   }
 

@@ -41,7 +41,7 @@ final class Output {
 
   /** The array in which to write the next body, at {@link #end}. */
   byte[] reserveRow() {
-    if (rows.end() > WriteParser.LARGE_BYTES) {
+    if (rows.heapBytes() > WriteParser.LARGE_BYTES) {
       onLarge.run();
     }
     return rows.reserve(ROW_ROOM_BYTES);

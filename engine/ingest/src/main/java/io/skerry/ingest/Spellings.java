@@ -1,7 +1,5 @@
 package io.skerry.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.Rows;
 import java.util.ArrayList;
@@ -18,7 +16,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Spellings {
   /** A metric name that has been seen in two spellings, and the spelling in one schema. */
-  record Ambiguous(String name, long hash, int split) {}
+  record Ambiguous(String measurement, String field, long hash) {
+    String name() {
+      return measurement + "_" + field;
+    }
+
+    int split() {
+      return measurement.length();
+    }
+  }
 
   private static final int NAMES_KEPT = 1 << 16;
   private static final int UNKNOWN = 0;
@@ -54,20 +60,31 @@ final class Spellings {
   @Nullable List<Ambiguous> addSchema(String measurement, List<String> fields) {
     List<Ambiguous> ambiguous = new ArrayList<>();
     int split = measurement.length();
+    long prefixHash = extend(extend(1, measurement), "_");
     for (String field : fields) {
-      String name = measurement + "_" + field;
-      byte[] bytes = name.getBytes(UTF_8);
-      long hash = Partitioner.hash(bytes, 0, bytes.length);
+      long hash = extend(prefixHash, field);
       int known = names.get(hash);
       if (known == UNKNOWN) {
         names.put(hash, split);
       } else if (known != split) {
         newlyAmbiguous |= known != SEVERAL;
         names.put(hash, SEVERAL);
-        ambiguous.add(new Ambiguous(name, hash, split));
+        ambiguous.add(new Ambiguous(measurement, field, hash));
       }
     }
     return ambiguous.isEmpty() ? null : ambiguous;
+  }
+
+  /**
+   * Continues a hash over more text. So a measurement is hashed once and not for each field, which
+   * with long ones would be 200 times the size of the request.
+   */
+  private static long extend(long hash, String text) {
+    for (int index = 0; index < text.length(); index++) {
+      long product = (hash ^ text.charAt(index)) * 0x9e3779b97f4a7c15L;
+      hash = product ^ (product >>> Integer.SIZE);
+    }
+    return hash;
   }
 
   /** Notes a row's points, unless an earlier row spelled one otherwise: then it says which. */

@@ -14,6 +14,7 @@ import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
+import io.skerry.testkit.Heap;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;

@@ -1,7 +1,6 @@
 package io.skerry.gateway;
 
 import io.skerry.rows.RoutedRows;
-import io.skerry.rows.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** One request, from its arrival until its answer. */
@@ -11,9 +10,7 @@ final class Write {
   private static final int OVERHEAD_BYTES = 1024;
 
   /** In its own arrays, and in those of its {@link Cut} if each row is a part. */
-  private static final int BYTES_PER_ROW = 36;
-
-  private static final int BYTES_PER_SCHEMA = 64;
+  private static final int BYTES_PER_ROW = 24;
 
   /** Rises with the order of arrival. */
   final long number;
@@ -42,12 +39,8 @@ final class Write {
     this.rows = rows;
     this.listener = listener;
     this.arrivedNanos = arrivedNanos;
-    long schemaBytes = 0;
-    for (Schema schema : rows.schemas()) {
-      schemaBytes += BYTES_PER_SCHEMA + schema.bytes().length();
-    }
-    bytes =
-        OVERHEAD_BYTES + rows.bodies().length + (long) BYTES_PER_ROW * rows.count() + schemaBytes;
+
+    bytes = OVERHEAD_BYTES + rows.heapBytes() + (long) BYTES_PER_ROW * rows.count();
     openRows = rows.count();
   }
 }

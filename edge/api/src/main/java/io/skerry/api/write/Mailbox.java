@@ -42,7 +42,7 @@ final class Mailbox {
     if (isFull()) {
       return -1;
     }
-    bytes += letter.rows.bodies().length;
+    bytes += letter.rows.heapBytes();
     letters.add(letter);
     return letters.size() - 1;
   }

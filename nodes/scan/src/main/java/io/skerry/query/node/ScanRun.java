@@ -184,6 +184,7 @@ final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
 
   private void waitForTurn(ScanAttempt failed) {
     failed.end();
+    attempt = null;
     services.longScans().enqueue(this);
   }
 
@@ -196,6 +197,7 @@ final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
       return true;
     } else if (services.longScans().stepBack(this)) {
       failed.endWithoutPlace();
+      attempt = null;
       return true;
     }
     return false;
