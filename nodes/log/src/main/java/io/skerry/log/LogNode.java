@@ -52,6 +52,7 @@ public final class LogNode implements Node {
     clients =
         new Clients(context, context.network().open(LogMessage.PROTOCOL, this::onClientMessage));
     link = new LogLink(context, new Orders());
+    link.watchSettings(directory::adopt);
     gauges = new TopicGauges(context.metrics());
     context.loop().every(Duration.ofMillis(Replica.TICK_MILLIS), this::tick);
     directory.refresh();
@@ -160,7 +161,7 @@ public final class LogNode implements Node {
   }
 
   private boolean exists(int topic) {
-    return topic >= 0 && topic < context.cluster().topics();
+    return topic >= 0 && topic < directory.topics();
   }
 
   private void onClientMessage(Address from, LogMessage message) {

@@ -40,7 +40,7 @@ final class Replicas implements LogStore.Listener {
         host.onChange().run();
       }
     }
-    for (int topic = 0; topic < host.context().cluster().topics(); topic++) {
+    for (int topic = 0; topic < host.directory().topics(); topic++) {
       Replica replica = byTopic.get(topic);
       if (replica != null) {
         replica.onDirectoryRead();

@@ -44,8 +44,10 @@ final class LogNodes {
     return known.stream().map(NodeInfo::address).toList();
   }
 
+  /** None for an added topic, whose search begins with every log node. */
   List<Address> founders(int topic) {
-    List<String> ids = context.cluster().founders().get(topic);
+    List<String> ids =
+        topic < context.cluster().topics() ? context.cluster().founders().get(topic) : List.of();
     return known.stream().filter(node -> ids.contains(node.id())).map(NodeInfo::address).toList();
   }
 

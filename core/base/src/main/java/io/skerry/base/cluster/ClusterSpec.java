@@ -20,6 +20,9 @@ public record ClusterSpec(
     String id, int regions, List<String> partitionBy, List<List<String>> founders) {
   public static final int REPLICAS = 3;
 
+  /** The ids of an added topic. Stored data depends on it, so it must never change. */
+  public static final int REGIONS_PER_TOPIC = 200;
+
   private static final String KEY = "cluster/spec";
   private static final StoredFormat<ClusterSpec> FORMAT =
       StoredFormat.of("skerry-cluster", 1, ClusterSpec.class);
@@ -81,7 +84,15 @@ public record ClusterSpec(
     return regions;
   }
 
+  /** The first id that a split gives out. See {@link RegionLayout}. */
+  public int firstAddedRegion() {
+    return controlRegion() + 1;
+  }
+
   public int topicOf(int region) {
+    if (region >= firstAddedRegion()) {
+      return topics() + (region - firstAddedRegion()) / REGIONS_PER_TOPIC;
+    }
     return region == controlRegion() ? 0 : (int) ((long) region * topics() / regions);
   }
 }

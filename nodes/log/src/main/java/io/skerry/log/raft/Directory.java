@@ -1,10 +1,13 @@
 package io.skerry.log.raft;
 
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.Splits;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
@@ -26,7 +29,8 @@ public final class Directory {
 
   private static final int FRESH_TICKS = 20;
 
-  private record Reading(Map<Integer, StoredMembership> memberships, List<Incarnation> nodes) {}
+  private record Reading(
+      RegionLayout layout, Map<Integer, StoredMembership> memberships, List<Incarnation> nodes) {}
 
   private final NodeContext context;
   private final Runnable onRead;
@@ -34,6 +38,8 @@ public final class Directory {
   private final Set<Integer> publishing = new HashSet<>();
   private Map<Integer, StoredMembership> memberships = Map.of();
   private List<NodeInfo> logNodes = List.of();
+  private RegionLayout layout;
+  private RegionLayout wantedLayout;
   private int freshTicks;
   private boolean known;
   private boolean wanted;
@@ -46,6 +52,8 @@ public final class Directory {
   public Directory(NodeContext context, Runnable onRead) {
     this.context = context;
     this.onRead = onRead;
+    layout = new RegionLayout(context.cluster(), Splits.NONE);
+    wantedLayout = layout;
   }
 
   /** Whether the store has been read since this process started. */
@@ -71,7 +79,27 @@ public final class Directory {
   /** The stored membership, or the founders of a topic yet to be born. */
   public Membership membership(int topic) {
     StoredMembership stored = stored(topic);
-    return stored == null ? Membership.founding(context.cluster(), topic) : stored.membership();
+    return stored == null ? founding(topic) : stored.membership();
+  }
+
+  Membership founding(int topic) {
+    return Membership.founding(layout, topic);
+  }
+
+  /** How many topics there are, as far as this node knows. */
+  public int topics() {
+    return layout.topics();
+  }
+
+  /** Takes in the cluster's settings, which name the founders of added topics. */
+  public void adopt(ClusterSettings settings) {
+    RegionLayout next = RegionLayout.of(context.cluster(), settings);
+    if (next.topics() > topics()) {
+      // Only a reading that began after this can show that a new topic is yet to be born.
+      wantedLayout = next;
+      urgent = true;
+      refresh();
+    }
   }
 
   public @Nullable Address addressOf(String node) {
@@ -129,13 +157,16 @@ public final class Directory {
     ticksSinceRead = 0;
     Map<Integer, StoredMembership> before = memberships;
     ObjectStore store = context.store();
+    RegionLayout layoutBefore = wantedLayout;
     context
         .loop()
         .offload(
             Loop.Pool.IO,
             () ->
                 new Reading(
-                    StoredMembership.latest(store, before), NodeDirectory.newest(store, Role.LOG)),
+                    layoutBefore,
+                    StoredMembership.latest(store, before),
+                    NodeDirectory.newest(store, Role.LOG)),
             this::finish,
             failure -> {
               reading = false;
@@ -151,6 +182,7 @@ public final class Directory {
     freshTicks = FRESH_TICKS;
     logNodes = result.nodes.stream().map(Incarnation::node).toList();
     memberships = result.memberships;
+    layout = result.layout;
     // Read after the memberships, so a twin that recovered without this node is fenced here too.
     for (Incarnation process : result.nodes) {
       context.peers().learn(process);

@@ -150,9 +150,8 @@ final class Recovery implements Phase {
   private void giveBirth(List<String> blank) {
     obstacle = "the topic's birth is not yet in the object store";
     if (blank.isEmpty()) {
-      Host host = replica.host();
-      host.directory()
-          .publish(log.topic(), StoredMembership.birth(host.context().cluster(), log.topic()));
+      Directory directory = replica.host().directory();
+      directory.publish(log.topic(), StoredMembership.birth(directory.founding(log.topic())));
     }
   }
 

@@ -340,7 +340,10 @@ public final class Replica {
 
   /** The membership in force: the later of the log's and the object store's, which wins a tie. */
   Membership membership() {
-    return orStored(log.membership());
+    // An added topic's log starts without the founders' names.
+    return log.membership().voters().isEmpty() && stored == null
+        ? host.directory().founding(log.topic())
+        : orStored(log.membership());
   }
 
   private Membership orStored(Membership logged) {

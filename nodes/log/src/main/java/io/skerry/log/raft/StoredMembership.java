@@ -1,7 +1,6 @@
 package io.skerry.log.raft;
 
 import io.skerry.base.Invariant;
-import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.state.Membership;
@@ -42,9 +41,8 @@ public record StoredMembership(
     membership = membership.onceStored();
   }
 
-  static StoredMembership birth(ClusterSpec cluster, int topic) {
-    return new StoredMembership(
-        Membership.founding(cluster, topic), 0, Position.START, 0, List.of());
+  static StoredMembership birth(Membership founding) {
+    return new StoredMembership(founding, 0, Position.START, 0, List.of());
   }
 
   /** The next version, for a change that the log has committed by the given position. */

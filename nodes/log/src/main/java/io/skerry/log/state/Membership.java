@@ -2,6 +2,8 @@ package io.skerry.log.state;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.cluster.Splits;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -18,8 +20,13 @@ public record Membership(
     return new Membership(version, voters, Optional.empty(), false);
   }
 
+  /** An added topic's founders are not in the spec. Its birth in the object store names them. */
   public static Membership founding(ClusterSpec cluster, int topic) {
-    return of(1, cluster.founders().get(topic));
+    return founding(new RegionLayout(cluster, Splits.NONE), topic);
+  }
+
+  public static Membership founding(RegionLayout layout, int topic) {
+    return of(1, layout.founders(topic));
   }
 
   public Membership withLearner(Optional<String> newLearner) {

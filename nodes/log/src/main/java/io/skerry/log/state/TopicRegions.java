@@ -11,6 +11,11 @@ import java.util.stream.IntStream;
  */
 public record TopicRegions(int first, int ordinary, int control) {
   public static TopicRegions of(ClusterSpec cluster, int topic) {
+    if (topic >= cluster.topics()) {
+      int first =
+          cluster.firstAddedRegion() + (topic - cluster.topics()) * ClusterSpec.REGIONS_PER_TOPIC;
+      return new TopicRegions(first, ClusterSpec.REGIONS_PER_TOPIC, -1);
+    }
     int first = firstRegion(cluster, topic);
     int control = cluster.controlRegion();
     return new TopicRegions(

@@ -83,7 +83,7 @@ final class Catalog {
   /** Names a new file of this generation, which is {@link #add added} once it is written. */
   StoredFile describe(StoredFile.Kind kind) {
     boolean numbered = kind == StoredFile.Kind.SIDE || kind == StoredFile.Kind.COPY;
-    return new StoredFile(kind, generation, numbered ? ++serial : 0, context.cluster().topics());
+    return new StoredFile(kind, generation, numbered ? ++serial : 0);
   }
 
   void add(StoredFile file, long size) {

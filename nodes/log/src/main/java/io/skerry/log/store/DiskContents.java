@@ -74,11 +74,11 @@ public final class DiskContents implements TopicLog.Recorder {
     for (String name : disk.list()) {
       if (name.endsWith(IndexFile.UNFINISHED)) {
         String finished = name.substring(0, name.length() - IndexFile.UNFINISHED.length());
-        if (StoredFile.parse(finished, 0).isPresent()) {
+        if (StoredFile.parse(finished).isPresent()) {
           disk.delete(name);
         }
       }
-      StoredFile.parse(name, cluster.topics()).ifPresent(files::add);
+      StoredFile.parse(name).ifPresent(files::add);
     }
     disk.syncDirectory();
     files.sort(StoredFile.OLDEST_FIRST);

@@ -1,5 +1,6 @@
 package io.skerry.log.store;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Locale;
@@ -56,17 +57,16 @@ final class StoredFile {
   /** For how many ticks the file has been over the budget. */
   int overdueTicks;
 
-  private final long[] weightByTopic;
+  private long[] weightByTopic = {};
   private long weight;
 
-  StoredFile(Kind kind, long generation, long serial, int topics) {
+  StoredFile(Kind kind, long generation, long serial) {
     this.kind = kind;
     this.generation = generation;
     this.serial = serial;
-    weightByTopic = new long[topics];
   }
 
-  static Optional<StoredFile> parse(String name, int topics) {
+  static Optional<StoredFile> parse(String name) {
     Matcher parts = NAME.matcher(name);
     if (!parts.matches()) {
       return Optional.empty();
@@ -75,8 +75,7 @@ final class StoredFile {
         new StoredFile(
             Kind.valueOf(parts.group(1).toUpperCase(Locale.ROOT)),
             Long.parseLong(parts.group(2)),
-            parts.group(3) == null ? 0 : Long.parseLong(parts.group(3)),
-            topics));
+            parts.group(3) == null ? 0 : Long.parseLong(parts.group(3))));
   }
 
   String name() {
@@ -101,12 +100,17 @@ final class StoredFile {
   }
 
   void charge(int topic, long bytes) {
+    if (topic >= weightByTopic.length) {
+      weightByTopic = Arrays.copyOf(weightByTopic, topic + 1);
+    }
     weightByTopic[topic] += bytes;
     weight += bytes;
   }
 
   /** The topic's share of the file's size, by what it put there, live or not. */
   long bytesOf(int topic) {
-    return weight == 0 ? 0 : Math.round((double) size * weightByTopic[topic] / weight);
+    return weight == 0 || topic >= weightByTopic.length
+        ? 0
+        : Math.round((double) size * weightByTopic[topic] / weight);
   }
 }
