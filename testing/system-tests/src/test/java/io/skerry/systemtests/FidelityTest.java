@@ -61,8 +61,8 @@ class FidelityTest {
         assertThat(response.statusCode())
             .as(response.body())
             .isEqualTo(refusedLines == 0 ? 204 : 400);
-        assertThat(response.body().split("both name m_f_g", -1))
-            .hasSize(Math.min(refusedLines, 100) + 1);
+        String causes = JsonMapper.shared().readTree(response.body()).path("error").asString("");
+        assertThat(causes.split("both name m_f_g", -1)).hasSize(Math.min(refusedLines, 100) + 1);
         int region = random.nextInt(3);
         for (var node : cluster.nodes("storage")) {
           if (!cluster.regionsLedBy(node).contains(region)) {
