@@ -60,6 +60,14 @@ class DeploymentTest {
     assertThat(curl(gateway + "/admin/flush", "--data=", "--oauth2-bearer=" + ADMIN))
         .matches("(?s).*20[04]");
 
+    assertThat(curl(gateway + "/admin/store/object?key=cluster/spec", "--oauth2-bearer=" + READ))
+        .endsWith("403");
+    assertThat(curl(gateway + "/admin/store/keys?prefix=regions/../", "--oauth2-bearer=" + ADMIN))
+        .endsWith("400");
+    String backup = "--to=" + dir.resolve("backups");
+    assertThat(Programs.run(skerry("backup", "--url=" + gateway, "--token=" + ADMIN, backup)))
+        .contains("copied 1 files");
+
     running.removeLast().close();
     start("storage", "s2");
     Await.until(
