@@ -64,6 +64,11 @@ final class BenchOptions {
   int fields = 10;
 
   @Option(
+      names = "--labels",
+      description = "Labels of a series, its name included, from 6 (default) to 20.")
+  int labels = Workload.BASE_LABELS;
+
+  @Option(
       names = "--batch",
       description =
           "Lines a request (default: 1000), or samples with --remote-write (default: 2000).")
@@ -196,7 +201,8 @@ final class BenchOptions {
         shard,
         shards,
         start != null ? start.toEpochMilli() : now / 1000 * 1000,
-        Math.ceilDiv(pace, shards));
+        Math.ceilDiv(pace, shards),
+        labels - Workload.BASE_LABELS);
   }
 
   int connections() {

@@ -19,6 +19,7 @@ class BenchTest {
   @CsvSource({
     "NONE, --gzip",
     "NONE, --shuffled --fields 13 --shard 1 --shards 2 --hot-percent 20",
+    "NONE, --labels 20",
     "NONE, --rate 200k",
     "REFUSES_SOME, --no-retry",
     "DOUBTS_SOME, --no-retry --shuffled",

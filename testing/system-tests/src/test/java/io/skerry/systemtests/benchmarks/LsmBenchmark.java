@@ -132,7 +132,8 @@ public final class LsmBenchmark implements Callable<Integer> {
                 0,
                 1,
                 START_MILLIS,
-                series / 6));
+                series / 6,
+                0));
     long written = write(grid);
     System.out.printf(
         "ns a point: apply %.2f, flush %.2f, compact %.2f, all %.2f%n",

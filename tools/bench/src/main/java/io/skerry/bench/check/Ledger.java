@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -72,7 +73,12 @@ public final class Ledger {
     if (saved.path("version").asInt(0) != FORMAT_VERSION) {
       throw new IOException(file + " is not a ledger of version " + FORMAT_VERSION);
     }
-    Workload workload = JsonMapper.shared().treeToValue(saved.path("workload"), Workload.class);
+    // A ledger of 0.3.0 has no count of extra labels.
+    Workload workload =
+        JsonMapper.shared()
+            .reader()
+            .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .treeToValue(saved.path("workload"), Workload.class);
     return new Ledger(workload, saved.path("outcomes").binaryValue());
   }
 }

@@ -1,9 +1,11 @@
 package io.skerry.bench.check;
 
 import io.skerry.bench.check.Verdict.Violation;
+import io.skerry.bench.grid.ExtraLabel;
 import io.skerry.bench.grid.Field;
 import io.skerry.bench.grid.Fleet;
 import io.skerry.bench.grid.Grid;
+import io.skerry.bench.grid.Workload;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class ZoneCheck {
   private static final int SEEN_ORIGINAL = 1;
   private static final int SEEN_CORRECTED = 2;
-  private static final int LABEL_COUNT = 6;
 
   private final Grid grid;
   private final byte[] outcomes;
@@ -84,7 +85,13 @@ final class ZoneCheck {
   }
 
   private boolean labelsFit(Map<String, String> labels, Device device, int field) {
-    return labels.size() == LABEL_COUNT
+    for (ExtraLabel extra : grid.extraLabels()) {
+      String value = extra.prefix() + extra.number(device.fleet, device.number);
+      if (!value.equals(labels.get(extra.name()))) {
+        return false;
+      }
+    }
+    return labels.size() == Workload.BASE_LABELS + grid.extraLabels().size()
         && metricName(device.fleet, field).equals(labels.get("__name__"))
         && label(device.fleet, device.fleet.site(device.number)).equals(labels.get("site"))
         && grid.workload().name().equals(labels.get("grid"))

@@ -21,6 +21,7 @@ public final class Grid {
 
   private final Workload workload;
   private final List<Field> fields;
+  private final List<ExtraLabel> extraLabels;
   private final List<Fleet> fleets = new ArrayList<>();
   private final int zones;
   private final int linesPerTurn;
@@ -33,6 +34,7 @@ public final class Grid {
   public Grid(Workload workload) {
     this.workload = workload;
     this.fields = Field.first(workload.fields());
+    this.extraLabels = ExtraLabel.first(workload.extraLabels());
     int devices = (int) (workload.series() / workload.fields());
     this.zones = Math.ceilDiv(devices, DEVICES_PER_ZONE);
     this.linesPerTurn = workload.shuffled() ? 1 : workload.linesPerBatch();
@@ -84,6 +86,10 @@ public final class Grid {
 
   public List<Field> fields() {
     return fields;
+  }
+
+  public List<ExtraLabel> extraLabels() {
+    return extraLabels;
   }
 
   public List<Fleet> fleets() {

@@ -12,6 +12,7 @@ package io.skerry.bench.grid;
  * @param orderly whether to leave out late data, corrections, resends and churn
  * @param hotPercent the share of lines that one extra device sends, and so one region takes
  * @param pointsPerSecond the rate at which timestamps keep pace with the clock
+ * @param extraLabels how many {@link ExtraLabel}s each series has
  */
 public record Workload(
     String name,
@@ -27,7 +28,10 @@ public record Workload(
     int shard,
     int shards,
     long startMillis,
-    long pointsPerSecond) {
+    long pointsPerSecond,
+    int extraLabels) {
+  /** The metric name, device, firmware, grid, site and zone. */
+  public static final int BASE_LABELS = 6;
 
   public Workload {
     require(name.matches("[A-Za-z0-9_-]{1,64}"), "a name is up to 64 letters, digits, _ and -");
@@ -38,6 +42,13 @@ public record Workload(
     require(hotPercent >= 0 && hotPercent < 100, "the hot share is from 0 to 99 percent");
     require(shard >= 0 && shard < shards, "shards are numbered from 0");
     require(pointsPerSecond > 0, "the rate must be positive");
+    require(
+        extraLabels >= 0 && extraLabels <= ExtraLabel.MAX_COUNT,
+        "a series has from "
+            + BASE_LABELS
+            + " to "
+            + (BASE_LABELS + ExtraLabel.MAX_COUNT)
+            + " labels");
   }
 
   public int fieldsPerLine() {

@@ -2,6 +2,7 @@ package io.skerry.bench.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.bench.grid.ExtraLabel;
 import io.skerry.bench.grid.Field;
 import io.skerry.bench.grid.Fleet;
 import io.skerry.bench.grid.Grid;
@@ -9,8 +10,10 @@ import io.skerry.bench.grid.Line;
 
 /** InfluxDB line protocol, with sorted tags and nanosecond timestamps, as Telegraf sends it. */
 public final class LineProtocolEncoder implements Encoder {
-  private static final byte[] METER = "meter,device=".getBytes(UTF_8);
-  private static final byte[] SUBSTATION = "substation,device=".getBytes(UTF_8);
+  private static final byte[] METER = "meter".getBytes(UTF_8);
+  private static final byte[] SUBSTATION = "substation".getBytes(UTF_8);
+  private static final byte[] DEVICE = ",device=".getBytes(UTF_8);
+  private static final byte[] SITE = ",site=".getBytes(UTF_8);
   private static final byte[] FIRMWARE = ",firmware=v".getBytes(UTF_8);
   private static final byte[] ZONE = ",zone=z".getBytes(UTF_8);
   private static final byte[] MILLIS_TO_NANOS = "000000\n".getBytes(UTF_8);
@@ -19,7 +22,9 @@ public final class LineProtocolEncoder implements Encoder {
   private final Grid grid;
   private final Field[] fields;
   private final byte[][] fieldNames;
-  private final byte[] gridAndSite;
+  private final byte[] gridTag;
+  private final ExtraLabelWriter[] beforeDevice;
+  private final ExtraLabelWriter[] beforeSite;
   private final Line line;
   private final Body body = new Body();
 
@@ -28,7 +33,9 @@ public final class LineProtocolEncoder implements Encoder {
     this.fields = grid.fields().toArray(Field[]::new);
     this.fieldNames =
         grid.fields().stream().map(f -> (f.name() + "=").getBytes(UTF_8)).toArray(byte[][]::new);
-    this.gridAndSite = (",grid=" + grid.workload().name() + ",site=").getBytes(UTF_8);
+    this.gridTag = (",grid=" + grid.workload().name()).getBytes(UTF_8);
+    this.beforeDevice = ExtraLabelWriter.of(grid, true);
+    this.beforeSite = ExtraLabelWriter.of(grid, false);
     this.line = new Line(grid);
   }
 
@@ -47,7 +54,11 @@ public final class LineProtocolEncoder implements Encoder {
     body.setLength(0);
     for (int index = 0; index < grid.workload().linesPerBatch(); index++) {
       grid.fill(batch, index, line);
-      body.reserve(256 + gridAndSite.length + fields.length * MAX_FIELD_BYTES);
+      body.reserve(
+          256
+              + gridTag.length
+              + ExtraLabel.MAX_COUNT * ExtraLabel.MAX_BYTES
+              + fields.length * MAX_FIELD_BYTES);
       putTags(line.fleet(), line.device());
       putFields(corrected);
       body.put(' ');
@@ -59,15 +70,28 @@ public final class LineProtocolEncoder implements Encoder {
 
   private void putTags(Fleet fleet, int device) {
     body.put(fleet.kind() == Fleet.Kind.METER ? METER : SUBSTATION);
+    putTags(beforeDevice);
+    body.put(DEVICE);
     body.put(fleet.kind().letter());
     body.putDigits(grid.labelNumber(device), 1);
     body.put(FIRMWARE);
     body.putDigits(fleet.firmware(device, line.pass()), 1);
-    body.put(gridAndSite);
+    body.put(gridTag);
+    putTags(beforeSite);
+    body.put(SITE);
     body.put(fleet.kind().letter());
     body.putDigits(grid.labelNumber(fleet.site(device)), 1);
     body.put(ZONE);
     body.putDigits(grid.labelNumber(fleet.zone(device)), 1);
+  }
+
+  private void putTags(ExtraLabelWriter[] extras) {
+    for (ExtraLabelWriter extra : extras) {
+      body.put(',');
+      body.put(extra.name());
+      body.put('=');
+      extra.putValue(line, body);
+    }
   }
 
   private void putFields(boolean corrected) {

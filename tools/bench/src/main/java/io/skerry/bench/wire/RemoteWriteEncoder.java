@@ -3,6 +3,7 @@ package io.skerry.bench.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.airlift.compress.v3.snappy.SnappyCompressor;
+import io.skerry.bench.grid.ExtraLabel;
 import io.skerry.bench.grid.Field;
 import io.skerry.bench.grid.Fleet;
 import io.skerry.bench.grid.Grid;
@@ -25,6 +26,8 @@ public final class RemoteWriteEncoder implements Encoder {
   private final Body[] meterNames;
   private final Body[] substationNames;
   private final Body gridLabel;
+  private final ExtraLabelWriter[] beforeDevice;
+  private final ExtraLabelWriter[] beforeSite;
   private final Line line;
   private final Body labels = new Body();
   private final Body message = new Body();
@@ -36,8 +39,10 @@ public final class RemoteWriteEncoder implements Encoder {
     this.meterNames = names(grid, Fleet.Kind.METER);
     this.substationNames = names(grid, Fleet.Kind.FEEDER);
     this.gridLabel = label("grid", grid.workload().name());
+    this.beforeDevice = ExtraLabelWriter.of(grid, true);
+    this.beforeSite = ExtraLabelWriter.of(grid, false);
     this.line = new Line(grid);
-    labels.reserve(256 + gridLabel.length());
+    labels.reserve(256 + gridLabel.length() + ExtraLabel.MAX_COUNT * ExtraLabel.MAX_BYTES);
   }
 
   private static Body[] names(Grid grid, Fleet.Kind kind) {
@@ -93,23 +98,40 @@ public final class RemoteWriteEncoder implements Encoder {
 
   private void encodeLabels(Fleet fleet, int device) {
     labels.setLength(0);
+    putLabels(beforeDevice);
     putLabel(DEVICE, fleet.kind().letter(), grid.labelNumber(device));
     putLabel(FIRMWARE, 'v', fleet.firmware(device, line.pass()));
     labels.put(gridLabel.array(), 0, gridLabel.length());
+    putLabels(beforeSite);
     putLabel(SITE, fleet.kind().letter(), grid.labelNumber(fleet.site(device)));
     putLabel(ZONE, 'z', grid.labelNumber(fleet.zone(device)));
   }
 
   private void putLabel(byte[] name, char letter, long number) {
-    int label = open(labels, FIRST_MESSAGE);
-    labels.put(FIRST_MESSAGE);
-    labels.put(name.length);
-    labels.put(name);
+    int label = openLabel(name);
     int value = open(labels, SECOND_MESSAGE);
     labels.put(letter);
     labels.putDigits(number, 1);
     close(labels, value);
     close(labels, label);
+  }
+
+  private void putLabels(ExtraLabelWriter[] extras) {
+    for (ExtraLabelWriter extra : extras) {
+      int label = openLabel(extra.name());
+      int value = open(labels, SECOND_MESSAGE);
+      extra.putValue(line, labels);
+      close(labels, value);
+      close(labels, label);
+    }
+  }
+
+  private int openLabel(byte[] name) {
+    int label = open(labels, FIRST_MESSAGE);
+    labels.put(FIRST_MESSAGE);
+    labels.put(name.length);
+    labels.put(name);
+    return label;
   }
 
   private void putSeries(int index, long timestamp, boolean corrected) {

@@ -35,7 +35,8 @@ class GridTest {
                 0,
                 1,
                 1_800_000_000_000L,
-                5000));
+                5000,
+                0));
     Line line = new Line(grid);
     Set<List<Object>> points = new HashSet<>();
     for (int batch = 0; batch < 120; batch++) {
