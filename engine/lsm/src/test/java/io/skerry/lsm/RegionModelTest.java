@@ -7,6 +7,10 @@ import io.skerry.base.codec.Codec;
 import io.skerry.lsm.Compaction.Coding;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.Selector;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +20,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Any history of writes, flushes, merges, expiry and restarts reads the same as a plain map. */
+/**
+ * Any history of writes, flushes, merges, expiry, deletes and restarts reads the same as a plain
+ * map.
+ */
 final class RegionModelTest {
   /** Under the last, most merges write several files. */
   private static final List<LsmSettings> SETTINGS =
@@ -32,6 +39,12 @@ final class RegionModelTest {
   private WriteBuffer live = new WriteBuffer();
   private List<FileInfo> files = new ArrayList<>();
   private long retainFromNanos = Long.MIN_VALUE;
+  private Tombstones tombstones = Tombstones.NONE;
+  private Cutoffs cutoffs = Cutoffs.NONE;
+
+  /** What a rule of retention has expired, whenever it was written. */
+  private Optional<Selection> ruled = Optional.empty();
+
   private int nextName;
 
   static LongStream seeds() {
@@ -46,7 +59,7 @@ final class RegionModelTest {
     SeriesSnapshot early = view();
     Model earlyModel = model.copy();
     for (int step = 0; step < 100; step++) {
-      switch (random.nextInt(20)) {
+      switch (random.nextInt(22)) {
         case 0, 1, 2 -> freeze();
         case 3, 4, 5 -> flush();
         case 6 -> mergeAnyNeighbours(random);
@@ -58,9 +71,20 @@ final class RegionModelTest {
             retainFromNanos = Math.max(retainFromNanos, writes.someTime() / 2);
           }
         }
+        case 12 -> {
+          if (seed % 2 == 1) {
+            delete(writes.selection(), random);
+          }
+        }
+        case 13 -> {
+          if (seed % 3 == 0 && ruled.isEmpty()) {
+            addRule(writes.selection(), writes.someTime());
+          }
+        }
         default -> new BufferFeed(live).append(writes.batch(model));
       }
       model.dropBefore(retainFromNanos);
+      ruled.ifPresent(model::delete);
       if (step == 50) {
         early = view();
         earlyModel = model.copy();
@@ -69,10 +93,18 @@ final class RegionModelTest {
     earlyModel.check(early, Selection.of());
     earlyModel.check(early, writes.selection());
     model.check(view(), Selection.of());
-    model.checkLabels(view(), retainFromNanos == Long.MIN_VALUE);
+    model.checkLabels(view(), retainFromNanos == Long.MIN_VALUE && ruled.isEmpty());
     freeze();
     flush();
-    compact(new Compaction(files, retainFromNanos, Coding.DENSE));
+    if (seed % 2 == 1 && retainFromNanos == Long.MIN_VALUE) {
+      purge();
+      model.check(view(), Selection.of());
+      model.checkLabels(view(), true);
+    }
+    if (!files.isEmpty()) {
+      compact(new Compaction(files, retainFromNanos, Coding.DENSE));
+    }
+    forgetErasures();
     model.check(view(), Selection.of());
     model.checkLabels(view(), true);
     for (int query = 0; query < 5; query++) {
@@ -83,7 +115,53 @@ final class RegionModelTest {
   private SeriesSnapshot view() {
     List<BufferSnapshot> buffers = new ArrayList<>(frozen);
     buffers.add(live.snapshot());
-    return store.view(files, buffers, retainFromNanos, () -> {});
+    return store.view(files, buffers, retainFromNanos, erasures(), () -> {});
+  }
+
+  private Erasures erasures() {
+    return new Erasures(cutoffs, tombstones);
+  }
+
+  private void forgetErasures() {
+    tombstones = Tombstones.NONE;
+    cutoffs = Cutoffs.NONE;
+  }
+
+  /** Sometimes a merge that knows nothing of the delete ends after it. */
+  private void delete(Selection selection, Random random) throws IOException {
+    Optional<Compaction> running =
+        anyNeighbours(random).map(plan -> plan.erasing(files, erasures()));
+    freeze();
+    flush();
+    var deletion =
+        new Deletion(
+            List.of(Selector.of(selection.matchers())), selection.minNanos(), selection.maxNanos());
+    tombstones = tombstones.with(tombstones.appliedThrough() + 1, deletion, files.size());
+    model.delete(selection);
+    if (running.isPresent() && random.nextBoolean()) {
+      merge(running.get());
+    }
+  }
+
+  private void addRule(Selection series, long someTime) {
+    Policy policy = Policy.KEEP_ALL.withRule(Selector.of(series.matchers()), 0);
+    cutoffs = new Cutoffs(List.of(policy), someTime / 1_000_000);
+    long last = cutoffs.latestNanos() - 1;
+    ruled =
+        Optional.of(new Selection(series.matchers(), Long.MIN_VALUE, last, series.need()))
+            .filter(_ -> cutoffs.latestNanos() != Cutoffs.NEVER);
+  }
+
+  /** Rewrites only the groups that a search finds, after which the files alone must be right. */
+  private void purge() throws IOException {
+    for (List<FileInfo> group : CompactionPlanner.groupsOf(List.copyOf(files))) {
+      var rewrite =
+          new Compaction(group, retainFromNanos, Coding.THRIFTY).erasing(files, erasures());
+      if (store.erasesAny(rewrite)) {
+        merge(rewrite);
+      }
+    }
+    forgetErasures();
   }
 
   private void freeze() {
@@ -102,17 +180,29 @@ final class RegionModelTest {
   }
 
   private void mergeAnyNeighbours(Random random) throws IOException {
-    if (!files.isEmpty()) {
-      int first = random.nextInt(files.size());
-      int end = random.nextInt(first, files.size()) + 1;
-      compact(
-          new Compaction(
-              files.subList(first, end), retainFromNanos, Coding.values()[random.nextInt(3)]));
+    Optional<Compaction> plan = anyNeighbours(random);
+    if (plan.isPresent()) {
+      compact(plan.get());
     }
   }
 
+  private Optional<Compaction> anyNeighbours(Random random) {
+    if (files.isEmpty()) {
+      return Optional.empty();
+    }
+    int first = random.nextInt(files.size());
+    int end = random.nextInt(first, files.size()) + 1;
+    return Optional.of(
+        new Compaction(
+            files.subList(first, end), retainFromNanos, Coding.values()[random.nextInt(3)]));
+  }
+
   private void followPlan() throws IOException {
-    files.removeAll(CompactionPlanner.expired(files, retainFromNanos));
+    for (FileInfo expired : CompactionPlanner.expired(files, retainFromNanos)) {
+      int position = files.indexOf(expired);
+      tombstones = tombstones.afterReplacing(position, position + 1, 0);
+      files.remove(position);
+    }
     for (int rounds = 0; ; rounds++) {
       Optional<Compaction> plan =
           CompactionPlanner.plan(files, retainFromNanos, LsmSettings.tiny());
@@ -125,8 +215,14 @@ final class RegionModelTest {
   }
 
   private void compact(Compaction compaction) throws IOException {
-    files =
-        new ArrayList<>(
-            compaction.applyTo(files, Fixtures.merge(store, compaction, "f" + nextName++)));
+    merge(compaction.erasing(files, erasures()));
+  }
+
+  private void merge(Compaction compaction) throws IOException {
+    List<FileInfo> outputs = Fixtures.merge(store, compaction, "f" + nextName++);
+    int first = files.indexOf(compaction.inputs().getFirst());
+    tombstones =
+        tombstones.afterReplacing(first, first + compaction.inputs().size(), outputs.size());
+    files = new ArrayList<>(compaction.applyTo(files, outputs));
   }
 }

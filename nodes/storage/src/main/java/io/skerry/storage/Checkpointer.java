@@ -5,6 +5,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.Tombstones;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +37,8 @@ final class Checkpointer {
   private final Workers workers;
   private final ObjectKeys keys;
   private final Backoff backoff = new Backoff();
+  private final RegionDeletes deletes = new RegionDeletes();
+  private final RulePurge rulePurge = new RulePurge();
   private final Flusher.Turn turn = new Flusher.Turn();
 
   /** The objects that are being written, or are written and may yet be listed. */
@@ -44,7 +47,7 @@ final class Checkpointer {
   /** By the last sequence of the frozen entries; they may finish in any order. */
   private final Map<Long, FileInfo> flushed = new TreeMap<>();
 
-  private @Nullable UnaryOperator<List<FileInfo>> rewrite;
+  private @Nullable UnaryOperator<FileSet> rewrite;
   private boolean rewriting;
   private boolean rewritesAllowed;
   private boolean publishing;
@@ -85,6 +88,14 @@ final class Checkpointer {
 
   Flusher.Turn turn() {
     return turn;
+  }
+
+  RegionDeletes deletes() {
+    return deletes;
+  }
+
+  RulePurge rulePurge() {
+    return rulePurge;
   }
 
   boolean closed() {
@@ -167,7 +178,7 @@ final class Checkpointer {
   }
 
   /** Publishes a change to the list of files, to which flushes may have added meanwhile. */
-  void finishRewrite(UnaryOperator<List<FileInfo>> change, List<FileInfo> outputs) {
+  void finishRewrite(UnaryOperator<FileSet> change, List<FileInfo> outputs) {
     if (closed) {
       outputs.forEach(file -> abandon(file.name()));
     } else {
@@ -183,8 +194,8 @@ final class Checkpointer {
     }
     Manifest current = data.manifest();
     boolean withRewrite = rewrite != null;
-    List<FileInfo> files =
-        new ArrayList<>(rewrite == null ? current.files() : rewrite.apply(current.files()));
+    FileSet set = rewrite == null ? current.fileSet() : rewrite.apply(current.fileSet());
+    List<FileInfo> files = new ArrayList<>(set.files());
     long sequence = current.sequence();
     List<Mark> marks = current.marks();
     Slice definitions = current.definitions();
@@ -197,9 +208,14 @@ final class Checkpointer {
       definitions = frozen.definitions();
       Optional.ofNullable(flushed.get(sequence)).ifPresent(files::add);
     }
-    if (withRewrite || sequence > current.sequence()) {
+    Tombstones tombstones = deletes.addTo(set.tombstones(), sequence, files.size());
+    boolean withDelete = tombstones.appliedThrough() > current.tombstones().appliedThrough();
+    if (withRewrite || withDelete || sequence > current.sequence()) {
       List<Mark> kept = sequence >= intake.uncheckedThrough() ? Marks.newestOnly(marks) : marks;
-      save(new Manifest(region, sequence, List.copyOf(files), kept, definitions), withRewrite);
+      save(
+          new Manifest(
+              region, sequence, List.copyOf(files), kept, definitions, tombstones, set.rules()),
+          withRewrite);
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +25,13 @@ final class Janitor {
 
   private record Sweep(Checkpointer region, long dueNanos) {}
 
+  private record UrgentSweep(Checkpointer region, Consumer<List<String>> onGarbage) {}
+
   private final Services services;
   private final Snapshots snapshots;
   private final SequencedMap<String, Long> dueNanos = new LinkedHashMap<>();
   private final SequencedMap<Integer, Sweep> sweeps = new LinkedHashMap<>();
+  private final SequencedMap<Integer, UrgentSweep> urgentSweeps = new LinkedHashMap<>();
   private boolean busy;
 
   Janitor(Services services, Snapshots snapshots) {
@@ -48,6 +52,23 @@ final class Janitor {
     }
   }
 
+  /** Sweeps a region ahead of the others, and reports the garbage that it found. */
+  void sweepNow(Checkpointer region, Consumer<List<String>> onGarbage) {
+    urgentSweeps.put(region.region(), new UrgentSweep(region, onGarbage));
+    work();
+  }
+
+  boolean willDelete(String key) {
+    return dueNanos.containsKey(key);
+  }
+
+  /** Gives readers on other nodes no more time with these objects. They go in this order. */
+  void hasten(List<String> keys) {
+    long now = services.loop().nowNanos();
+    keys.reversed().stream().filter(this::willDelete).forEach(key -> dueNanos.putFirst(key, now));
+    work();
+  }
+
   /** Does what is due, one job at a time. After a failure it rests until called again. */
   void work() {
     if (busy) {
@@ -59,10 +80,17 @@ final class Janitor {
       delete(due);
       return;
     }
+    if (!urgentSweeps.isEmpty()) {
+      UrgentSweep urgent = urgentSweeps.pollFirstEntry().getValue();
+      sweep(
+          urgent.region,
+          urgent.onGarbage,
+          () -> urgentSweeps.putIfAbsent(urgent.region.region(), urgent));
+    }
     while (!busy && !sweeps.isEmpty() && sweeps.firstEntry().getValue().dueNanos - now <= 0) {
       Checkpointer region = sweeps.pollFirstEntry().getValue().region;
       if (!region.closed()) {
-        sweep(region);
+        sweep(region, _ -> {}, () -> sweepLater(region));
       }
     }
   }
@@ -112,7 +140,7 @@ final class Janitor {
             });
   }
 
-  private void sweep(Checkpointer region) {
+  private void sweep(Checkpointer region, Consumer<List<String>> onGarbage, Runnable tryAgain) {
     busy = true;
     services
         .loop()
@@ -123,13 +151,15 @@ final class Janitor {
                     services.context().store(), services.context().cluster(), region.region()),
             stored -> {
               if (!region.closed()) {
-                region.garbageAmong(stored).forEach(this::deleteLater);
+                List<String> garbage = region.garbageAmong(stored);
+                garbage.forEach(this::deleteLater);
+                onGarbage.accept(garbage);
               }
               busy = false;
               work();
             },
             failure -> {
-              sweepLater(region);
+              tryAgain.run();
               onFailure(failure);
             });
   }

@@ -6,6 +6,7 @@ import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.Tombstones;
 import io.skerry.storage.migration.EarlierManifest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -17,15 +18,26 @@ import java.util.List;
  * @param files oldest first: of two values for one point, that of the later file wins
  * @param definitions the numbers that later entries may use; none unless it was frozen in
  *     mid-replay
+ * @param tombstones with {@code files} and {@code rules}, the region's {@link FileSet}
  */
 record Manifest(
-    int region, long sequence, List<FileInfo> files, List<Mark> marks, Slice definitions) {
+    int region,
+    long sequence,
+    List<FileInfo> files,
+    List<Mark> marks,
+    Slice definitions,
+    Tombstones tombstones,
+    RulePurge.Progress rules) {
   private static final StoredFormat<Manifest> FORMAT =
       StoredFormat.of("skerry-manifest", 3, Manifest.class);
 
-  /** A manifest after which the region's numbers start again. */
+  /** A manifest with no deletes, after which the region's numbers start again. */
   Manifest(int region, long sequence, List<FileInfo> files, List<Mark> marks) {
-    this(region, sequence, files, marks, Slice.EMPTY);
+    this(region, sequence, files, marks, Slice.EMPTY, Tombstones.NONE, RulePurge.Progress.NONE);
+  }
+
+  FileSet fileSet() {
+    return new FileSet(files, tombstones, rules);
   }
 
   static Manifest empty(int region) {

@@ -3,6 +3,7 @@ package io.skerry.storage;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import java.time.Duration;
@@ -13,14 +14,20 @@ import java.time.Duration;
  */
 final class Removals {
   private Policy policy = Policy.KEEP_ALL;
+  private Deletes deletes = Deletes.NONE;
   private Cutoffs visible = Cutoffs.NONE;
   private Cutoffs purgeable = Cutoffs.NONE;
 
   void update(ClusterSettings settings) {
     Retention retention = settings.get(Retention.SETTING);
+    deletes = settings.get(Deletes.SETTING);
     policy = retention.policy();
     visible = retention.visible();
     purgeable = retention.purgeable();
+  }
+
+  Deletes deletes() {
+    return deletes;
   }
 
   /** For reads. */

@@ -1,5 +1,6 @@
 package io.skerry.storage;
 
+import io.skerry.lsm.Erasures;
 import io.skerry.lsm.FileInfo;
 import io.skerry.series.SeriesSnapshot;
 import java.util.HashSet;
@@ -33,6 +34,7 @@ final class Snapshots {
                 data.manifest().files(),
                 buffers.stream().map(Buffer::snapshot).toList(),
                 services.removals().visible().earliestNanos(),
+                new Erasures(services.removals().visible(), data.manifest().tombstones()),
                 () -> {});
     long id = nextId++;
     RevocableSnapshot snapshot = new RevocableSnapshot(view, () -> release(id));

@@ -67,6 +67,7 @@ public final class StorageNode implements Node {
             new Flusher(services),
             new Compactor(services),
             new Janitor(services, snapshots));
+    link.onDeleteSurvey(new Deleter(services, workers, regions)::survey);
     governor = new Governor(services, workers, regions);
     reads = new Reads(services, regions, snapshots);
     new ReadService(context, reads, settings.reads());

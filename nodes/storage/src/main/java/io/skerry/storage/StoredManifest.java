@@ -1,5 +1,6 @@
 package io.skerry.storage;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
@@ -42,9 +43,16 @@ public final class StoredManifest {
    * and would take their writes for repeats.
    */
   public StoredManifest forNewCluster(Set<FileInfo> lost) {
-    List<FileInfo> kept = files().stream().filter(file -> !lost.contains(file)).toList();
+    FileSet kept = manifest.fileSet().without(files().stream().filter(lost::contains).toList());
     return new StoredManifest(
-        new Manifest(manifest.region(), manifest.sequence(), kept, List.of()));
+        new Manifest(
+            manifest.region(),
+            manifest.sequence(),
+            kept.files(),
+            List.of(),
+            Slice.EMPTY,
+            kept.tombstones(),
+            kept.rules()));
   }
 
   public void save(ObjectStore store, String key) throws IOException {

@@ -4,6 +4,8 @@ import io.skerry.base.cluster.SettingsStore;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.series.Matcher;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
@@ -26,9 +28,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * An operator who shortens and lengthens retention while clocks jump by years. The points at stake
- * have metrics and a history of their own, and share their files with those of the {@link Clients},
- * which no change covers.
+ * An operator who deletes points and changes retention, while clocks jump by years. The points at
+ * stake have metrics and a history of their own, and share their files with those of the {@link
+ * Clients}, which no change covers.
  */
 public final class Remover {
   private static final Duration LONG_PERIOD = Duration.ofDays(10);
@@ -76,6 +78,8 @@ public final class Remover {
     operator.repeat(200, this::write);
     operator.repeat(600, () -> readers.read(everyRegion(), true, _ -> {}));
     operator.repeat(3_000, () -> operator.call(anyChange(), _ -> {}));
+    operator.repeat(1_500, this::delete);
+    operator.repeat(6_000, () -> operator.call(new AdminRequest.Purge(), _ -> {}));
     operator.repeat(5_000, this::jumpClocks);
   }
 
@@ -98,6 +102,8 @@ public final class Remover {
       shortenings.forEach(removal -> removal.undone(world.nowNanos()));
     }
     readAll(limit);
+    // If a purge missed a point, the last read shows it, as the tombstones are gone by then.
+    operator.await(new AdminRequest.Purge(), limit, reply -> reply instanceof AdminReply.Done);
   }
 
   public void readAll(Duration limit) {
@@ -130,6 +136,48 @@ public final class Remover {
               }
               writers.send(gateway, write, lines, _ -> {});
             });
+  }
+
+  /** Some of the series, at some of the times that have been written or soon will be. */
+  private void delete() {
+    int region = world.random().nextInt(cluster.shape().regions());
+    int device = world.pick(fleet.devices(region));
+    boolean oneDevice = world.chance(0.6);
+    String metrics = world.pick(List.of("r_a", "r_b", "r_.*"));
+    List<Matcher> matchers =
+        new ArrayList<>(List.of(new Matcher(Matcher.Type.REGEX, "__name__", metrics)));
+    if (oneDevice) {
+      matchers.add(Matcher.equal("d", Integer.toString(device)));
+    }
+    long from = anyTime();
+    long to = world.chance(0.5) ? Long.MAX_VALUE : Math.max(from, anyTime());
+    Removal removal =
+        new Removal(
+            "a delete of " + matchers,
+            cell ->
+                cell.metric().matches(metrics)
+                    && (!oneDevice || cell.device() == device)
+                    && cell.timestamp() >= from
+                    && cell.timestamp() <= to,
+            world.nowNanos());
+    removals.add(removal);
+    operator.call(
+        new AdminRequest.Delete(
+            new Deletion(List.of(Selector.of(matchers)), from, to),
+            oneDevice && world.chance(0.5)
+                ? new Deletes.Reach(List.of(region), cluster.shape().regions())
+                : Deletes.Reach.EVERYWHERE),
+        reply -> {
+          if (reply instanceof AdminReply.Done) {
+            removal.done(world.nowNanos());
+          }
+        });
+  }
+
+  private long anyTime() {
+    return Writers.NOW_NANOS
+        - world.pick(AGES).toNanos()
+        + world.random().nextInt(history.writes().size() + 20);
   }
 
   private void jumpClocks() {

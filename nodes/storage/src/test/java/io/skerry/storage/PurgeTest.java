@@ -1,0 +1,84 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.Tombstones;
+import io.skerry.series.Matcher;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.Selector;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Removed points leave the files that they share with others. The simulator covers deletes. */
+class PurgeTest {
+  private static final long NOW = 1_800_000_000_000L;
+  private static final long DAY = Duration.ofDays(1).toMillis();
+
+  private final Rig rig = new Rig(3, 1);
+
+  @Test
+  void aRuleRewritesEachFileOnceAfterItsGracePeriod() {
+    for (int file = 0; file < 2; file++) {
+      rig.write(0, 5, 100);
+      rig.flush(0);
+    }
+    long withPadding = points();
+    Policy policy = Policy.KEEP_ALL.withRule(Selector.of(List.of(Matcher.metric("padding"))), DAY);
+    Retention retention = Retention.KEEP_ALL.withPolicy(policy).withClockAt(NOW);
+    set(retention.advance(DAY - 1, NOW + DAY - 1), 15_000);
+    assertThat(points()).isEqualTo(withPadding);
+
+    set(retention.advance(DAY, NOW + DAY), 15_000);
+    assertThat(points()).isEqualTo(withPadding - 10);
+    rig.assertWhole(0);
+
+    long version = rig.log.state(0).checkpoint().version();
+    rig.move(0, "s2");
+    set(retention.advance(2 * DAY, NOW + 2 * DAY), 15_000);
+    assertThat(rig.log.state(0).checkpoint().version()).as("no second search").isEqualTo(version);
+  }
+
+  @Test
+  void aRestoreKeepsTombstonesOnTheFilesThatTheyCover() throws IOException {
+    for (int file = 0; file < 2; file++) {
+      rig.write(0, 1, 0);
+      rig.flush(0);
+    }
+    List<FileInfo> files = rig.manifest(0).files();
+    Deletion all = new Deletion(List.of(Selector.of(List.of())), Long.MIN_VALUE, Long.MAX_VALUE);
+    Tombstones both = Tombstones.NONE.with(1, all, 1).with(2, all, 2);
+    ObjectStore store = rig.world.store();
+    Checkpoint checkpoint = rig.log.state(0).checkpoint();
+    String key = checkpoint.manifest();
+    new Manifest(
+            0, checkpoint.sequence(), files, List.of(), Slice.EMPTY, both, RulePurge.Progress.NONE)
+        .save(store, key);
+    StoredManifest.load(store, ManifestKey.parse(key).orElseThrow())
+        .forNewCluster(Set.of(files.getFirst()))
+        .save(store, key);
+    assertThat(rig.manifest(0).tombstones()).isEqualTo(Tombstones.NONE.with(2, all, 1));
+  }
+
+  private long points() {
+    return rig.manifest(0).files().stream().mapToLong(FileInfo::points).sum();
+  }
+
+  private void set(Retention retention, long runMillis) {
+    ClusterSettings settings = ClusterSettings.NONE.with(Retention.SETTING, retention);
+    for (String id : List.of("s1", "s2")) {
+      rig.host(id).post(() -> rig.node(id).services().removals().update(settings));
+    }
+    rig.runMillis(runMillis);
+  }
+}
