@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
-import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.skerry.base.env.Loop;
 import java.time.Duration;
@@ -26,7 +25,7 @@ import java.util.random.RandomGenerator;
  * message goes from the kernel to its handler and back with no hand-off between threads.
  */
 public final class NettyLoop implements Loop, AutoCloseable {
-  private final SingleThreadEventLoop thread = Sockets.newPacedEventLoop("loop");
+  private final PacedEventLoop thread = Sockets.newPacedEventLoop("loop");
   private final RandomGenerator random;
   private final Consumer<Throwable> onCrash;
   private final List<ThreadPoolExecutor> pools;
@@ -95,6 +94,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public Timer after(Duration delay, Runnable task) {
     Future<?> scheduled = thread.schedule(() -> run(task), NANOSECONDS.convert(delay), NANOSECONDS);
     return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public void linger(Duration delay, Runnable task) {
+    after(delay, task);
+    thread.napUntil(System.nanoTime() + delay.toNanos());
   }
 
   @Override

@@ -29,9 +29,17 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
   private long respiteEndNanos = windowStartNanos;
   private long eventsInWindow;
   private int windowsNapping;
+  private long napEndNanos = windowStartNanos;
 
   PacedEventLoop(@Nullable IoEventLoopGroup group, Executor threads, IoHandlerFactory handlers) {
     super(group, threads, handlers);
+  }
+
+  /** Has the loop, which must be the caller, leave its sockets alone until then at the latest. */
+  void napUntil(long nanos) {
+    if (napEndNanos - System.nanoTime() <= 0 || nanos - napEndNanos < 0) {
+      napEndNanos = nanos;
+    }
   }
 
   @Override
@@ -40,7 +48,9 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
     if (now - windowStartNanos >= WINDOW_NANOS) {
       judgeWindow(now);
     }
-    if (windowsNapping > 0 && !hasTasks()) {
+    if (napEndNanos - now > 0 && !hasTasks()) {
+      LockSupport.parkNanos(napEndNanos - now);
+    } else if (windowsNapping > 0 && !hasTasks()) {
       LockSupport.parkNanos(NAP_NANOS);
     }
     int events = super.runIo();

@@ -8,7 +8,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -48,7 +47,7 @@ public final class Sockets {
   }
 
   /** One daemon event loop that batches its wake-ups when busy. */
-  static SingleThreadEventLoop newPacedEventLoop(String name) {
+  static PacedEventLoop newPacedEventLoop(String name) {
     return new PacedEventLoop(
         null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), handlers());
   }

@@ -29,6 +29,9 @@ final class TopicKeeper {
 
   private static final int MAX_SHIFTS_PER_NODE = 1;
 
+  /** A hand-over holds up its topic for a few milliseconds. */
+  private static final int TRANSFERS_PER_REVIEW = 4;
+
   /** How long a node must have been up before it is given replicas or leaders just to even out. */
   private static final int STABLE_TICKS = 10 * Ticks.PER_SECOND;
 
@@ -40,7 +43,7 @@ final class TopicKeeper {
   private final Map<Integer, List<Member>> goals = new TreeMap<>();
 
   private final Map<Member, Integer> copying = new HashMap<>();
-  private long nextTransferAt;
+  private int transfersLeft;
 
   TopicKeeper(Surroundings around, Roster roster) {
     this.around = around;
@@ -53,6 +56,9 @@ final class TopicKeeper {
     goals.entrySet().removeIf(goal -> !stillWanted(topics, goal.getKey(), goal.getValue()));
     goals.forEach((topic, goal) -> expect(topics, topic, goal));
     List<Member> usable = roster.usable(Role.LOG);
+    @Nullable Member[] planned =
+        LeaderPlan.of(topics, usable.stream().filter(this::stable).toList());
+    transfersLeft = TRANSFERS_PER_REVIEW;
     for (int topic = 0; topic < topics.count(); topic++) {
       Member leader = topics.leader(topic);
       if (leader == null || leader.process == null) {
@@ -78,7 +84,7 @@ final class TopicKeeper {
             .link()
             .send(leader.address(), new ControlMessage.Reconfigure(session, topic, voters));
       } else {
-        Member next = betterLeader(topics, topic, leader);
+        Member next = betterLeader(topics, topic, leader, planned[topic]);
         if (next != null) {
           LOG.info("topic {}: asking {} to hand over to {}", topic, leader.id(), next.id());
           around
@@ -193,8 +199,12 @@ final class TopicKeeper {
             && topics.replicasOn(outgoing) - topics.replicasOn(incoming) >= 2);
   }
 
-  /** An in-sync voter that should lead instead, because the leader is leaving or leads too many. */
-  private @Nullable Member betterLeader(Topics topics, int topic, Member leader) {
+  /**
+   * An in-sync voter that should lead instead, because the leader is leaving or is not the one
+   * planned.
+   */
+  private @Nullable Member betterLeader(
+      Topics topics, int topic, Member leader, @Nullable Member planned) {
     Member next =
         topics.inSync(topic).stream()
             .map(roster::find)
@@ -204,15 +214,14 @@ final class TopicKeeper {
     if (next == null || leader.record.drained()) {
       return next;
     }
-    long now = around.ticks().now();
-    if (!around.settings().balance()
-        || now < nextTransferAt
-        || !stable(next)
-        || topics.ledBy(leader) - topics.ledBy(next) < 2) {
-      return null;
-    }
-    nextTransferAt = now + 2 * Ticks.PER_SECOND;
-    return next;
+    boolean transfers =
+        around.settings().balance()
+            && topics.count() > 1
+            && planned != null
+            && !planned.equals(leader)
+            && topics.inSync(topic).contains(planned.id())
+            && transfersLeft-- > 0;
+    return transfers ? planned : null;
   }
 
   private boolean stable(Member node) {

@@ -89,6 +89,15 @@ final class Destinations {
     }
   }
 
+  /** How many nodes have been sent a frame since then. */
+  int reachedSince(long nanos) {
+    int nodes = 0;
+    for (Peer peer : peers.values()) {
+      nodes += peer.wasSentSince(nanos) ? 1 : 0;
+    }
+    return nodes;
+  }
+
   @Nullable Peer peer(Address address) {
     return peers.get(address);
   }

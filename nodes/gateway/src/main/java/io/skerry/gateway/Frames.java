@@ -76,24 +76,24 @@ final class Frames {
     previousCuts[part] = previousCut;
   }
 
-  /** Sends the parts that were added, and returns how many nodes they went to. */
-  int flush(Cut cut) {
+  /** Sends the parts that were added. */
+  void flush(Cut cut, boolean aligned) {
     if (schemaFrames.length < cut.schemas.length) {
       schemaFrames = new long[cut.schemas.length];
       schemaNumbers = new int[cut.schemas.length];
     }
-    int nodes = begun.size();
+    // All gateways take the nodes in one order, so that each node hears them at one moment.
+    begun.sort(Peer.SENDING_ORDER);
     for (Peer peer : begun) {
       while (peer.firstPart != END) {
-        peer.firstPart = sendFrame(peer, cut, peer.firstPart);
+        peer.firstPart = sendFrame(peer, cut, peer.firstPart, aligned);
       }
     }
     begun.clear();
-    return nodes;
   }
 
   /** Returns the first part that is left for another frame. */
-  private int sendFrame(Peer peer, Cut cut, int first) {
+  private int sendFrame(Peer peer, Cut cut, int first, boolean aligned) {
     int end = first;
     int parts = 0;
     long bytes = 0;
@@ -107,7 +107,7 @@ final class Frames {
       encode(cut, part);
     }
     Deadline deadline = peer.clock.noLaterThan(cut.nanos + lifetimeNanos);
-    send(peer, frame.finish(identity.slot(), identity.generation(), cut.number, deadline));
+    send(peer, frame.finish(identity.slot(), identity.generation(), cut.number, deadline, aligned));
     peer.sentFrame(cut.nanos);
     frame.reset();
     partsSent.add(parts);

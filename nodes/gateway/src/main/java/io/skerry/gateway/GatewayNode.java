@@ -28,6 +28,9 @@ public final class GatewayNode implements Node {
   /** How often deadlines are checked and nodes probed, while any write is unanswered. */
   private static final Duration SWEEP = Duration.ofMillis(100);
 
+  /** Nodes are counted over several ticks, so that all gateways choose the same period. */
+  private static final long FAN_OUT_WINDOW_NANOS = 200_000_000;
+
   private static final int SWEEPS_UNTIL_COMPLAINT = 10;
 
   private static final String SUPERSEDED = "a newer process has taken this gateway's id";
@@ -43,7 +46,7 @@ public final class GatewayNode implements Node {
   private final Destinations destinations;
   private final Cutter cutter;
   private final Admission admission;
-  private final Pacer pacer;
+  private final TickTimer ticks;
   private final Pauses pauses;
   private final WriteMeters meters;
   private final GatewayLink link;
@@ -77,7 +80,7 @@ public final class GatewayNode implements Node {
             destinations,
             (write, why) -> end(write, new WriteResult.Refused(why)));
     pauses = new Pauses(loop);
-    pacer = new Pacer(loop, settings.coalesce(), this::tick);
+    ticks = new TickTimer(loop, settings.coalesce(), this::tick);
     channel = context.network().open(WriteMessage.PROTOCOL, new Replies());
     context.network().open(Receipts.PROTOCOL, (_, receipts) -> onReceipts(receipts));
     link = new GatewayLink(context, this::identified);
@@ -128,7 +131,7 @@ public final class GatewayNode implements Node {
     }
     admission.add(write);
     if (!gathering) {
-      pacer.request();
+      ticks.request();
     }
     sweepSoon();
   }
@@ -139,7 +142,7 @@ public final class GatewayNode implements Node {
    */
   public void beforeNextTick(Runnable task) {
     beforeTick.add(task);
-    pacer.request();
+    ticks.request();
   }
 
   @Override
@@ -170,11 +173,11 @@ public final class GatewayNode implements Node {
     Sender current = sender;
     List<Write> admitted = admission.admit(nowNanos, current != null && !superseded);
     if (current != null && !admitted.isEmpty()) {
-      int nodes = 0;
       for (Cut cut : cutter.cut(admitted, nowNanos)) {
-        nodes = Math.max(nodes, current.retransmitter.send(cut));
+        current.retransmitter.send(cut, ticks.aligned());
       }
-      pacer.ticked(nowNanos, writesOpen, nodes);
+      ticks.ticked(
+          nowNanos, writesOpen, destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS));
     }
   }
 
@@ -210,7 +213,7 @@ public final class GatewayNode implements Node {
 
   private void retryWaiting() {
     if (admission.waitingWrites() > 0) {
-      pacer.request();
+      ticks.request();
     }
   }
 
@@ -273,6 +276,9 @@ public final class GatewayNode implements Node {
     if (node != null) {
       node.heard(reply.room());
       node.clock.heard(reply, loop.nowNanos());
+    }
+    if (from.equals(routes().leader(0))) {
+      ticks.readClock(reply.room().incarnation(), reply.clockNanos());
     }
     retryWaiting();
   }

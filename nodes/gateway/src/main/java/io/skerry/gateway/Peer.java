@@ -4,17 +4,23 @@ import io.skerry.base.env.Address;
 import io.skerry.write.NodeClock;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What the gateway knows of one storage node. */
 final class Peer {
+  /** The same on every gateway. */
+  static final Comparator<Peer> SENDING_ORDER = Comparator.comparingInt(peer -> peer.rank);
+
   private static final long OVERDUE_NANOS = WriteMessage.REPLY_INTERVAL.toNanos() * 3 / 2;
 
   final Address address;
+  private final int rank;
   final NodeClock clock = new NodeClock();
 
   /** The bytes of the unacknowledged parts of the regions that it is believed to lead. */
@@ -44,6 +50,7 @@ final class Peer {
   private boolean owesReply;
 
   private long owedNanos;
+  private OptionalLong sentNanos = OptionalLong.empty();
   private Room room = Room.INITIAL;
   private long creditBytes = room.creditBytes();
   private Map<Integer, RegionLimit> limits = Map.of();
@@ -51,6 +58,7 @@ final class Peer {
 
   Peer(Address address) {
     this.address = address;
+    rank = address.toString().hashCode();
   }
 
   long creditBytes() {
@@ -92,7 +100,12 @@ final class Peer {
     return was;
   }
 
+  boolean wasSentSince(long nanos) {
+    return sentNanos.isPresent() && sentNanos.getAsLong() - nanos >= 0;
+  }
+
   void sentFrame(long nowNanos) {
+    sentNanos = OptionalLong.of(nowNanos);
     if (!owesReply) {
       owesReply = true;
       owedNanos = nowNanos;

@@ -76,8 +76,8 @@ final class Retransmitter {
             .counter("skerry_gateway_resends_total", "Times a region's parts were sent again");
   }
 
-  /** Sends a new cut, and returns how many nodes it went to. */
-  int send(Cut cut) {
+  /** Sends a new cut. */
+  void send(Cut cut, boolean aligned) {
     cuts.put(cut.number, cut);
     for (int part = 0; part < cut.parts(); part++) {
       int region = cut.region(part);
@@ -89,7 +89,7 @@ final class Retransmitter {
         addToFrame(cut, part);
       }
     }
-    return frames.flush(cut);
+    frames.flush(cut, aligned);
   }
 
   private void addToFrame(Cut cut, int part) {
@@ -215,7 +215,7 @@ final class Retransmitter {
           addToFrame(cut, part);
         }
       }
-      frames.flush(cut);
+      frames.flush(cut, false);
     }
     regions.clear();
   }

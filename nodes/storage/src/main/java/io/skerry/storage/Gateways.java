@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The gateways that write to this node, and its replies to them. */
 final class Gateways {
   private static final long REPLY_NANOS = WriteMessage.REPLY_INTERVAL.toNanos();
+  private static final long TICK_SPREAD_NANOS = 5_000_000;
   private static final long DISTRUST_NANOS = 3_000_000_000L;
   private static final long ACTIVE_NANOS = 2_000_000_000L;
   private static final long FORGET_NANOS = 600_000_000_000L;
@@ -147,6 +148,16 @@ final class Gateways {
   /** How many gateways have written lately, as of the last {@link #update}. */
   int active() {
     return active;
+  }
+
+  /** Whether an active gateway has not been heard in the tick that is under way. */
+  boolean someYetToSend() {
+    long now = context.loop().nowNanos();
+    int heard = 0;
+    for (Session session : bySlot.values()) {
+      heard += now - session.heardNanos < TICK_SPREAD_NANOS ? 1 : 0;
+    }
+    return heard < active;
   }
 
   /** Takes the regions' new limits, and tells every gateway if the room has really changed. */

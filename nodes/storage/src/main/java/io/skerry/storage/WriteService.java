@@ -3,6 +3,7 @@ package io.skerry.storage;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
+import io.skerry.logclient.Log;
 import io.skerry.logclient.Recipient;
 import io.skerry.write.FrameReader;
 import io.skerry.write.WriteMessage;
@@ -24,6 +25,7 @@ final class WriteService {
   private final Gateways gateways;
   private final Runnable onFirstFrame;
   private final MemoryBudget memory;
+  private final Log log;
   private final Arrival arrival;
 
   /** Keeps the reads that warm the cache from being dropped. */
@@ -35,6 +37,7 @@ final class WriteService {
     context = services.context();
     metrics = services.metrics();
     memory = services.memory();
+    log = services.log();
     arrival = new Arrival(context.loop().random().nextLong());
     intakes = new Intake[context.cluster().regions()];
     this.regions = regions;
@@ -105,6 +108,7 @@ final class WriteService {
         intake.accept(arrival, part);
       }
     }
+    log.expectMore(frame.aligned() && gateways.someYetToSend());
     session.onFrame(frame.parts().length());
     arrival.end();
   }

@@ -33,6 +33,11 @@ public interface Log {
   /** As {@link #read}, but if all is as in {@code known}, waits up to a few seconds for news. */
   Call tail(int region, long fromSequence, int maxBytes, RegionState known, Consumer<Page> onPage);
 
+  /**
+   * Says whether more entries will follow those of this turn in a moment, and should go with them.
+   */
+  void expectMore(boolean expected);
+
   /** Whether the topic is close to full or has stopped answering, so new writes should wait. */
   boolean congested(int topic);
 

@@ -21,6 +21,9 @@ public final class LogClient implements Log {
   /** Appends leave at most this often, all topics together; after a lull, at once. */
   private static final long PACE_NANOS = 2_000_000;
 
+  /** Gateways that tick together are heard within this time. */
+  private static final Duration LINGER = Duration.ofMillis(2);
+
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration LAZY_TICK = LogMessage.Committed.DELAY;
   private static final int TAIL_WAIT_MILLIS = 2_000;
@@ -41,6 +44,7 @@ public final class LogClient implements Log {
   private long lastSendNanos;
   private final List<TopicLink> unsent = new ArrayList<>();
   private Loop.@Nullable Timer lazyTick;
+  private boolean moreExpected;
   private boolean ticking;
   private int unansweredTicks;
 
@@ -163,6 +167,11 @@ public final class LogClient implements Log {
   }
 
   @Override
+  public void expectMore(boolean expected) {
+    moreExpected = expected;
+  }
+
+  @Override
   public boolean congested(int topic) {
     TopicLink link = links.get(topic);
     return link != null && link.congested();
@@ -185,14 +194,19 @@ public final class LogClient implements Log {
 
   private void sendSoon(TopicLink link) {
     unsent.add(link);
-    if (unsent.size() > 1) {
-      return;
+    if (unsent.size() == 1) {
+      loop.atTurnEnd(this::paceAppends);
     }
+  }
+
+  private void paceAppends() {
     long waitNanos = lastSendNanos + PACE_NANOS - loop.nowNanos();
-    if (waitNanos > 0) {
+    if (moreExpected) {
+      loop.linger(LINGER, this::sendAppends);
+    } else if (waitNanos > 0) {
       loop.after(Duration.ofNanos(waitNanos), this::sendAppends);
     } else {
-      loop.atTurnEnd(this::sendAppends);
+      sendAppends();
     }
   }
 

@@ -98,7 +98,7 @@ public sealed interface LogMessage {
   @Tag(10)
   record Appended(int topic, long id, List<Refusal> refusals) implements Reply {}
 
-  /** A region whose records met another epoch or left a gap. */
+  /** A region whose records met another epoch or left a gap, in this append or another client's. */
   record Refusal(int region, RegionState state) {}
 
   /** The region's state once the request was judged, which shows whether it took effect. */

@@ -48,7 +48,9 @@ public final class FrameWriter {
   }
 
   /** The frame, valid until the next {@link #reset}. */
-  public WriteMessage.Frame finish(int slot, long generation, long cut, Deadline deadline) {
-    return new WriteMessage.Frame(slot, generation, cut, deadline, schemas.slice(), parts.slice());
+  public WriteMessage.Frame finish(
+      int slot, long generation, long cut, Deadline deadline, boolean aligned) {
+    return new WriteMessage.Frame(
+        slot, generation, cut, deadline, schemas.slice(), parts.slice(), aligned);
   }
 }

@@ -30,9 +30,17 @@ public sealed interface WriteMessage {
    * @param cut the number of all its parts
    * @param deadline past it, a part that is not yet logged gets {@link Wait}
    * @param parts packed, like the schemas, by {@link FrameWriter}
+   * @param aligned whether it left at a moment at which other busy gateways send too
    */
   @Tag(1)
-  record Frame(int slot, long generation, long cut, Deadline deadline, Slice schemas, Slice parts)
+  record Frame(
+      int slot,
+      long generation,
+      long cut,
+      Deadline deadline,
+      Slice schemas,
+      Slice parts,
+      boolean aligned)
       implements WriteMessage {}
 
   /**

@@ -28,7 +28,8 @@ class WriteMessageTest {
     writer.beginPart(3, 28, 1);
     writer.addRow(schema, rows.bodies(), 0);
     var frame =
-        (WriteMessage.Frame) overTheWire(writer.finish(200, 1L << 40, 128, new Deadline(1, -2)));
+        (WriteMessage.Frame)
+            overTheWire(writer.finish(200, 1L << 40, 128, new Deadline(1, -2), true));
 
     FrameReader reader = new FrameReader(1);
     reader.read(frame);

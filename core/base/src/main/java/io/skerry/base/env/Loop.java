@@ -22,6 +22,14 @@ public interface Loop {
 
   Timer after(Duration delay, Runnable task);
 
+  /**
+   * Runs a task after a few milliseconds in which nothing is urgent. The thread may sleep through
+   * them, and so wake once for all the messages that came meanwhile.
+   */
+  default void linger(Duration delay, Runnable task) {
+    after(delay, task);
+  }
+
   /** Runs a task soon. Tasks from one thread run in order. */
   void post(Runnable task);
 

@@ -1,5 +1,6 @@
 package io.skerry.log.raft;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
@@ -13,9 +14,11 @@ import io.skerry.logclient.AppendRecords;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.RegionState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +31,10 @@ final class Requests implements TopicLog.Listener {
   /** Pressure stops admission for about a second, so one large burst must not cause it. */
   private static final int TICKS_BEHIND_UNTIL_PRESSURE = 5;
 
-  /** An answer that is due when an entry is committed. */
-  private record Promise(long index, Address client, LogMessage.Request request) {}
+  private record Asked(Address client, LogMessage.Request request) {}
+
+  /** The answers that are due when an entry is committed. */
+  private record Promise(long index, List<Asked> askers) {}
 
   /** An answer that is due when a round, begun after the request came, has been confirmed. */
   private record Confirmation(long round, Address client, LogMessage.Confirm request) {}
@@ -46,6 +51,10 @@ final class Requests implements TopicLog.Listener {
   /** The clients whose requests a hand-over has dropped, each with the id of one. */
   private final Map<Address, Long> turnedAway = new LinkedHashMap<>();
 
+  /** The appends of this turn. They become one entry, since each record is judged alone anyway. */
+  private final List<Asked> gathered = new ArrayList<>();
+
+  private int gatheredBytes;
   private boolean roundScheduled;
   private boolean abandoned;
   private long ticks;
@@ -67,7 +76,7 @@ final class Requests implements TopicLog.Listener {
             && !host.store().overcommitted()
             && disksCanTake(append.records().length())
             && wellFormed(client, append.records())) {
-          propose(client, request, new Command.Records(append.records()));
+          gather(client, append);
         }
       }
       case LogMessage.Claim claim ->
@@ -117,14 +126,50 @@ final class Requests implements TopicLog.Listener {
   }
 
   private long uncommitted() {
-    return log.weightBetween(log.committed(), log.lastIndex());
+    return log.weightBetween(log.committed(), log.lastIndex()) + gatheredBytes;
+  }
+
+  private void gather(Address client, LogMessage.Append append) {
+    if (gathered.isEmpty()) {
+      host.context().loop().atTurnEnd(this::proposeGathered);
+    }
+    gathered.add(new Asked(client, append));
+    gatheredBytes += append.records().length();
+    if (gatheredBytes >= host.settings().pageBytes() / 16) {
+      proposeGathered();
+    }
+  }
+
+  private void proposeGathered() {
+    if (gathered.isEmpty() || abandoned) {
+      return;
+    }
+    Slice records = recordsOf(gathered.getFirst());
+    if (gathered.size() > 1) {
+      ByteWriter all = new ByteWriter(gatheredBytes);
+      gathered.forEach(asked -> all.write(recordsOf(asked)));
+      records = all.slice();
+    }
+    List<Asked> askers = List.copyOf(gathered);
+    gathered.clear();
+    gatheredBytes = 0;
+    propose(askers, new Command.Records(records));
+  }
+
+  private static Slice recordsOf(Asked asked) {
+    return ((LogMessage.Append) asked.request).records();
   }
 
   private void propose(Address client, LogMessage.Request request, Command command) {
+    proposeGathered();
+    propose(List.of(new Asked(client, request)), command);
+  }
+
+  private void propose(List<Asked> askers, Command command) {
     if (leader.transferring()) {
-      turnedAway.put(client, request.id());
+      askers.forEach(asked -> turnedAway.put(asked.client, asked.request.id()));
     } else if (!host.store().backlogged() && uncommitted() < 2L * host.settings().tailBytes()) {
-      promises.addLast(new Promise(leader.propose(command), client, request));
+      promises.addLast(new Promise(leader.propose(command), askers));
     }
   }
 
@@ -141,24 +186,27 @@ final class Requests implements TopicLog.Listener {
       return;
     }
     promises.removeFirst();
-    if (promise.request instanceof LogMessage.Append append
-        && append.receipts().length() > 0
-        && verdict.refused().isEmpty()
-        && leader.quorumHasPlenty()) {
-      host.clients().onCommitted(promise.client, append);
-      return;
+    boolean plain = verdict.refused().isEmpty() && leader.quorumHasPlenty();
+    for (Asked asked : promise.askers) {
+      if (plain
+          && asked.request instanceof LogMessage.Append append
+          && append.receipts().length() > 0) {
+        host.clients().onCommitted(asked.client, append);
+      } else {
+        answer(asked.client, replyTo(asked.request.id(), entry, verdict));
+      }
     }
+  }
+
+  private LogMessage.Reply replyTo(long id, Entry entry, TopicState.Verdict verdict) {
     TopicState state = log.state();
-    long id = promise.request.id();
-    LogMessage.Reply reply =
-        switch (entry.command()) {
-          case Command.Claim claim ->
-              new LogMessage.State(log.topic(), id, state.region(claim.region()));
-          case Command.Publish publish ->
-              new LogMessage.State(log.topic(), id, state.region(publish.region()));
-          default -> new LogMessage.Appended(log.topic(), id, refusals(verdict));
-        };
-    answer(promise.client, reply);
+    return switch (entry.command()) {
+      case Command.Claim claim ->
+          new LogMessage.State(log.topic(), id, state.region(claim.region()));
+      case Command.Publish publish ->
+          new LogMessage.State(log.topic(), id, state.region(publish.region()));
+      default -> new LogMessage.Appended(log.topic(), id, refusals(verdict));
+    };
   }
 
   /** A client sends more once it is answered, so it is told of full disks first. */
@@ -239,7 +287,8 @@ final class Requests implements TopicLog.Listener {
   void abandon() {
     abandoned = true;
     Map<Address, Long> waiting = new LinkedHashMap<>(turnedAway);
-    promises.forEach(promise -> waiting.put(promise.client, promise.request.id()));
+    Stream.concat(promises.stream().flatMap(promise -> promise.askers.stream()), gathered.stream())
+        .forEach(asked -> waiting.put(asked.client, asked.request.id()));
     confirmations.forEach(due -> waiting.put(due.client, due.request.id()));
     reads.forEachWaiting(waiting::put);
     waiting.forEach(replica::redirect);

@@ -37,8 +37,8 @@ public final class LogStore {
   private final CopyWriter copies;
   private final Trimmer trimmer;
   private final Scrubber scrubber;
-  private final Pacer releases;
-  private final Pacer syncs;
+  private final GroupCommitTimer releases;
+  private final GroupCommitTimer syncs;
   private long uncommittedBytes;
   private long ticks;
 
@@ -50,8 +50,8 @@ public final class LogStore {
     this.listener = listener;
     topics = contents.topics;
     topics.values().forEach(log -> log.recordTo(recorder));
-    releases = new Pacer(context.loop(), settings.syncInterval(), this::release);
-    syncs = new Pacer(context.loop(), settings.syncInterval(), this::sync);
+    releases = new GroupCommitTimer(context.loop(), settings.syncInterval(), this::release);
+    syncs = new GroupCommitTimer(context.loop(), settings.syncInterval(), this::sync);
     space = new FreeSpace(context, this::unwrittenBytes);
     catalog = new Catalog(context, settings, contents, space);
     StoredFile segment = catalog.nextSegment();

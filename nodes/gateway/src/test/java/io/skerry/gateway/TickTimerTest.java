@@ -1,0 +1,64 @@
+package io.skerry.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.Role;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TickTimerTest {
+  private final SimWorld world = new SimWorld(1, SimWorld.spec(1, 1, 3));
+  private TickTimer pacer;
+  private int ticks;
+
+  /** A write arrives every 2 ms for two seconds. */
+  @ParameterizedTest
+  @CsvSource({"1, 3, 1000", "5, 3, 200", "1, 40, 100", "5, 150, 67"})
+  void ticksThinOutWithOverlapAndFanOut(int openWrites, int nodes, int expectedTicks) {
+    SimHost host = world.addHost(Role.GATEWAY, "g1");
+    host.start(context -> start(context, openWrites, nodes));
+    for (int write = 0; write < 1000; write++) {
+      host.post(pacer::request);
+      world.runFor(Duration.ofMillis(2));
+    }
+    assertThat(ticks).isBetween(expectedTicks - 2, expectedTicks + 2);
+  }
+
+  @Test
+  void gatewaysWhoseClocksDifferTickTogether() {
+    List<Long> moments = new ArrayList<>();
+    for (String id : List.of("g1", "g2")) {
+      SimHost host = world.addHost(Role.GATEWAY, id);
+      TickTimer timer =
+          host.start(
+              context ->
+                  new TickTimer(
+                      context.loop(), Duration.ofMillis(10), () -> moments.add(world.nowNanos())));
+      host.jumpClock(Duration.ofMillis(id.equals("g1") ? 3 : 7));
+      host.post(() -> timer.readClock(1, world.nowNanos()));
+      host.post(() -> timer.ticked(Long.MAX_VALUE / 2, 5, 150));
+      host.post(timer::request);
+    }
+    world.runFor(Duration.ofMillis(40));
+
+    assertThat(moments).hasSize(2);
+    assertThat(moments.getFirst()).isEqualTo(moments.getLast());
+  }
+
+  private TickTimer start(NodeContext context, int openWrites, int nodes) {
+    Runnable tick =
+        () -> {
+          ticks++;
+          pacer.ticked(context.loop().nowNanos(), openWrites, nodes);
+        };
+    pacer = new TickTimer(context.loop(), Duration.ofMillis(10), tick);
+    return pacer;
+  }
+}

@@ -1,0 +1,76 @@
+package io.skerry.log.store;
+
+import io.skerry.base.env.Loop;
+import java.time.Duration;
+
+/**
+ * Runs a task when asked. After a lull it runs at once. Otherwise it waits for the rest of a burst,
+ * since a run costs about the same whatever it holds, and averages at most one run an interval. One
+ * unused run is saved up, so that a straggler need not wait out a whole interval.
+ */
+final class GroupCommitTimer {
+  /** Longer than a busy gateway's longest tick. */
+  private static final int INTERVALS_PER_LULL = 12;
+
+  /** A burst has ended once nothing has come for this fraction of an interval. */
+  private static final int QUIET_DIVISOR = 4;
+
+  private final Loop loop;
+  private final long intervalNanos;
+  private final Runnable task;
+  private final Runnable run = this::run;
+  private final Runnable runIfQuiet = this::runIfQuiet;
+  private long lastRunNanos;
+  private long firstAskedNanos;
+
+  /** The earliest time of the next run. */
+  private long allowedNanos;
+
+  private boolean scheduled;
+  private boolean askedAgain;
+
+  GroupCommitTimer(Loop loop, Duration interval, Runnable task) {
+    this.loop = loop;
+    this.task = task;
+    intervalNanos = interval.toNanos();
+    lastRunNanos = loop.nowNanos() - INTERVALS_PER_LULL * intervalNanos;
+    allowedNanos = lastRunNanos;
+  }
+
+  /** Asks for a run, saying whether more work is likely to arrive within moments. */
+  void request(boolean moreExpected) {
+    askedAgain = moreExpected;
+    if (scheduled) {
+      return;
+    }
+    scheduled = true;
+    firstAskedNanos = loop.nowNanos();
+    askedAgain &= firstAskedNanos - lastRunNanos < INTERVALS_PER_LULL * intervalNanos;
+    loop.atTurnEnd(askedAgain ? runIfQuiet : this::runWhenAllowed);
+  }
+
+  private void runIfQuiet() {
+    if (askedAgain && loop.nowNanos() - firstAskedNanos < intervalNanos) {
+      askedAgain = false;
+      loop.linger(Duration.ofNanos(intervalNanos / QUIET_DIVISOR), runIfQuiet);
+    } else {
+      runWhenAllowed();
+    }
+  }
+
+  private void runWhenAllowed() {
+    long waitNanos = allowedNanos - loop.nowNanos();
+    if (waitNanos > 0) {
+      loop.after(Duration.ofNanos(waitNanos), run);
+    } else {
+      run();
+    }
+  }
+
+  private void run() {
+    scheduled = false;
+    lastRunNanos = loop.nowNanos();
+    allowedNanos = lastRunNanos + Math.max(0, allowedNanos + intervalNanos - lastRunNanos);
+    task.run();
+  }
+}
