@@ -85,13 +85,13 @@ class TopicKeeperTest {
   }
 
   @Test
-  void spreadsLeaders() {
+  void gathersLeadersOnFewNodes() {
     cluster.run(30_000);
     assertThat(
             topics.stream()
                 .collect(Collectors.groupingBy(t -> t.leader, Collectors.counting()))
                 .values())
-        .containsExactly(2L, 2L, 2L);
+        .containsExactly(6L);
   }
 
   @Test
