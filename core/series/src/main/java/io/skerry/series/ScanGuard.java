@@ -18,6 +18,13 @@ public interface ScanGuard {
    */
   default void reserve(long bytes) {}
 
+  /**
+   * The same for what the scan has put in a cache, which says nothing of how large the query is.
+   */
+  default void reserveCached(long bytes) {
+    reserve(bytes);
+  }
+
   /** Gives back early some of what was reserved. */
   default void release(long bytes) {}
 

@@ -25,10 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads files through the caches. Every failure is an exception that names the file. */
 final class OpenFiles {
-  /**
-   * The most heap that decoding an index takes for each of its bytes: a metric can have just ten.
-   */
-  private static final int HEAP_PER_INDEX_BYTE = 30;
+  /** The most heap that decoding takes for a byte of an index, but for its lists of names. */
+  private static final int HEAP_PER_INDEX_BYTE = 10;
+
+  /** The same for a byte of those lists: a metric can have just ten. */
+  private static final int HEAP_PER_LIST_BYTE = 30;
+
+  /** The most that the lists take in the current version. */
+  private static final int LISTS_HEAP_BYTES = 2 << 20;
 
   private final CachedObjects objects;
   private final MemoryCache memory;
@@ -53,7 +57,7 @@ final class OpenFiles {
         Optional<SourceScan> scan = opened.source(guard).scan(selection, guard);
         if (scan.isPresent() && cached == null) {
           // An index that had to be loaded may well be evicted again while the scan holds it.
-          guard.reserve(opened.index.heapBytes());
+          guard.reserveCached(opened.index.heapBytes());
         }
         return scan;
       }
@@ -90,8 +94,7 @@ final class OpenFiles {
     }
     guard.check();
     int offset = (int) file.bytes() - file.indexBytes();
-    long decodingBytes = (long) HEAP_PER_INDEX_BYTE * file.indexBytes();
-    guard.reserve(decodingBytes);
+    guard.reserve(2L * file.indexBytes());
     OpenFile loaded =
         new OpenFile(
             file,
@@ -100,8 +103,8 @@ final class OpenFiles {
                 offset,
                 file.indexBytes(),
                 miss(guard, () -> false),
-                bytes -> index(file, bytes)));
-    guard.release(decodingBytes);
+                bytes -> index(file, bytes, guard)));
+    guard.release(2L * file.indexBytes());
 
     Runnable dropEntry = () -> open.computeIfPresent(file.name(), (_, s) -> s.isEmpty() ? null : s);
     Slot<OpenFile> added = memory.add(loaded, loaded.index.heapBytes(), dropEntry);
@@ -126,6 +129,18 @@ final class OpenFiles {
       file.releasePages();
     }
     objects.forget(name);
+  }
+
+  private static FileIndex index(FileInfo file, Slice bytes, ScanGuard guard) {
+    long heapBytes = (long) HEAP_PER_LIST_BYTE * bytes.length();
+    if (!OldFileIndexes.isOld(bytes)) {
+      heapBytes =
+          Math.min(heapBytes, (long) HEAP_PER_INDEX_BYTE * bytes.length() + LISTS_HEAP_BYTES);
+    }
+    guard.reserve(heapBytes);
+    FileIndex index = index(file, bytes);
+    guard.release(heapBytes);
+    return index;
   }
 
   static FileIndex index(FileInfo file, Slice bytes) {

@@ -20,9 +20,11 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -177,6 +179,33 @@ final class HeapChargeTest {
     var some =
         new Matcher(Matcher.Type.REGEX, "__name__", "a|mmmmmmmmmm0_f0|mmmmmmmmmm777_f0|n|rare");
     assertThat(countPoints(view, Selection.of(some), account)).isEqualTo(17);
+  }
+
+  @Test
+  void manyLabelNamesDoNotGrowTheIndex() throws IOException {
+    BatchBuilder batch = new BatchBuilder().point("m", Map.of(), 1, 1L);
+    for (int name = 0; name < 20_000; name++) {
+      batch.point("m", Map.of("a" + name, "x", "site", "s" + name % 2, "z" + name, "y"), 1, 1L);
+    }
+    List<FileInfo> files = List.of(store.flush(Fixtures.buffer(batch.build()), "a"));
+    assertThat(files.getFirst().indexBytes()).isLessThan(32 << 10);
+    SeriesSnapshot view = store.view(files, List.of(), 0, () -> {});
+    Map.of(
+            Matcher.equal("a7", "x"),
+            1,
+            Matcher.equal("z7", "y"),
+            1,
+            Matcher.equal("site", "s1"),
+            10_000,
+            Matcher.equal("b", "x"),
+            0)
+        .forEach(
+            (matcher, count) ->
+                assertThat(countPoints(view, Selection.of(matcher), ScanGuard.NONE))
+                    .isEqualTo((long) count));
+    Set<String> names = new HashSet<>();
+    view.labelNames(Selection.of(), ScanGuard.NONE, LabelSink.of(names::add));
+    assertThat(names.size()).isEqualTo(40_002);
   }
 
   @Test

@@ -24,6 +24,9 @@ public final class FileIndex {
   /** The objects of a metric that is listed in the index, without its name and its blocks. */
   static final int HEAP_PER_METRIC = 128;
 
+  /** The objects of a listed label name. */
+  static final int HEAP_PER_NAME = 64;
+
   /** A metric of a file that lists them in its index. */
   record Metric(Slice name, Blocks blocks) {
     static final Comparator<Metric> BY_NAME = Comparator.comparing(Metric::name, Slice::compare);
@@ -81,7 +84,11 @@ public final class FileIndex {
     }
     int offset = StoredIndex.FIRST_PAGE_OFFSET;
     // The names are slices, which keep the stored index alive.
-    long bytes = 512 + 2L * storedBytes + 12L * pageOffsets.length + 64L * keys.names().size();
+    long bytes =
+        512
+            + 2L * storedBytes
+            + 12L * pageOffsets.length
+            + (long) HEAP_PER_NAME * keys.names().size();
     for (StoredIndex.Metric metric : stored.metrics()) {
       Blocks blocks = checked(metric.blocks(), offset);
       metrics.add(new Metric(metric.name(), blocks));
@@ -169,7 +176,7 @@ public final class FileIndex {
 
       @Override
       public void labelNames(ScanGuard guard, LabelSink names) {
-        keys.names().forEach(name -> names.accept(name.text()));
+        new KeyIndex(FileIndex.this, pages).names(guard, names);
       }
 
       @Override

@@ -154,6 +154,27 @@ final class KeyIndex {
     return hits;
   }
 
+  void names(ScanGuard guard, LabelSink sink) {
+    names.forEach(name -> sink.accept(name.text()));
+    if (names.isEmpty()) {
+      findNames(keys, guard, sink);
+      findNames(terms, guard, sink);
+    }
+  }
+
+  /** Reports the names that a table's strings start with. */
+  private static void findNames(StringCursor table, ScanGuard guard, LabelSink sink) {
+    for (int number = 0; number < table.count(); number++) {
+      table.moveTo(number);
+      table.checkLabels();
+      if (table.length() > 0) {
+        long name = LabelKeys.spanAt(table.bytes(), 0);
+        sink.accept(table.bytes(), LabelKeys.start(name), LabelKeys.end(name));
+      }
+      guard.check();
+    }
+  }
+
   void values(byte[] nameBytes, ScanGuard guard, LabelSink values) {
     Name name = name(nameBytes);
     if (name != null) {
@@ -203,6 +224,9 @@ final class KeyIndex {
   }
 
   private @Nullable Name name(byte[] wanted) {
+    if (names.isEmpty()) {
+      return new Name(Slice.of(wanted), true, true);
+    }
     for (Name name : names) {
       Slice text = name.text();
       if (Arrays.equals(text.array(), text.offset(), text.end(), wanted, 0, wanted.length)) {

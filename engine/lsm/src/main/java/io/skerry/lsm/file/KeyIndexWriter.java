@@ -16,6 +16,9 @@ import java.util.List;
  * stored form, which is several times smaller than the keys themselves.
  */
 final class KeyIndexWriter {
+  /** Label names that would take more heap than this are not listed in the index. */
+  private static final int LISTED_NAMES_BYTES_MAX = 256 << 10;
+
   private final StringTableWriter keys = new StringTableWriter();
   private final ByteKeyTable terms = new ByteKeyTable();
   private final PostingsWriter postings = new PostingsWriter();
@@ -30,7 +33,10 @@ final class KeyIndexWriter {
 
   /** About the most heap that it takes, with what {@link #write} needs on top. */
   long heapBytes() {
-    return 3 * keys.bytes() + 2 * terms.heapBytes() + postings.heapBytes();
+    return 3 * keys.bytes()
+        + 2 * terms.heapBytes()
+        + postings.heapBytes()
+        + names.distinct.heapBytes();
   }
 
   /** Adds the next key. A label that the key before has in the same position extends that range. */
@@ -99,6 +105,10 @@ final class KeyIndexWriter {
 
     List<Name> list() {
       List<Name> names = new ArrayList<>();
+      if (distinct.start(distinct.size()) + (long) FileIndex.HEAP_PER_NAME * distinct.size()
+          > LISTED_NAMES_BYTES_MAX) {
+        return names;
+      }
       for (int name = 0; name < distinct.size(); name++) {
         int start = distinct.start(name);
         Slice text = new Slice(distinct.arena(), start, distinct.end(name) - start);

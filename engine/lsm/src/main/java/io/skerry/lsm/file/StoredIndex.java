@@ -59,7 +59,11 @@ public record StoredIndex(
       int bodyBits,
       long earliestEndNanos) {}
 
-  /** See {@link KeyIndex}. */
+  /**
+   * See {@link KeyIndex}.
+   *
+   * @param names empty if there are too many, and they must then be found in the tables
+   */
   public record Keys(List<Name> names, Table keys, Table terms, Table postings) {}
 
   /** A label name, and whether it is ever a key's first label, and ever a later one. */

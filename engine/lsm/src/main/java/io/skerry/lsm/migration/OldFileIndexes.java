@@ -25,6 +25,11 @@ public final class OldFileIndexes {
 
   private OldFileIndexes() {}
 
+  /** Whether these bytes are an index of an old version, whose lists can be of any length. */
+  public static boolean isOld(Slice bytes) {
+    return FORMATS.stream().anyMatch(format -> format.isNamedBy(bytes));
+  }
+
   public static StoredIndex decodeAnyVersion(Slice bytes) {
     for (StoredFormat<Version4> format : FORMATS) {
       if (format.isNamedBy(bytes)) {

@@ -58,9 +58,9 @@ final class ScanJob {
    * Admits the scan or puts it off, if it is no longer short. Until then it has a single worker.
    * Exports go at their clients' pace, so they take no place: gateways limit their number.
    */
-  void checkLength(long work) {
+  void checkLength(long work, long cachedBytes) {
     if (admitted
-        || (work <= settings.shortScanWork() && budget.reservedBytes() <= shortBytes)
+        || (work <= settings.shortScanWork() && budget.reservedBytes() - cachedBytes <= shortBytes)
         || streamsPoints()) {
       return;
     }

@@ -69,6 +69,9 @@ final class ScanWorker implements ScanGuard {
   /** What the store has reserved for the open cursor. */
   private long cursorBytes;
 
+  /** The part of that which is also in a cache. */
+  private long cachedBytes;
+
   /** Tells the scheduler that the running slice waits for the object store. */
   private Runnable onFetch = () -> {};
 
@@ -139,7 +142,7 @@ final class ScanWorker implements ScanGuard {
   @Override
   public void check() {
     budget.check();
-    job.checkLength(readWork + (collector == null ? 0 : collector.work()));
+    job.checkLength(readWork + (collector == null ? 0 : collector.work()), cachedBytes);
   }
 
   @Override
@@ -152,7 +155,12 @@ final class ScanWorker implements ScanGuard {
   public void reserve(long bytes) {
     budget.reserve(bytes);
     cursorBytes += bytes;
-    check();
+  }
+
+  @Override
+  public void reserveCached(long bytes) {
+    reserve(bytes);
+    cachedBytes += bytes;
   }
 
   @Override
@@ -204,6 +212,7 @@ final class ScanWorker implements ScanGuard {
       cursor = null;
     }
     release(cursorBytes);
+    cachedBytes = 0;
   }
 
   private Collector collector() {
