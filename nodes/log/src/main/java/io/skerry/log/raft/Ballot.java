@@ -30,14 +30,14 @@ final class Ballot {
   }
 
   void onPreVote(String candidate, PeerMessage.PreVote request, boolean inLease) {
-    boolean granted = !inLease && request.proposedTerm() > log.term() && fit(request.last());
+    boolean granted = !inLease && request.proposedTerm() > log.term() && upToDate(request.last());
     replica.send(candidate, new PeerMessage.VoteResponse(request.nonce(), log.term(), granted));
   }
 
   void onRequest(String candidate, PeerMessage.RequestVote request) {
     if (request.term() == log.term()
         && (votedTerm < log.term() || votedFor.equals(candidate))
-        && fit(request.last())) {
+        && upToDate(request.last())) {
       votedTerm = log.term();
       votedFor = candidate;
       unsent = new PeerMessage.VoteResponse(request.nonce(), log.term(), true);
@@ -54,8 +54,11 @@ final class Ballot {
     }
   }
 
-  /** The stored position keeps a new, empty learner from electing a member removed long ago. */
-  private boolean fit(Position last) {
+  /**
+   * Raft's rule that the candidate's log is as up to date as the voter's. It must also reach the
+   * stored position, or a new, empty replica could elect a member that was removed long ago.
+   */
+  private boolean upToDate(Position last) {
     StoredMembership stored = replica.stored();
     return !last.isBefore(log.last()) && stored != null && !last.isBefore(stored.committed());
   }

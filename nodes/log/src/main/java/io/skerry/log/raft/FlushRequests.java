@@ -53,7 +53,7 @@ final class FlushRequests {
     }
   }
 
-  /** Followers give turns too, since another topic may fill their journal faster. */
+  /** A follower asks too, since its other topics may fill its journal faster than the leader's. */
   private void giveTurns() {
     if (replica.upToDate()) {
       ask(host.store().takeFlushTurns(log));

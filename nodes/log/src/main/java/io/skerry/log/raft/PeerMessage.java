@@ -73,7 +73,7 @@ public sealed interface PeerMessage {
   @Tag(3)
   record PreVote(long nonce, long proposedTerm, Position last) implements PeerMessage {}
 
-  /** Sent only once the term is durable at the candidate, which recoveries rely on. */
+  /** Sent only once the candidate has synced the term, so that it can tell a voter that forgets. */
   @Tag(4)
   record RequestVote(long nonce, long term, Position last) implements Termed {}
 
@@ -85,7 +85,7 @@ public sealed interface PeerMessage {
   @Tag(6)
   record TimeoutNow(long term) implements Termed {}
 
-  /** From a replica that has started: forget what it acknowledged, and say where you stand. */
+  /** From a replica that has just started. A leader stops counting its earlier acknowledgements. */
   @Tag(10)
   record RecoveryRequest(long nonce) implements PeerMessage {}
 

@@ -36,10 +36,12 @@ final class Progress {
 
   private long round;
 
-  /** Whether entries wait until the follower is known to hold all that counts as sent. */
+  /**
+   * Raft's probe state: only heartbeats are sent until the follower confirms where its log ends.
+   */
   private boolean probing;
 
-  /** Whether entries have left in this tick, which do a heartbeat's work if they are answered. */
+  /** Whether entries were sent in this tick. If they are answered, no heartbeat is needed. */
   private boolean streaming;
 
   private int silentTicks;
@@ -73,7 +75,10 @@ final class Progress {
     return room == null ? replica.host().store().room().report() : room;
   }
 
-  /** None until the follower has answered: clients resend all they have to a new leader at once. */
+  /**
+   * Zero until the follower has answered. Clients resend their whole backlog to a new leader at
+   * once, so a hopeful guess could overrun a disk that is nearly full.
+   */
   long reportedSpareBytes() {
     return room == null ? 0 : room.spareBytes();
   }
@@ -125,7 +130,9 @@ final class Progress {
     streaming = false;
   }
 
-  /** The follower refuses this if an earlier message was lost, so it needs no timer of its own. */
+  /**
+   * A follower that has missed entries refuses a heartbeat, which is how they come to be resent.
+   */
   void sendHeartbeat(Leader leader) {
     send(leader, List.of());
   }

@@ -91,7 +91,7 @@ final class Trimmer {
     horizon = reached;
   }
 
-  /** A dead file is about to go, and no flush would hasten that. */
+  /** Whether the file counts toward the budget. A dead one is about to be deleted anyway. */
   private boolean ahead(StoredFile file) {
     return !overdue(file) && !catalog.dead(file);
   }
