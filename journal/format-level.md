@@ -58,5 +58,7 @@ All 24,045 requests of the load up to there got 204; its client tries the other 
 refuses to connect. After a closing full stop, 250.9M points read back right and every promise held.
 No manifest had the new version before the level rose, and afterwards the old release refused to start.
 
-In one small run, restarting the two gateways took 38 s instead of 8, with no error. That suggests
-that one waited out its 30 s for stopping. Six more rounds did not repeat it, and the cause is unknown.
+At the small size, restarting the gateways took 35 to 38 s instead of 8. We suspected a stuck request.
+The gateway's sockets showed a load that took turns over a large pool of connections, ten a second: a
+stopping gateway closes each after its next answer, and idle ones only after a quiet second, which
+never came. That is safe and ends after 30 s, so the gateway was left alone and the small load has 16.

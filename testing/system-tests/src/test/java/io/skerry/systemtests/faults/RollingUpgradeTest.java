@@ -31,7 +31,9 @@ class RollingUpgradeTest {
     Programs.run("./build-next-release", dir.resolve("next").toString());
     String next = dir.resolve("next/bin/skerry").toString();
     String shape = Scale.pick("--small --storage 2 --regions 8", "--storage 6 --regions 600");
-    String load = Scale.pick("--series 10k --rate 10k --batch 100", "--series 1M --rate 500k");
+    String load =
+        Scale.pick(
+            "--series 10k --rate 10k --batch 100 --connections 16", "--series 1M --rate 500k");
     try (LocalCluster cluster =
         LocalCluster.start(
             dir,
