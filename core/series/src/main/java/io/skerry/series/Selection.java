@@ -29,6 +29,10 @@ public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Ne
     return new Selection(List.of(matchers), Long.MIN_VALUE, Long.MAX_VALUE, Need.ALL_POINTS);
   }
 
+  public Selection withMatchers(List<Matcher> others) {
+    return new Selection(others, minNanos, maxNanos, need);
+  }
+
   public Selection withNeed(Need newNeed) {
     return new Selection(matchers, minNanos, maxNanos, newNeed);
   }

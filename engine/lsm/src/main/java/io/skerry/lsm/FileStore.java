@@ -13,6 +13,7 @@ import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Erasure;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A node's way to the files of all its regions. Safe for any thread. It neither knows manifests nor
@@ -76,6 +77,11 @@ public final class FileStore {
       }
     }
     return false;
+  }
+
+  /** Drops the local copies of files that neither this call nor the last one names. Blocks. */
+  public void sweepCache(Set<String> wanted) {
+    objects.sweep(wanted);
   }
 
   /** Drops the cached copies of a file. Blocks. */

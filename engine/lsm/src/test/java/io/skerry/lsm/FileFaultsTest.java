@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A bad file fails the read, a bad cache costs only time, and the caches keep their bounds. */
@@ -122,6 +123,20 @@ final class FileFaultsTest {
     }
     files.forEach(file -> store.forget(file.name()));
     assertThat(fixtures.diskFiles).containsOnlyKeys("lock");
+  }
+
+  @Test
+  void theSecondSweepDropsWhatNoRegionLists() throws IOException {
+    FileStore first = fixtures.start(DISK_ONLY);
+    List<FileInfo> kept = List.of(write(first, "kept", 1, 1));
+    write(first, "moved-away", 1, 1);
+    FileStore restarted = fixtures.start(DISK_ONLY);
+    restarted.sweepCache(Set.of());
+    assertThat(fixtures.diskFiles).hasSize(2);
+    restarted.sweepCache(Set.of("kept"));
+    assertThat(fixtures.diskFiles).hasSize(1);
+    assertThat(readAll(restarted, kept)).hasSize(1);
+    assertThat(fetches()).isZero();
   }
 
   @Test

@@ -9,12 +9,14 @@ import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -108,11 +110,23 @@ class SharingTest {
 
   @Test
   void nodesSendOnlyTheLowestLabelValues() {
+    assertThat(lowestIds(Selection.of())).startsWith("0", "1", "10");
+    assertThat(lowestIds(Selection.of(Matcher.metric("m")))).startsWith("0", "1", "10");
+    assertThat(lowestIds(Selection.of(Matcher.metric("absent")))).isEmpty();
+
+    var late =
+        new Selection(
+            List.of(Matcher.metric("m")), 100_150_000_000L, Long.MAX_VALUE, Selection.Need.LABELS);
+    assertThat(lowestIds(late)).startsWith("105", "135", "15");
+  }
+
+  private static Set<String> lowestIds(Selection selection) {
     var test = new ReadWorld(1);
-    var all = List.of(ReadTask.Filter.of(Selection.of()));
-    ReadWorld.Outcome lowest = test.read(new ReadTask.ListLabels(all, Optional.of("id"), 3));
+    var filters = List.of(ReadTask.Filter.of(selection));
+    ReadWorld.Outcome lowest = test.read(new ReadTask.ListLabels(filters, Optional.of("id"), 3));
     test.await(lowest);
     var texts = Chunks.readTexts(lowest.chunks, new QueryMemory(1 << 20).newBudget());
-    assertThat(texts).startsWith("0", "1", "10").hasSizeLessThanOrEqualTo(3 * ReadWorld.REGIONS);
+    assertThat(texts).hasSizeLessThanOrEqualTo(3 * ReadWorld.REGIONS);
+    return texts;
   }
 }

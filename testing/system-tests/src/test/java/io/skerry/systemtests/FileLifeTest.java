@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,6 +56,13 @@ class FileLifeTest {
       byte[] content = Files.readAllBytes(file);
       content[10] ^= 1;
       Files.write(file, content);
+      try (Stream<Path> local = Files.list(cluster.dataDir().resolve("s1/data"))) {
+        // The node's cached copy is whole, and would answer.
+        for (Path cached :
+            local.filter(path -> path.getFileName().toString().startsWith("cache-")).toList()) {
+          Files.delete(cached);
+        }
+      }
       cluster.reopen();
       assertThatThrownBy(() -> read(cluster))
           .hasMessageContaining(file.getFileName() + " is damaged");

@@ -7,6 +7,7 @@ import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Immutable objects in the store, read through the disk cache. Calls block. */
@@ -98,6 +99,11 @@ public final class CachedObjects {
 
   public boolean isLocal(String object, long size) {
     return disk.hasWhole(object, size);
+  }
+
+  /** See {@link DiskCache#sweep}. */
+  public void sweep(Set<String> wanted) {
+    disk.sweep(wanted);
   }
 
   public void forget(String object) {

@@ -17,7 +17,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +68,9 @@ public final class DiskCache {
   private final Map<String, NavigableMap<Long, Range>> byObject = new HashMap<>();
   private long usedBytes;
   private boolean loaded;
+
+  /** The objects that the last {@link #sweep} did not want. */
+  private Set<String> unwanted = Set.of();
 
   public DiskCache(Disk disk, long capacityBytes, Metrics.Gauge gauge) {
     this.disk = disk;
@@ -125,15 +130,25 @@ public final class DiskCache {
     withdrawAll(object).forEach(this::delete);
   }
 
+  /** Forgets the objects that neither this call nor the one before it wants. */
+  public void sweep(Set<String> wanted) {
+    unwantedTwice(wanted).forEach(this::forget);
+  }
+
+  private synchronized List<String> unwantedTwice(Set<String> wanted) {
+    loadOnce();
+    Set<String> before = unwanted;
+    unwanted = new TreeSet<>(byObject.keySet());
+    unwanted.removeAll(wanted);
+    return unwanted.stream().filter(before::contains).toList();
+  }
+
   private long charge(Range range) {
     return Math.max(range.length, Math.min(CHARGE_MIN, capacityBytes / 16));
   }
 
   private synchronized NavigableMap<Long, Range> rangesOf(String object) {
-    if (!loaded) {
-      loaded = true;
-      load();
-    }
+    loadOnce();
     return byObject.getOrDefault(object, Collections.emptyNavigableMap());
   }
 
@@ -218,7 +233,11 @@ public final class DiskCache {
   }
 
   /** Takes over what an earlier process left. Its order of use is lost. */
-  private void load() {
+  private synchronized void loadOnce() {
+    if (loaded) {
+      return;
+    }
+    loaded = true;
     try {
       for (String name : disk.list()) {
         Optional<Range> range = Range.named(name).filter(named -> charge(named) <= capacityBytes);

@@ -7,7 +7,6 @@ import io.skerry.query.protocol.Cardinality;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.SeriesStreamWriter;
-import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the series that one worker scans into the entries of chunks. */
 sealed interface Collector {
-  static Collector of(ScanJob job, ScanGuard guard, ByteWriter out) {
+  static Collector of(ScanJob job, ScanWorker guard, ByteWriter out) {
     return switch (job.decoded().task()) {
       case ReadTask.Evaluate evaluate ->
           new Evaluating(
@@ -38,7 +37,8 @@ sealed interface Collector {
   }
 
   /** Starts on one region for one filter. Null means that there is nothing more to do for them. */
-  default @Nullable SeriesCursor open(SeriesSnapshot region, Selection selection, ScanGuard guard) {
+  default @Nullable SeriesCursor open(
+      SeriesSnapshot region, Selection selection, ScanWorker guard) {
     return region.open(selection, guard);
   }
 
@@ -149,9 +149,9 @@ sealed interface Collector {
   record Listing(Optional<String> label, LabelTexts texts) implements Collector {
     @Override
     public @Nullable SeriesCursor open(
-        SeriesSnapshot region, Selection selection, ScanGuard guard) {
+        SeriesSnapshot region, Selection selection, ScanWorker guard) {
       if (label.isPresent()) {
-        region.labelValues(label.get(), selection, guard, texts);
+        texts.addValues(region, label.get(), selection, guard);
       } else {
         region.labelNames(selection, guard, texts);
       }

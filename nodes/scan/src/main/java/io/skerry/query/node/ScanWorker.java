@@ -211,6 +211,11 @@ final class ScanWorker implements ScanGuard {
       cursor.close();
       cursor = null;
     }
+    releaseCursor();
+  }
+
+  /** Gives back what the store reserved for a cursor that is now closed. */
+  void releaseCursor() {
     release(cursorBytes);
     cachedBytes = 0;
   }
