@@ -115,6 +115,13 @@ groups:
         annotations:
           summary: "Calls from {{ $labels.instance }} to the object store fail"
 
+      - alert: SkerryRetentionHeldBack
+        expr: max(skerry_controller_retention_held_back_seconds) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The nodes' clocks are far ahead of retention; see skerry retention
+
       - alert: SkerryRepeatedFailovers
         expr: sum(changes(skerry_controller_moves_total{reason="failover", outcome="done"}[30m])) > 4
         labels: {severity: warning}

@@ -98,7 +98,12 @@ final class RetentionKeeper {
         stored -> apply(request, stored, wall.getAsLong()),
         reply -> {
           if (reply instanceof AdminReply.Done) {
-            LOG.warn("retention was {} and is now {}", before.policy(), current().policy());
+            LOG.warn(
+                "retention was [{}] and is now [{}], with a grace of {}{}",
+                before.policy(),
+                current().policy(),
+                Duration.ofMillis(current().graceMillis()),
+                change.acceptClock() ? ", by the nodes' clocks" : "");
             onDone.accept(new AdminReply.RetentionState(before, current(), wall.getAsLong(), true));
           } else {
             onDone.accept(reply);

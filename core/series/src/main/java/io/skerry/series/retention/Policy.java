@@ -1,7 +1,9 @@
 package io.skerry.series.retention;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -61,6 +63,18 @@ public record Policy(long periodMillis, List<Rule> rules) {
         || rules.stream()
             .anyMatch(
                 rule -> rule.periodMillis < old.periodOf(rule.selector).orElse(old.periodMillis));
+  }
+
+  /** For logs. */
+  @Override
+  public String toString() {
+    return rules.stream()
+        .map(rule -> ", " + describe(rule.periodMillis) + " for " + rule.selector)
+        .collect(Collectors.joining("", describe(periodMillis), ""));
+  }
+
+  private static String describe(long millis) {
+    return millis == FOREVER ? "forever" : Duration.ofMillis(millis).toString();
   }
 
   /** The default period and each rule's. */

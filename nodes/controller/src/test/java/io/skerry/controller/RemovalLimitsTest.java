@@ -1,0 +1,58 @@
+package io.skerry.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.series.Matcher;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.Selector;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the controller does not allow of retention and deletes. */
+class RemovalLimitsTest {
+  private final ModelCluster cluster = ModelCluster.running(1, 4, 2, ControllerSettings.defaults());
+
+  @Test
+  void theControllersOwnClockCannotEvenSpeedRetentionUp() {
+    RetentionChange change = RetentionChange.period(Duration.ofHours(1).toMillis());
+    cluster.call(new AdminRequest.ChangeRetention(change, true, false));
+    long start = retention().clock().timeMillis();
+    cluster.activeController().jumpClock(Duration.ofMinutes(5));
+    cluster.run(30_000);
+    assertThat(retention().clock().timeMillis() - start).isBetween(25_000L, 31_000L);
+  }
+
+  @Test
+  void aShorterPeriodWaitsForConfirmation() {
+    var reply =
+        cluster.call(new AdminRequest.ChangeRetention(RetentionChange.period(1), false, false));
+    assertThat(((AdminReply.RetentionState) reply).applied()).isFalse();
+    assertThat(retention()).isEqualTo(Retention.KEEP_ALL);
+  }
+
+  /** The model's storage nodes never finish a delete. */
+  @Test
+  void deletesThatPileUpStartAPurgeAndAreThenRefused() {
+    Selector selector = Selector.of(List.of(Matcher.equal("id", "x".repeat(100_000))));
+    var delete =
+        new AdminRequest.Delete(new Deletion(List.of(selector), 0, 1), Deletes.Reach.EVERYWHERE);
+    cluster.send(delete);
+    cluster.send(delete);
+    cluster.run(2_000);
+    Deletes deletes = cluster.gateway.settings().get(Deletes.SETTING);
+    assertThat(deletes.list()).hasSize(2);
+    assertThat(deletes.purgeThrough()).isPositive();
+    assertThat(((AdminReply.Failed) cluster.call(delete)).kind())
+        .isEqualTo(AdminReply.Failed.Kind.UNAVAILABLE);
+  }
+
+  private Retention retention() {
+    return cluster.gateway.settings().get(Retention.SETTING);
+  }
+}
