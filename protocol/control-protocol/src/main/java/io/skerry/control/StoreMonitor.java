@@ -165,5 +165,10 @@ public final class StoreMonitor {
     public void delete(String key) throws IOException {
       store.delete(key);
     }
+
+    @Override
+    public void deleteAll(List<String> keys) throws IOException {
+      store.deleteAll(keys);
+    }
   }
 }

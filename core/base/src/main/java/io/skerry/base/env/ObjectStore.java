@@ -29,4 +29,11 @@ public interface ObjectStore {
 
   /** Deletes an object if it exists. */
   void delete(String key) throws IOException;
+
+  /** Deletes objects in any order, with as few requests as it can. A failure may leave any. */
+  default void deleteAll(List<String> keys) throws IOException {
+    for (String key : keys) {
+      delete(key);
+    }
+  }
 }

@@ -141,6 +141,15 @@ public final class MeteredStore implements ObjectStore {
         });
   }
 
+  @Override
+  public void deleteAll(List<String> keys) throws IOException {
+    deletes.measure(
+        () -> {
+          store.deleteAll(keys);
+          return keys;
+        });
+  }
+
   /** Waits until a link of the allowed rate would have carried these bytes after earlier ones. */
   private void awaitTurn(int bytes) {
     if (uploadBytesPerSecond == 0) {

@@ -2,46 +2,38 @@ package io.skerry.runtime.store;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
-import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Gatherers;
+import javax.xml.stream.XMLOutputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamWriter;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.checksums.SdkChecksum;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * An object store under a prefix of an S3 bucket. The service must honour If-None-Match.
  *
  * <p>Each call ends by a deadline, with an {@link InterruptedIOException} if it has not finished.
- * The HTTP client is Apache's, because the JDK's cannot abort a stalled TLS write; see
- * journal/s3-client.md.
  */
 public final class S3Store implements ObjectStore {
   /**
@@ -52,56 +44,38 @@ public final class S3Store implements ObjectStore {
    */
   public record Service(@Nullable URI endpoint, String region, boolean pathStyle) {}
 
-  private static final int PRECONDITION_FAILED = 412;
-  private static final String ATTEMPT = "attempt";
-  private static final int MAX_CONNECTIONS = 256;
+  private interface Call<T> {
+    T run() throws IOException;
+  }
 
-  /** A clash with another conditional write, and an upload that was damaged on its way. */
-  private static final Set<String> PASSING_ERRORS =
-      Set.of("ConditionalRequestConflict", "BadDigest", "XAmzContentSHA256Mismatch");
+  private static final int PRECONDITION_FAILED = 412;
+  private static final String ATTEMPT = "x-amz-meta-attempt";
+
+  /** The most keys that S3 takes in one deletion. */
+  private static final int DELETES_MAX = 1000;
 
   /** The deadline of a call of known size is this, plus its bytes at the slowest rate. */
   private static final Duration BASE_DEADLINE = Duration.ofSeconds(30);
 
   private static final int SLOWEST_BYTES_PER_MILLISECOND = 512;
+  private static final Duration UNKNOWN_SIZE_DEADLINE = Duration.ofMinutes(2);
 
-  private final S3Client client;
-  private final String bucket;
+  private final S3Bucket bucket;
+  private final S3Calls calls;
+  private final String bucketName;
   private final String root;
   private final Duration baseDeadline;
 
   /** Makes a client for a location such as {@code s3://bucket/prefix}; nothing is sent yet. */
   S3Store(
-      String location, Service service, AwsCredentialsProvider credentials, Duration baseDeadline) {
+      String location, Service service, AwsCredentialsProvider credentials, Duration baseDeadline)
+      throws IOException {
     String[] parts = location.substring("s3://".length()).replaceAll("/+$", "").split("/", 2);
-    bucket = parts[0];
+    bucketName = parts[0];
     root = parts.length == 1 ? "" : parts[1] + "/";
     this.baseDeadline = baseDeadline;
-    // Uploads carry Content-MD5. Some services ignore or refuse the SDK's newer checksums.
-    S3ClientBuilder builder =
-        S3Client.builder()
-            .region(Region.of(service.region()))
-            .forcePathStyle(service.pathStyle())
-            .credentialsProvider(credentials)
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .serviceConfiguration(
-                s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
-            .overrideConfiguration(
-                calls ->
-                    calls
-                        .apiCallTimeout(Duration.ofMinutes(2))
-                        .retryStrategy(retries -> retries.retryOnException(S3Store::isPassing)))
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .maxConnections(MAX_CONNECTIONS)
-                    .expectContinueEnabled(false)
-                    .connectionTimeout(Duration.ofSeconds(2))
-                    .socketTimeout(Duration.ofSeconds(15)));
-    if (service.endpoint() != null) {
-      builder.endpointOverride(service.endpoint());
-    }
-    client = builder.build();
+    bucket = call("", () -> new S3Bucket(parts[0], service, credentials));
+    calls = new S3Calls(bucket);
   }
 
   /**
@@ -126,30 +100,29 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public void put(String key, Slice content) throws IOException {
-    call(key, () -> client.putObject(putRequest(key, content).build(), body(content)));
+    call(key, () -> upload(putRequest(key), content));
   }
 
   @Override
   public boolean putIfAbsent(String key, Slice content) throws IOException {
     String attempt = UUID.randomUUID().toString();
-    PutObjectRequest request =
-        putRequest(key, content).ifNoneMatch("*").metadata(Map.of(ATTEMPT, attempt)).build();
+    SdkHttpRequest.Builder put =
+        putRequest(key).putHeader("If-None-Match", "*").putHeader(ATTEMPT, attempt);
     return call(
         key,
         () -> {
           try {
-            client.putObject(request, body(content));
+            upload(put, content);
             return true;
           } catch (S3Exception refusal) {
             if (refusal.statusCode() != PRECONDITION_FAILED) {
               throw refusal;
             }
-            // The SDK retries after a lost reply, so the object in the way may be this very one.
-            return attempt.equals(
-                client
-                    .headObject(head -> head.bucket(bucket).key(root + key))
-                    .metadata()
-                    .get(ATTEMPT));
+            // A lost reply is followed by a retry, so the object in the way may be this very one.
+            return send(request(SdkHttpMethod.HEAD, key))
+                .head()
+                .matchingHeaders(ATTEMPT)
+                .contains(attempt);
           }
         });
   }
@@ -160,8 +133,11 @@ public final class S3Store implements ObjectStore {
         key,
         () -> {
           try {
-            return Optional.of(fetch(getRequest(key)));
-          } catch (NoSuchKeyException missing) {
+            return Optional.of(send(request(SdkHttpMethod.GET, key)).body());
+          } catch (S3Exception refusal) {
+            if (!refusal.awsErrorDetails().errorCode().equals("NoSuchKey")) {
+              throw refusal;
+            }
             return Optional.empty();
           }
         });
@@ -173,9 +149,8 @@ public final class S3Store implements ObjectStore {
       return new byte[0];
     }
     String range = "bytes=" + offset + "-" + (offset + length - 1);
-    byte[] content =
-        call(
-            key, () -> fetch(getRequest(key).range(range).overrideConfiguration(deadline(length))));
+    SdkHttpRequest get = request(SdkHttpMethod.GET, key).putHeader("Range", range).build();
+    byte[] content = call(key, () -> calls.send(get, Slice.EMPTY, deadline(length)).body());
     if (content.length != length) {
       throw new EOFException(key + " gave " + content.length + " bytes for " + range);
     }
@@ -184,74 +159,119 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public List<String> list(String prefix) throws IOException {
-    return call(
-        prefix,
-        () ->
-            client
-                .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(root + prefix))
-                .contents()
-                .stream()
-                .map(object -> object.key().substring(root.length()))
-                .filter(StoreKeys::isValid)
-                .sorted()
-                .toList());
+    SdkHttpRequest.Builder list =
+        bucket
+            .request(SdkHttpMethod.GET)
+            .putRawQueryParameter("list-type", "2")
+            .putRawQueryParameter("prefix", root + prefix);
+    List<String> keys = new ArrayList<>();
+    while (true) {
+      XmlElement page = call(prefix, () -> expect("ListBucketResult", send(list)));
+      for (XmlElement object : page.getElementsByName("Contents")) {
+        keys.add(S3Calls.text(object, "Key").substring(root.length()));
+      }
+      String next = S3Calls.text(page, "NextContinuationToken");
+      if (next.isEmpty()) {
+        return keys.stream().filter(StoreKeys::isValid).sorted().toList();
+      }
+      list.putRawQueryParameter("continuation-token", next);
+    }
   }
 
   @Override
   public void delete(String key) throws IOException {
-    call(key, () -> client.deleteObject(delete -> delete.bucket(bucket).key(root + key)));
+    call(key, () -> send(request(SdkHttpMethod.DELETE, key)));
   }
 
-  private PutObjectRequest.Builder putRequest(String key, Slice content) {
-    return PutObjectRequest.builder()
-        .bucket(bucket)
-        .key(root + key)
-        .contentMD5(md5(content))
-        .overrideConfiguration(deadline(content.length()));
+  @Override
+  public void deleteAll(List<String> keys) throws IOException {
+    for (List<String> batch : keys.stream().gather(Gatherers.windowFixed(DELETES_MAX)).toList()) {
+      SdkHttpRequest.Builder post =
+          bucket
+              .request(SdkHttpMethod.POST)
+              .putRawQueryParameter("delete", "")
+              .putHeader("Content-Type", "application/xml");
+      XmlElement result =
+          call(batch.getFirst(), () -> expect("DeleteResult", upload(post, deletionOf(batch))));
+      List<XmlElement> errors = result.getElementsByName("Error");
+      if (!errors.isEmpty()) {
+        XmlElement first = errors.getFirst();
+        throw new IOException(
+            "s3://%s/%s: %s"
+                .formatted(bucketName, S3Calls.text(first, "Key"), S3Calls.text(first, "Code")));
+      }
+    }
   }
 
-  private AwsRequestOverrideConfiguration deadline(int bytes) {
-    return AwsRequestOverrideConfiguration.builder()
-        .apiCallTimeout(baseDeadline.plusMillis(bytes / SLOWEST_BYTES_PER_MILLISECOND))
-        .build();
+  private Slice deletionOf(List<String> keys) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try {
+      XMLStreamWriter xml =
+          XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(bytes, "UTF-8");
+      xml.writeStartElement("Delete");
+      xml.writeDefaultNamespace("http://s3.amazonaws.com/doc/2006-03-01/");
+      for (String key : keys) {
+        xml.writeStartElement("Object");
+        xml.writeStartElement("Key");
+        xml.writeCharacters(root + key);
+        xml.writeEndElement();
+        xml.writeEndElement();
+      }
+      xml.writeStartElement("Quiet");
+      xml.writeCharacters("true");
+      xml.writeEndDocument();
+      xml.close();
+    } catch (XMLStreamException failure) {
+      throw new IOException(failure);
+    }
+    return Slice.of(bytes.toByteArray());
   }
 
-  private static String md5(Slice content) {
+  private SdkHttpRequest.Builder putRequest(String key) {
+    return request(SdkHttpMethod.PUT, key).putHeader("Content-Type", "application/octet-stream");
+  }
+
+  private SdkHttpRequest.Builder request(SdkHttpMethod method, String key) {
+    return bucket.request(method, root + key);
+  }
+
+  private S3Calls.Reply send(SdkHttpRequest.Builder request) throws IOException {
+    return calls.send(request.build(), Slice.EMPTY, UNKNOWN_SIZE_DEADLINE);
+  }
+
+  /** Uploads carry Content-MD5. Some services ignore or refuse S3's newer checksums. */
+  private S3Calls.Reply upload(SdkHttpRequest.Builder request, Slice content) throws IOException {
     SdkChecksum md5 = SdkChecksum.forAlgorithm(DefaultChecksumAlgorithm.MD5);
     md5.update(content.array(), content.offset(), content.length());
-    return Base64.getEncoder().encodeToString(md5.getChecksumBytes());
+    request
+        .putHeader("Content-MD5", Base64.getEncoder().encodeToString(md5.getChecksumBytes()))
+        .putHeader("Content-Length", Integer.toString(content.length()));
+    return calls.send(request.build(), content, deadline(content.length()));
   }
 
-  private static boolean isPassing(Throwable failure) {
-    return failure instanceof S3Exception refusal
-        && refusal.awsErrorDetails() != null
-        && PASSING_ERRORS.contains(String.valueOf(refusal.awsErrorDetails().errorCode()));
+  private Duration deadline(int bytes) {
+    return baseDeadline.plusMillis(bytes / SLOWEST_BYTES_PER_MILLISECOND);
   }
 
-  private GetObjectRequest.Builder getRequest(String key) {
-    return GetObjectRequest.builder().bucket(bucket).key(root + key);
+  /** S3 may report an error under status 200, which must not pass for an empty result. */
+  private static XmlElement expect(String result, S3Calls.Reply reply) throws IOException {
+    XmlElement document = reply.xml();
+    if (!result.equals(document.elementName())) {
+      throw new IOException("the answer is no " + result + ". " + S3Calls.text(document, "Code"));
+    }
+    return document;
   }
 
-  private byte[] fetch(GetObjectRequest.Builder request) {
-    return client.getObjectAsBytes(request.build()).asByteArrayUnsafe();
-  }
-
-  private static RequestBody body(Slice content) {
-    return RequestBody.fromContentProvider(
-        () -> new ByteArrayInputStream(content.array(), content.offset(), content.length()),
-        content.length(),
-        "application/octet-stream");
-  }
-
-  private <T> T call(String key, Supplier<T> request) throws IOException {
+  /** Names the object in any failure. */
+  private <T> T call(String key, Call<T> request) throws IOException {
     try {
-      return request.get();
-    } catch (SdkException | UncheckedIOException failure) {
-      String message = "s3://" + bucket + "/" + root + key + ": " + failure.getMessage();
-      boolean late =
-          failure instanceof ApiCallTimeoutException
-              || failure.getCause() instanceof InterruptedIOException;
-      IOException thrown = late ? new InterruptedIOException(message) : new IOException(message);
+      return request.run();
+    } catch (IOException | SdkException | UncheckedIOException | CompletionException failure) {
+      String message = "s3://" + bucketName + "/" + root + key + ": " + failure.getMessage();
+      IOException thrown =
+          failure instanceof InterruptedIOException
+              ? new InterruptedIOException(message)
+              : new IOException(message);
       thrown.initCause(failure);
       throw thrown;
     }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -18,8 +19,12 @@ import java.util.function.Function;
 final class MockAws implements AutoCloseable {
   record Request(String method, String path, Headers headers, String body, int clientPort) {}
 
-  record Reply(int status, String body) {
+  record Reply(int status, String body, Map<String, String> headers) {
     static final Reply OK = new Reply(200, "");
+
+    Reply(int status, String body) {
+      this(status, body, Map.of());
+    }
 
     static Reply error(int status, String code) {
       return new Reply(status, "<Error><Code>" + code + "</Code></Error>");
@@ -52,6 +57,7 @@ final class MockAws implements AutoCloseable {
       requests.add(request);
       Reply reply = answer.apply(request);
       byte[] body = reply.body().getBytes(UTF_8);
+      reply.headers().forEach(exchange.getResponseHeaders()::add);
       exchange.sendResponseHeaders(reply.status(), body.length == 0 ? -1 : body.length);
       exchange.getResponseBody().write(body);
     }

@@ -7,6 +7,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -52,5 +53,10 @@ abstract class ObjectStoreContract {
     store.delete("a/never");
     assertThat(store.list("a/")).containsExactly("a/b/c", "a/z");
     assertThat(store.list("none/")).isEmpty();
+
+    store.deleteAll(List.of());
+    store.deleteAll(List.of("a/z", "a/never", "ab/c"));
+    assertThat(store.list("a/")).containsExactly("a/b/c");
+    assertThat(store.list("ab/")).isEmpty();
   }
 }

@@ -2,6 +2,7 @@ package io.skerry.runtime.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
@@ -12,22 +13,28 @@ import io.skerry.runtime.store.MockAws.Request;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.SdkHttpResponse;
 
 /** What the client does when a service misbehaves in ways that MinIO does not. */
 class S3FaultsTest {
   private static final Slice ABC = new Slice("-abc-".getBytes(UTF_8), 1, 3);
   private static final String MD5_OF_ABC = "kAFQmDzST7DWlj99KOF/cg==";
 
-  static ObjectStore open(URI endpoint, Duration baseDeadline) {
+  static ObjectStore open(URI endpoint, Duration baseDeadline) throws IOException {
     return new S3Store(
         "s3://bucket",
         new S3Store.Service(endpoint, "us-east-1", true),
@@ -35,7 +42,7 @@ class S3FaultsTest {
         baseDeadline);
   }
 
-  private static ObjectStore open(MockAws s3) {
+  private static ObjectStore open(MockAws s3) throws IOException {
     return open(s3.url(), Duration.ofMinutes(1));
   }
 
@@ -62,6 +69,84 @@ class S3FaultsTest {
         new MockAws(_ -> seen.getAndIncrement() == 0 ? Reply.error(503, "SlowDown") : Reply.OK)) {
       open(s3).put("a/key", ABC);
       assertThat(s3.requests).hasSize(2);
+    }
+  }
+
+  @Test
+  void aProxysErrorPageIsRetriedAFewTimesAndThenNamed() throws IOException {
+    try (MockAws s3 = new MockAws(_ -> new Reply(502, "<html><br>Bad gateway</html>"))) {
+      assertThatIOException()
+          .isThrownBy(() -> open(s3).get("a/key"))
+          .withMessageContainingAll("s3://bucket/a/key", "502");
+      assertThat(s3.requests).hasSize(3);
+    }
+  }
+
+  @Test
+  void aLastingRefusalIsNotRetried() throws IOException {
+    try (MockAws s3 = new MockAws(_ -> Reply.error(403, "AccessDenied"))) {
+      assertThatIOException()
+          .isThrownBy(() -> open(s3).put("a/key", ABC))
+          .withMessageContaining("AccessDenied");
+      assertThat(s3.requests).hasSize(1);
+    }
+  }
+
+  @Test
+  void aConditionalPutWhoseReplyWasLostKnowsItsOwnObject() throws IOException {
+    AtomicReference<String> stored = new AtomicReference<>();
+    String attempt = "x-amz-meta-attempt";
+    try (MockAws s3 =
+        new MockAws(
+            request -> {
+              if (request.method().equals("HEAD")) {
+                return new Reply(200, "", Map.of(attempt, stored.get()));
+              } else if (stored.compareAndSet(null, request.headers().getFirst(attempt))) {
+                throw new IllegalStateException("the connection is closed with no reply");
+              }
+              return Reply.error(412, "PreconditionFailed");
+            })) {
+      ObjectStore store = open(s3);
+      assertThat(store.putIfAbsent("a/key", ABC)).isTrue();
+      assertThat(store.putIfAbsent("a/key", ABC)).isFalse();
+      assertThat(s3.requests)
+          .extracting(Request::method)
+          .containsExactly("PUT", "PUT", "HEAD", "PUT", "HEAD");
+    }
+  }
+
+  @Test
+  void signaturesAreDatedByAServiceWhoseClockIsFarOff() {
+    S3Bucket bucket =
+        new S3Bucket(
+            "bucket",
+            new S3Store.Service(null, "eu-west-1", false),
+            StaticCredentialsProvider.create(AwsBasicCredentials.create("key", "secret")));
+    bucket.adoptClock(
+        SdkHttpResponse.builder().putHeader("Date", "Sat, 01 Jan 2000 00:00:01 GMT").build());
+    SdkHttpRequest signed = bucket.sign(bucket.request(SdkHttpMethod.GET, "a/key").build());
+    assertThat(signed.getUri()).hasToString("https://bucket.s3.eu-west-1.amazonaws.com/a/key");
+    assertThat(signed.matchingHeaders("Authorization").getFirst())
+        .contains("key/20000101/eu-west-1/s3/");
+  }
+
+  @Test
+  void anErrorUnderStatus200IsNoEmptyListing() throws IOException {
+    try (MockAws s3 = new MockAws(_ -> Reply.error(200, "InternalError"))) {
+      assertThatIOException()
+          .isThrownBy(() -> open(s3).list("a/"))
+          .withMessageContaining("InternalError");
+    }
+  }
+
+  @Test
+  void aDeletionFailsIfOneOfItsKeysIsRefused() throws IOException {
+    String result =
+        "<DeleteResult><Error><Key>a/two</Key><Code>AccessDenied</Code></Error></DeleteResult>";
+    try (MockAws s3 = new MockAws(_ -> new Reply(200, result))) {
+      assertThatIOException()
+          .isThrownBy(() -> open(s3).deleteAll(List.of("a/one", "a/two")))
+          .withMessage("s3://bucket/a/two: AccessDenied");
     }
   }
 

@@ -12,8 +12,10 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -75,7 +77,7 @@ class S3StoreTest extends ObjectStoreContract {
     }
   }
 
-  private static ObjectStore open(String location) {
+  private static ObjectStore open(String location) throws IOException {
     return new S3Store(
         location,
         new S3Store.Service(endpoint, "us-east-1", true),
@@ -84,8 +86,30 @@ class S3StoreTest extends ObjectStoreContract {
   }
 
   @Override
-  ObjectStore emptyStore() {
+  ObjectStore emptyStore() throws IOException {
     return open("s3://bucket/" + UUID.randomUUID() + "/");
+  }
+
+  @Test
+  void aPrefixMayHoldWhatUrlsAndXmlEscape() throws IOException {
+    ObjectStore store = open("s3://bucket/r&d <é> 100%+?#=*~");
+    assertThat(store.putIfAbsent("a/key", ONE)).isTrue();
+    assertThat(store.get("a/key")).contains(ONE.toArray());
+    assertThat(store.list("a/")).containsExactly("a/key");
+    store.deleteAll(List.of("a/key"));
+    assertThat(store.get("a/key")).isEmpty();
+  }
+
+  @Test
+  void listingsAndDeletionsGoOnPastAThousandKeys() throws IOException {
+    ObjectStore store = emptyStore();
+    List<String> keys = IntStream.range(1000, 2002).mapToObj(number -> "a/" + number).toList();
+    for (String key : keys) {
+      store.put(key, ONE);
+    }
+    assertThat(store.list("a/")).isEqualTo(keys);
+    store.deleteAll(keys);
+    assertThat(store.list("a/")).isEmpty();
   }
 
   @Test

@@ -1,0 +1,201 @@
+package io.skerry.runtime.store;
+
+import io.skerry.base.bytes.Slice;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.HttpExecuteResponse;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.SdkHttpResponse;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.protocols.query.unmarshall.XmlDomParser;
+import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
+import software.amazon.awssdk.retries.api.AcquireInitialTokenRequest;
+import software.amazon.awssdk.retries.api.RefreshRetryTokenRequest;
+import software.amazon.awssdk.retries.api.RefreshRetryTokenResponse;
+import software.amazon.awssdk.retries.api.RetryStrategy;
+import software.amazon.awssdk.retries.api.RetryToken;
+import software.amazon.awssdk.retries.api.TokenAcquisitionFailedException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Sends requests to S3, each with the SDK's retries and one deadline for all its attempts.
+ *
+ * <p>It joins the SDK's signer, retry rules and HTTP client without the SDK's {@code S3Client}. A
+ * node calls too seldom for that one's long pipeline to get compiled. The HTTP client is Apache's,
+ * because the JDK's cannot abort a stalled TLS write. See journal/s3-client.md for both.
+ */
+final class S3Calls {
+  record Reply(SdkHttpResponse head, byte[] body) {
+    XmlElement xml() {
+      return XmlDomParser.parse(new ByteArrayInputStream(body));
+    }
+  }
+
+  private static final int MAX_CONNECTIONS = 256;
+
+  /** A clash with another conditional write, and an upload that was damaged on its way. */
+  private static final Set<String> PASSING_ERRORS =
+      Set.of("ConditionalRequestConflict", "BadDigest");
+
+  private static final ScheduledThreadPoolExecutor ALARMS =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().name("s3-deadline").daemon().factory());
+
+  static {
+    ALARMS.setRemoveOnCancelPolicy(true);
+    // The thread is woken for each alarm that becomes its earliest, so there is always an earlier.
+    var _ = ALARMS.scheduleWithFixedDelay(() -> {}, 0, 20, TimeUnit.SECONDS);
+  }
+
+  /** The circuit breaker is off because first attempts, which would refill it, take no token. */
+  private static final RetryStrategy RETRIES =
+      AwsRetryStrategy.standardRetryStrategy().toBuilder()
+          .retryOnException(S3Calls::isPassing)
+          .circuitBreakerEnabled(false)
+          .build();
+
+  private final S3Bucket bucket;
+  private final SdkHttpClient http =
+      Apache5HttpClient.builder()
+          .maxConnections(MAX_CONNECTIONS)
+          .expectContinueEnabled(false)
+          .connectionTimeout(Duration.ofSeconds(2))
+          .socketTimeout(Duration.ofSeconds(15))
+          .build();
+
+  S3Calls(S3Bucket bucket) {
+    this.bucket = bucket;
+  }
+
+  /**
+   * Returns a successful reply.
+   *
+   * @throws S3Exception if the service refuses
+   * @throws InterruptedIOException if the time runs out
+   */
+  Reply send(SdkHttpRequest request, Slice body, Duration limit) throws IOException {
+    long deadlineNanos = System.nanoTime() + limit.toNanos();
+    RetryToken token = null;
+    while (true) {
+      try {
+        return attempt(request, body, deadlineNanos);
+      } catch (IOException | SdkException failure) {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          throw interrupted("not done within " + limit.toMillis() + " ms", failure);
+        }
+        token = awaitRetry(token, failure, deadlineNanos);
+        if (token == null) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private Reply attempt(SdkHttpRequest request, Slice body, long deadlineNanos) throws IOException {
+    HttpExecuteRequest.Builder signed = HttpExecuteRequest.builder().request(bucket.sign(request));
+    if (body.length() > 0) {
+      signed.contentStreamProvider(
+          () -> new ByteArrayInputStream(body.array(), body.offset(), body.length()));
+    }
+    ExecutableHttpRequest exchange = http.prepareRequest(signed.build());
+    Future<?> alarm =
+        ALARMS.schedule(exchange::abort, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    Reply reply;
+    try {
+      HttpExecuteResponse response = exchange.call();
+      try (InputStream content = response.responseBody().orElse(null)) {
+        reply =
+            new Reply(
+                response.httpResponse(), content == null ? new byte[0] : content.readAllBytes());
+      }
+    } catch (IllegalStateException aborted) {
+      // Apache's way to say that the alarm came while it was between steps.
+      throw new IOException(aborted);
+    } finally {
+      alarm.cancel(false);
+    }
+    if (!reply.head.isSuccessful()) {
+      throw refusal(reply);
+    }
+    return reply;
+  }
+
+  /** Rests before the next attempt and returns its token, or null if there is to be none. */
+  private static @Nullable RetryToken awaitRetry(
+      @Nullable RetryToken last, Exception failure, long deadlineNanos) throws IOException {
+    RetryToken token =
+        last != null
+            ? last
+            : RETRIES.acquireInitialToken(AcquireInitialTokenRequest.create("s3")).token();
+    try {
+      RefreshRetryTokenResponse next =
+          RETRIES.refreshRetryToken(
+              RefreshRetryTokenRequest.builder().token(token).failure(failure).build());
+      TimeUnit.NANOSECONDS.sleep(
+          Math.min(next.delay().toNanos(), deadlineNanos - System.nanoTime()));
+      return next.token();
+    } catch (TokenAcquisitionFailedException _) {
+      return null;
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+      throw interrupted("interrupted", stopped);
+    }
+  }
+
+  private SdkException refusal(Reply reply) {
+    XmlElement error;
+    try {
+      error = reply.xml();
+    } catch (SdkException _) {
+      // A proxy's page is not XML, and its status must do.
+      error = XmlElement.empty();
+    }
+    String code = text(error, "Code");
+    var refusal =
+        S3Exception.builder()
+            .statusCode(reply.head.statusCode())
+            .requestId(text(error, "RequestId"))
+            .awsErrorDetails(
+                AwsErrorDetails.builder()
+                    .serviceName("S3")
+                    .errorCode(code)
+                    .errorMessage((code + " " + text(error, "Message")).strip())
+                    .sdkHttpResponse(reply.head)
+                    .build())
+            .build();
+    if (refusal.isClockSkewException()) {
+      bucket.adoptClock(reply.head);
+    }
+    return refusal;
+  }
+
+  /** The text of an element's child, which is empty if there is no such child. */
+  static String text(XmlElement parent, String name) {
+    return parent.getOptionalElementByName(name).map(XmlElement::textContent).orElse("");
+  }
+
+  private static boolean isPassing(Throwable failure) {
+    return failure instanceof S3Exception refusal
+        && PASSING_ERRORS.contains(refusal.awsErrorDetails().errorCode());
+  }
+
+  private static IOException interrupted(String message, Exception cause) {
+    IOException thrown = new InterruptedIOException(message);
+    thrown.initCause(cause);
+    return thrown;
+  }
+}
