@@ -39,7 +39,8 @@ final class SchemaTest {
     Schema current = current();
     JsonMapper json = JsonMapper.shared();
     if (Boolean.getBoolean("skerry.freeze")) {
-      Files.writeString(RELEASED, json.writerWithDefaultPrettyPrinter().writeValueAsString(current) + "\n");
+      Files.writeString(
+          RELEASED, json.writerWithDefaultPrettyPrinter().writeValueAsString(current) + "\n");
     }
     Schema released = json.readValue(RELEASED, Schema.class);
     assertThat(released.stored()).containsKey("skerry-manifest 2");
@@ -55,7 +56,8 @@ final class SchemaTest {
             .importPackages("io.skerry")) {
       for (JavaField field : type.getFields()) {
         if (field.getModifiers().contains(JavaModifier.STATIC)
-            && field.getAllInvolvedRawTypes().stream().anyMatch(part -> DECLARATIONS.stream().anyMatch(part::isAssignableTo))) {
+            && field.getAllInvolvedRawTypes().stream()
+                .anyMatch(part -> DECLARATIONS.stream().anyMatch(part::isAssignableTo))) {
           Field constant = field.reflect();
           constant.setAccessible(true);
           add(constant.get(null));
@@ -76,7 +78,8 @@ final class SchemaTest {
               format.codec());
       case Setting<?> setting -> put(stored, "setting " + setting.name(), setting.codec());
       default -> {
-        // Of the values coded by themselves, those of queries and connections are only sent. The rest are kept.
+        // Of the values coded by themselves, those of queries and connections are only sent. The
+        // rest are kept.
         Codec<?> codec = (Codec<?>) declaration;
         boolean sent = codec.type().getName().matches("io\\.skerry\\.(query|runtime\\.net)\\..*");
         put(sent ? messages : stored, codec.type().getSimpleName(), codec);
@@ -85,6 +88,8 @@ final class SchemaTest {
   }
 
   private static void put(Map<String, Class<?>> roots, String name, Codec<?> codec) {
-    assertThat(roots.put(name, codec.type())).as("another type for %s", name).isIn(null, codec.type());
+    assertThat(roots.put(name, codec.type()))
+        .as("another type for %s", name)
+        .isIn(null, codec.type());
   }
 }

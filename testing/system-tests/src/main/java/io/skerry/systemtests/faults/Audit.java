@@ -24,18 +24,25 @@ import java.util.stream.Collectors;
  * cluster flush, trim and compact. Neither retries, so that every refusal can be checked.
  */
 final class Audit {
+  static final int WRITERS = 8;
+
   private final Archive archive;
   private final Bench bench;
   private final Future<Report> load;
   private final Recorder recorder;
 
   Audit(List<URI> urls, String loadOptions, long seed) throws IOException, InterruptedException {
+    this(urls, loadOptions, seed, WRITERS);
+  }
+
+  Audit(List<URI> urls, String loadOptions, long seed, int writers)
+      throws IOException, InterruptedException {
     String gateways = urls.stream().map(URI::toString).collect(Collectors.joining(","));
     String options = "--url " + gateways + " --no-flush --seed " + seed + " " + loadOptions;
     this.archive = new Archive(bench(options + " --duration 3s --check-threads 1"));
     this.bench = bench(options + " --duration 24h --no-retry");
     this.load = Background.call(bench::write);
-    this.recorder = new Recorder(urls, System.getenv("SKERRY_TOKEN"), seed);
+    this.recorder = new Recorder(urls, System.getenv("SKERRY_TOKEN"), seed, writers);
   }
 
   private static Bench bench(String options) throws IOException {

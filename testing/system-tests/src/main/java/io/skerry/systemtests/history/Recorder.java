@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writers and readers that keep going through whatever happens, and record all of it. */
 public final class Recorder {
-  private static final int WRITERS = 8;
   private static final Duration WRITE_GAP = Duration.ofMillis(15);
   private static final Duration READ_GAP = Duration.ofMillis(120);
   private static final long PAST_EVERY_LIMIT_MICROS = 11_000_000;
@@ -32,20 +31,22 @@ public final class Recorder {
   private final List<URI> urls;
   private final List<Probe> probes = new ArrayList<>();
   private final List<Future<Void>> clients = new ArrayList<>();
-  private final AtomicLongArray lastAcknowledgedStart = new AtomicLongArray(WRITERS);
-  private final AtomicLongArray lastAnsweredStart = new AtomicLongArray(WRITERS);
+  private final AtomicLongArray lastAcknowledgedStart;
+  private final AtomicLongArray lastAnsweredStart;
   private volatile boolean finishing;
 
   private interface Step {
     void run(Random random) throws IOException, InterruptedException;
   }
 
-  /** Starts the clients. */
-  public Recorder(List<URI> urls, @Nullable String token, long seed) {
+  /** Starts so many writers, and three readers for each. */
+  public Recorder(List<URI> urls, @Nullable String token, long seed, int writers) {
     this.urls = List.copyOf(urls);
+    lastAcknowledgedStart = new AtomicLongArray(writers);
+    lastAnsweredStart = new AtomicLongArray(writers);
     String run = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
     Random seeds = new Random(seed);
-    for (int writer = 0; writer < WRITERS; writer++) {
+    for (int writer = 0; writer < writers; writer++) {
       Probe probe = new Probe(urls, token, history, run, writer);
       Semaphore acknowledged = new Semaphore(0);
       probes.add(probe);
@@ -114,10 +115,11 @@ public final class Recorder {
 
   /** Waits until every request that is under way has been answered, or given up. */
   public void awaitAnswers() throws InterruptedException {
-    long[] before = IntStream.range(0, WRITERS).mapToLong(lastAnsweredStart::get).toArray();
+    long[] before = IntStream.range(0, probes.size()).mapToLong(lastAnsweredStart::get).toArray();
     Await.until(
         "every writer is answered",
-        () -> IntStream.range(0, WRITERS).allMatch(w -> lastAnsweredStart.get(w) > before[w]));
+        () ->
+            IntStream.range(0, probes.size()).allMatch(w -> lastAnsweredStart.get(w) > before[w]));
   }
 
   /**
@@ -133,7 +135,8 @@ public final class Recorder {
   }
 
   private boolean allAcknowledgedSince(long time) {
-    return IntStream.range(0, WRITERS).allMatch(writer -> lastAcknowledgedStart.get(writer) > time);
+    return IntStream.range(0, probes.size())
+        .allMatch(writer -> lastAcknowledgedStart.get(writer) > time);
   }
 
   /** Stops the clients and reads everything once more, which must in the end succeed. */

@@ -39,7 +39,8 @@ class RollingUpgradeTest {
             dir,
             shape
                 + " --topics 2 --gateways 2 --controllers 2 --followers 1 --partition-by device")) {
-      Audit audit = new Audit(cluster.client().urls(), load + " --shuffled", 1);
+      Audit audit =
+          new Audit(cluster.client().urls(), load + " --shuffled", 1, Scale.pick(1, Audit.WRITERS));
       audit.recorder().awaitWrites();
       Duration mixed = Duration.ofSeconds(Scale.pick(1, 10));
       for (Scenario step :
