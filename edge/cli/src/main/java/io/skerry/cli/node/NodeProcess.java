@@ -84,7 +84,7 @@ public final class NodeProcess {
     routes.add(
         Route.get(
             "/metrics",
-            Access.READ,
+            Access.MONITOR,
             call -> call.respond(200, PrometheusMetrics.CONTENT_TYPE, metrics.scrape())));
     http.serve(routes);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, role.role()), "stop"));

@@ -20,7 +20,7 @@ public final class SecurityOptions {
   @Option(
       names = "--tokens-file",
       paramLabel = "FILE",
-      description = "Clients' tokens, as lines of 'write|read|admin TOKEN'.")
+      description = "Clients' tokens, as lines of 'write|read|admin TOKEN [name=NAME] [db=DB]'.")
   @Nullable Path tokensFile;
 
   @Option(

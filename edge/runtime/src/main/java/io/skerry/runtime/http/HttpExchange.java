@@ -15,6 +15,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.skerry.runtime.security.Caller;
+import io.skerry.runtime.security.Tokens;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,6 +53,8 @@ public final class HttpExchange {
   private String path = "";
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
+  private Tokens tokens = Tokens.NONE;
+  private Caller caller = Caller.ANONYMOUS;
 
   HttpExchange(HttpConnection connection, HttpRequest request) {
     this.connection = connection;
@@ -69,6 +73,16 @@ public final class HttpExchange {
   /** Who sent it, as far as can be told: the same for one program on one host with one token. */
   public int sender() {
     return Objects.hash(connection.remoteHost(), header("authorization"), header("user-agent"));
+  }
+
+  /** Whom the request's token stands for. */
+  public Caller caller() {
+    return caller;
+  }
+
+  /** All the tokens that the server takes. */
+  public Tokens tokens() {
+    return tokens;
   }
 
   /** The address that the request came from. */
@@ -236,6 +250,14 @@ public final class HttpExchange {
     }
     decoded.forEach(
         (name, values) -> parameters.computeIfAbsent(name, _ -> new ArrayList<>()).addAll(values));
+  }
+
+  void setTokens(Tokens all) {
+    tokens = all;
+  }
+
+  void setCaller(Caller authorized) {
+    caller = authorized;
   }
 
   void setPathVariables(Map<String, String> variables) {

@@ -17,12 +17,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Listens on one port and serves a list of routes on I/O threads of its own. */
@@ -160,6 +160,7 @@ public final class HttpServer implements AutoCloseable {
   /** Finds the route and checks the token, or throws the refusal. */
   Route admit(HttpExchange exchange) {
     exchange.parseTarget();
+    exchange.setTokens(options.tokens());
     List<Router.Match> matches;
     try {
       matches = router.find(exchange.path());
@@ -192,18 +193,29 @@ public final class HttpServer implements AutoCloseable {
         && route.access() != Access.READ) {
       throw new HttpException(403, "a page of another site may not change anything");
     }
-    switch (options.tokens().check(authorization(exchange, route), route.access())) {
-      case ALLOWED -> {}
-      case UNKNOWN -> {
-        exchange.setHeader("www-authenticate", "Basic realm=\"skerry\", charset=\"UTF-8\"");
-        throw new HttpException(401, "the token is missing or unknown");
-      }
-      case FORBIDDEN ->
-          throw new HttpException(
-              403,
-              "this needs a token with %s access"
-                  .formatted(route.access().name().toLowerCase(Locale.ROOT)));
+    Access needed = route.access();
+    if (needed == Access.OPEN || !options.tokens().required()) {
+      return;
     }
+    Tokens.Grant grant = options.tokens().find(authorization(exchange, route)).orElse(null);
+    if (grant == null) {
+      exchange.setHeader("www-authenticate", "Basic realm=\"skerry\", charset=\"UTF-8\"");
+      throw new HttpException(401, "the token is missing or unknown");
+    } else if (!grant.isOfKind(needed)) {
+      throw new HttpException(403, "this needs a token with " + needed.kind() + " access");
+    }
+    exchange.setCaller(grant.caller());
+    String db = grant.caller().db();
+    if (db != null && !(needed.keepsToDb() && namesOnly(db, exchange))) {
+      throw new HttpException(403, "this token is only for the db " + db);
+    }
+  }
+
+  /** Whether the URL names no other db, under InfluxDB's old name for it or its new. */
+  private static boolean namesOnly(String db, HttpExchange exchange) {
+    return Stream.of("db", "bucket")
+        .flatMap(name -> exchange.parameters(name).stream())
+        .allMatch(named -> named.isEmpty() || named.equals(db));
   }
 
   HttpLimits limits() {

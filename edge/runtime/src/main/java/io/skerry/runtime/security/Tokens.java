@@ -4,10 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.runtime.StartupException;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The tokens that clients may present, each with the access it grants. */
@@ -15,83 +16,62 @@ public final class Tokens {
   /** Lets everyone do everything, which is allowed on loopback only. */
   public static final Tokens NONE = new Tokens(List.of());
 
-  private static final int MIN_LENGTH = 16;
-
-  /** The outcome of a check. */
-  public enum Verdict {
-    ALLOWED,
-    /** No token, or one that is not listed. */
-    UNKNOWN,
-    /** A listed token of another kind. */
-    FORBIDDEN
+  /** What one token may do. Its kinds are those of {@link Access#kind}. */
+  public record Grant(Caller caller, Set<String> kinds) {
+    public boolean isOfKind(Access needed) {
+      return needed == Access.ANY || kinds.contains(needed.kind()) || kinds.contains("admin");
+    }
   }
 
-  private record Grant(Access access, byte[] token) {}
+  record Listed(byte[] token, Grant grant) {}
 
-  private final List<Grant> grants;
+  private final List<Listed> listed;
 
-  private Tokens(List<Grant> grants) {
-    this.grants = grants;
+  private Tokens(List<Listed> listed) {
+    this.listed = listed;
   }
 
   /**
-   * Parses lines of the form {@code write|read|admin TOKEN}. Blank lines and {@code #} comments are
-   * skipped, and a token listed twice has both kinds of access.
+   * Parses a {@link TokensFile}.
    *
    * @param source names the text in error messages, which never quote a line
    */
   public static Tokens parse(String source, String text) {
-    List<Grant> grants = new ArrayList<>();
-    List<String> lines =
-        text.lines()
-            .map(line -> line.replaceFirst("(^|\\h)#.*", "").replaceAll("\\h+", " ").strip())
-            .toList();
-    for (int index = 0; index < lines.size(); index++) {
-      String line = lines.get(index);
-      if (line.isEmpty()) {
-        continue;
-      }
-      String[] words = line.split(" ", -1);
-      if (words.length != 2
-          || !words[0].matches("(?i)write|read|admin")
-          || words[1].length() < MIN_LENGTH) {
-        throw new StartupException(
-            "%s, line %d: expected write, read or admin, then a token of at least %d characters"
-                .formatted(source, index + 1, MIN_LENGTH));
-      }
-      grants.add(
-          new Grant(Access.valueOf(words[0].toUpperCase(Locale.ROOT)), words[1].getBytes(UTF_8)));
-    }
-    if (grants.isEmpty()) {
+    List<Listed> listed = TokensFile.parse(source, text);
+    if (listed.isEmpty()) {
       throw new StartupException(source + " lists no token");
     }
-    return new Tokens(List.copyOf(grants));
+    return new Tokens(listed);
   }
 
   /** Whether clients need a token at all. */
   public boolean required() {
-    return !grants.isEmpty();
+    return !listed.isEmpty();
   }
 
-  /** Judges an {@code Authorization} header in the Bearer, Token or Basic form. */
-  public Verdict check(@Nullable String authorization, Access needed) {
-    if (needed == Access.OPEN || !required()) {
-      return Verdict.ALLOWED;
-    }
-    List<byte[]> presented =
-        presented(authorization == null ? "" : authorization).stream()
-            .map(text -> text.getBytes(UTF_8))
-            .toList();
-    Verdict verdict = Verdict.UNKNOWN;
-    for (Grant grant : grants) {
-      if (presented.stream().anyMatch(token -> MessageDigest.isEqual(token, grant.token()))) {
-        if (grant.access() == needed || needed == Access.ANY || grant.access() == Access.ADMIN) {
-          return Verdict.ALLOWED;
+  /** Everyone who may write. */
+  public List<Caller> writers() {
+    return required()
+        ? listed.stream()
+            .map(Listed::grant)
+            .filter(grant -> grant.isOfKind(Access.WRITE))
+            .map(Grant::caller)
+            .distinct()
+            .toList()
+        : List.of(Caller.ANONYMOUS);
+  }
+
+  /** Looks up an {@code Authorization} header in the Bearer, Token or Basic form. */
+  public Optional<Grant> find(@Nullable String authorization) {
+    for (String text : presented(authorization == null ? "" : authorization)) {
+      byte[] token = text.getBytes(UTF_8);
+      for (Listed each : listed) {
+        if (MessageDigest.isEqual(token, each.token())) {
+          return Optional.of(each.grant());
         }
-        verdict = Verdict.FORBIDDEN;
       }
     }
-    return verdict;
+    return Optional.empty();
   }
 
   /** What may be the token. InfluxDB 1 sends {@code Token user:password}. */

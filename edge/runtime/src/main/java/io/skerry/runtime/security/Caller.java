@@ -1,0 +1,14 @@
+package io.skerry.runtime.security;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whom a token stands for.
+ *
+ * @param name how listings, metrics and limits refer to the token. It is no secret
+ * @param db the only value of the label {@code db} that the token may touch; null for any
+ */
+public record Caller(String name, @Nullable String db) {
+  /** Everyone, where no token is needed. */
+  public static final Caller ANONYMOUS = new Caller("anonymous", null);
+}
