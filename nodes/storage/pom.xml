@@ -15,6 +15,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.skerry</groupId>
       <artifactId>skerry-lsm</artifactId>
     </dependency>

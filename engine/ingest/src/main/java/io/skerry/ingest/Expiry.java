@@ -1,6 +1,6 @@
 package io.skerry.ingest;
 
-/** Tells a parser which points are already past retention. Times are in nanoseconds. */
+/** Tells a parser which points are past retention or too far ahead. Times are in nanoseconds. */
 public interface Expiry {
   Expiry NONE =
       new Expiry() {
@@ -20,4 +20,9 @@ public interface Expiry {
 
   /** The series' points before this time have expired. */
   long cutoff(String metric, byte[] key, int offset, int length);
+
+  /** Points after this time are too far in the future. Asked once for each request. */
+  default long horizon() {
+    return Long.MAX_VALUE;
+  }
 }

@@ -1,10 +1,11 @@
 package io.skerry.api.write;
 
 import io.skerry.control.GatewayLink;
-import io.skerry.gateway.WriteListener;
 import io.skerry.gateway.WriteResult;
+import io.skerry.gateway.limits.Sender;
 import io.skerry.ingest.Parsed;
 import io.skerry.runtime.http.HttpExchange;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -18,7 +19,10 @@ record Answer(
     List<String> causes,
     Style style,
     GatewayLink link)
-    implements WriteListener {
+    implements Sender {
+
+  /** An operator may raise a limit, so a sender is never told to stay away for longer. */
+  private static final int RETRY_SECONDS_MAX = 30;
 
   Answer(HttpExchange exchange, Parsed parsed, Style style, GatewayLink link) {
     this(exchange, parsed.rows().points(), parsed.rejected(), parsed.causes(), style, link);
@@ -32,6 +36,27 @@ record Answer(
   @Override
   public int sender() {
     return exchange.sender();
+  }
+
+  @Override
+  public String token() {
+    return exchange.caller().name();
+  }
+
+  @Override
+  public String host() {
+    return exchange.remoteHost();
+  }
+
+  @Override
+  public void onOverLimit(String cause, Duration wait) {
+    long seconds = Math.min(wait.toSeconds() + 1, RETRY_SECONDS_MAX);
+    refuse(exchange.setHeader("retry-after", Long.toString(seconds)), style, cause);
+  }
+
+  @Override
+  public void onTooLarge(String cause) {
+    style.failed(exchange, 413, "nothing was stored: " + cause);
   }
 
   @Override

@@ -2,14 +2,25 @@ package io.skerry.api.write;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.control.ControlLink;
+import io.skerry.gateway.limits.Limit;
 import io.skerry.ingest.Expiry;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Retention;
+import java.util.concurrent.TimeUnit;
 
-/** Keeps the cluster's cutoffs ready for the threads that parse writes. */
+/**
+ * Keeps the cluster's cutoffs and its bound on the future ready for the threads that parse writes.
+ */
 final class ClusterExpiry {
-  private record Current(Cutoffs cutoffs) implements Expiry {
+  private record Current(Cutoffs cutoffs, long maxFutureMillis) implements Expiry {
+    @Override
+    public long horizon() {
+      return maxFutureMillis == Limit.NONE
+          ? Long.MAX_VALUE
+          : TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() + maxFutureMillis);
+    }
+
     @Override
     public long latestCutoff() {
       return cutoffs.latestNanos();
@@ -34,6 +45,7 @@ final class ClusterExpiry {
   }
 
   private void update(ClusterSettings settings) {
-    current = new Current(settings.get(Retention.SETTING).visible());
+    current =
+        new Current(settings.get(Retention.SETTING).visible(), settings.get(Limit.MAX_FUTURE));
   }
 }

@@ -7,6 +7,7 @@ import io.skerry.cli.options.TimeSpan;
 import io.skerry.runtime.StartupException;
 import io.skerry.storage.StorageNode;
 import io.skerry.storage.StorageSettings;
+import io.skerry.storage.census.SeriesCensus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -89,7 +90,9 @@ public final class StorageOptions implements RoleOptions {
   @Override
   public Built build(NodeContext context) {
     StorageSettings settings = settings(Runtime.getRuntime().maxMemory());
-    return new Built(new StorageNode(context, settings), List.of());
+    StorageNode node = new StorageNode(context, settings);
+    new SeriesCensus(context, node.regionSource(), settings.writeBufferBytes() / 4);
+    return new Built(node, List.of());
   }
 
   /** Shares out a heap of this size. */

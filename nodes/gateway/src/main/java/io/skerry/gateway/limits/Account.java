@@ -1,0 +1,126 @@
+package io.skerry.gateway.limits;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.env.Metrics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What one token has written through all gateways, and what it may still write. */
+final class Account {
+  private static final Duration HOUR = Duration.ofHours(1);
+  private static final int METRICS_KEPT = 16;
+
+  /** A metric's growth, until it has had none for an hour. */
+  private record Growing(Growth growth, long lastNanos) {}
+
+  final String token;
+  final Allowance points;
+  final Allowance newSeries;
+  final Metrics.Counter pointsStoredHere;
+  private final Metrics.Counter newSeriesHere;
+  private final RecentCount pointsLastMinute;
+  private final RecentCount newSeriesLastHour;
+  private final RecentCount refusedLastHour;
+  private final Map<String, Growing> growing = new LinkedHashMap<>();
+
+  // What the other gateways have not been told yet.
+  private long untoldPoints;
+  private long untoldRefusals;
+  private final List<Growth> untoldGrowth = new ArrayList<>();
+
+  Account(String token, Metrics metrics, long nowNanos) {
+    this.token = token;
+    points = new Allowance(Limit.POINTS_PER_SECOND, nowNanos);
+    newSeries = new Allowance(Limit.NEW_SERIES_PER_HOUR, nowNanos);
+    pointsLastMinute = new RecentCount(Duration.ofMinutes(1), nowNanos);
+    newSeriesLastHour = new RecentCount(HOUR, nowNanos);
+    refusedLastHour = new RecentCount(HOUR, nowNanos);
+    pointsStoredHere =
+        metrics.counter(
+            "skerry_gateway_token_points_total", "Points acknowledged, by token", "token", token);
+    newSeriesHere =
+        metrics.counter(
+            "skerry_gateway_new_series_total",
+            "Series begun: counted for a token with a limit on them, and otherwise estimated",
+            "token",
+            token);
+  }
+
+  void configure(ClusterSettings settings, long nowNanos) {
+    points.setLimit(settings.get(Limit.POINTS_PER_SECOND.of(token)), nowNanos);
+    newSeries.setLimit(settings.get(Limit.NEW_SERIES_PER_HOUR.of(token)), nowNanos);
+  }
+
+  /** A negative count gives back the points of a write that admission refused. */
+  void usePoints(long count, long nowNanos) {
+    untoldPoints += count;
+    addPoints(count, nowNanos);
+  }
+
+  void grow(Growth growth, long nowNanos) {
+    newSeriesHere.add(growth.newSeries());
+    untoldGrowth.add(growth);
+    addGrowth(growth, nowNanos);
+  }
+
+  void refuse(long nowNanos) {
+    untoldRefusals++;
+    refusedLastHour.add(1, nowNanos);
+  }
+
+  UsageMessage.Use takeUntold() {
+    var use = new UsageMessage.Use(token, untoldPoints, untoldRefusals, List.copyOf(untoldGrowth));
+    untoldPoints = 0;
+    untoldRefusals = 0;
+    untoldGrowth.clear();
+    return use;
+  }
+
+  void heard(UsageMessage.Use use, long nowNanos) {
+    addPoints(use.points(), nowNanos);
+    refusedLastHour.add(use.refusedWrites(), nowNanos);
+    use.growth().forEach(growth -> addGrowth(growth, nowNanos));
+  }
+
+  TokenUsage usage(long nowNanos) {
+    forgetOldGrowth(nowNanos);
+    return new TokenUsage(
+        pointsLastMinute.sum(nowNanos),
+        newSeriesLastHour.sum(nowNanos),
+        refusedLastHour.sum(nowNanos),
+        largestFirst());
+  }
+
+  private void addPoints(long count, long nowNanos) {
+    points.charge(count, nowNanos);
+    pointsLastMinute.add(count, nowNanos);
+  }
+
+  private void addGrowth(Growth growth, long nowNanos) {
+    newSeries.charge(growth.newSeries(), nowNanos);
+    newSeriesLastHour.add(growth.newSeries(), nowNanos);
+    forgetOldGrowth(nowNanos);
+    if (growing.size() == METRICS_KEPT && !growing.containsKey(growth.metric())) {
+      growing.remove(largestFirst().getLast().metric());
+    }
+    growing.merge(
+        growth.metric(),
+        new Growing(growth, nowNanos),
+        (earlier, _) -> new Growing(earlier.growth.plus(growth), nowNanos));
+  }
+
+  private void forgetOldGrowth(long nowNanos) {
+    growing.values().removeIf(metric -> nowNanos - metric.lastNanos > HOUR.toNanos());
+  }
+
+  private List<Growth> largestFirst() {
+    return growing.values().stream()
+        .map(Growing::growth)
+        .sorted(Comparator.comparingLong(Growth::newSeries).reversed())
+        .toList();
+  }
+}

@@ -1,0 +1,57 @@
+package io.skerry.gateway.limits;
+
+/** One limit of one token, as a leaky bucket. What is charged beyond the limit is a debt. */
+final class Allowance {
+  private final long periodNanos;
+  private long limit = Limit.NONE;
+  private double used;
+  private long asOfNanos;
+
+  Allowance(Limit kind, long nowNanos) {
+    periodNanos = kind.periodNanos;
+    asOfNanos = nowNanos;
+  }
+
+  boolean isSet() {
+    return limit != Limit.NONE;
+  }
+
+  long limit() {
+    return limit;
+  }
+
+  /** What was used under a higher limit is owed for one period at most. */
+  void setLimit(long next, long nowNanos) {
+    if (next != limit) {
+      double usedNow = used(nowNanos);
+      used = isSet() ? Math.min(usedNow, (double) Math.max(0, next)) : usedNow;
+      limit = next;
+    }
+  }
+
+  double used(long nowNanos) {
+    if (isSet()) {
+      used = Math.max(0, used - (double) (nowNanos - asOfNanos) / periodNanos * limit);
+    }
+    asOfNanos = nowNanos;
+    return used;
+  }
+
+  /** A negative amount gives back. */
+  void charge(long amount, long nowNanos) {
+    if (isSet()) {
+      used = Math.max(0, used(nowNanos) + amount);
+    }
+  }
+
+  /** Takes another gateway's word for what is used, unless more is known here. */
+  void raiseTo(double theirs, long nowNanos) {
+    used = Math.max(used(nowNanos), theirs);
+  }
+
+  /** How long until an amount fits; 0 if it does now. */
+  long nanosUntilRoom(long amount, long nowNanos) {
+    double excess = used(nowNanos) + amount - limit;
+    return !isSet() || excess <= 0 ? 0 : (long) Math.ceil(excess / limit * periodNanos);
+  }
+}

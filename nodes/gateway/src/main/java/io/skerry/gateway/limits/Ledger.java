@@ -1,0 +1,133 @@
+package io.skerry.gateway.limits;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Network;
+import io.skerry.control.ControlLink;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Every token's account. Each gateway keeps a whole copy and tells the others what it charges, so a
+ * token may use all of a limit through any of them, and no write waits for another gateway.
+ */
+final class Ledger {
+  private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
+  private static final Duration SEARCH_PERIOD = Duration.ofMinutes(1);
+
+  private final NodeContext context;
+  private final Loop loop;
+  private final ControlLink link;
+  private final Network.Channel<UsageMessage> channel;
+  private final Map<String, Account> accounts = new LinkedHashMap<>();
+  private final Set<Account> untold = new LinkedHashSet<>();
+  private final Set<Address> gateways = new LinkedHashSet<>();
+  private Loop.@Nullable Timer report;
+  private long reportNanos;
+  private boolean greeted;
+
+  Ledger(NodeContext context, ControlLink link) {
+    this.context = context;
+    this.link = link;
+    loop = context.loop();
+    channel = context.network().open(UsageMessage.PROTOCOL, this::receive);
+    link.watchSettings(
+        settings -> accounts.values().forEach(each -> each.configure(settings, loop.nowNanos())));
+    loop.post(this::search);
+  }
+
+  Account account(String token) {
+    Account account = accounts.get(token);
+    if (account == null) {
+      account = new Account(token, context.metrics(), loop.nowNanos());
+      account.configure(link.settings(), loop.nowNanos());
+      accounts.put(token, account);
+    }
+    return account;
+  }
+
+  /** Has the other gateways told, within a delay, of what was just charged to an account. */
+  void tell(Account account, Duration within) {
+    untold.add(account);
+    long dueNanos = loop.nowNanos() + within.toNanos();
+    if (report != null && dueNanos - reportNanos >= 0) {
+      return;
+    } else if (report != null) {
+      report.cancel();
+    }
+    reportNanos = dueNanos;
+    report = loop.after(within, this::report);
+  }
+
+  private void report() {
+    report = null;
+    var message = new UsageMessage.Report(untold.stream().map(Account::takeUntold).toList());
+    untold.clear();
+    gateways.forEach(gateway -> channel.send(gateway, message));
+  }
+
+  private void receive(Address from, UsageMessage message) {
+    gateways.add(from);
+    long now = loop.nowNanos();
+    switch (message) {
+      case UsageMessage.Hello _ -> {
+        // What is untold is in the levels, and must not reach the newcomer after them.
+        if (report != null) {
+          report.cancel();
+          report();
+        }
+        channel.send(from, levels(now));
+      }
+      case UsageMessage.Levels(List<UsageMessage.Level> levels) -> {
+        for (UsageMessage.Level level : levels) {
+          account(level.token()).points.raiseTo(level.points(), now);
+          account(level.token()).newSeries.raiseTo(level.newSeries(), now);
+        }
+      }
+      case UsageMessage.Report(List<UsageMessage.Use> uses) ->
+          uses.forEach(use -> account(use.token()).heard(use, now));
+    }
+  }
+
+  private UsageMessage levels(long now) {
+    return new UsageMessage.Levels(
+        accounts.values().stream()
+            .map(
+                each ->
+                    new UsageMessage.Level(
+                        each.token, each.points.used(now), each.newSeries.used(now)))
+            .toList());
+  }
+
+  private void search() {
+    loop.offload(
+        Loop.Pool.IO,
+        () -> NodeDirectory.list(context.store(), Role.GATEWAY),
+        this::onFound,
+        failure -> {
+          LOG.debug("cannot list the gateways in the store", failure);
+          loop.after(greeted ? SEARCH_PERIOD : Duration.ofSeconds(1), this::search);
+        });
+  }
+
+  private void onFound(List<NodeInfo> found) {
+    found.forEach(gateway -> gateways.add(gateway.address()));
+    gateways.remove(context.self().address());
+    if (!greeted) {
+      greeted = true;
+      gateways.forEach(gateway -> channel.send(gateway, new UsageMessage.Hello()));
+    }
+    loop.after(SEARCH_PERIOD, this::search);
+  }
+}

@@ -1,0 +1,174 @@
+package io.skerry.gateway.limits;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Metrics;
+import io.skerry.base.env.Network;
+import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.WriteListener;
+import io.skerry.gateway.WriteResult;
+import io.skerry.rows.RoutedRows;
+import io.skerry.write.SeriesMessage;
+import java.time.Duration;
+
+/**
+ * Stands in front of a gateway's admission, and refuses whole the writes that are over their
+ * token's limits. Only a limit on new series makes it look at every row. Used on the loop.
+ */
+public final class Limiter {
+  // How soon the other gateways hear: at once of series, as an hour's worth can come in one write.
+  private static final Duration TELL_LIMITED_SERIES = Duration.ZERO;
+  private static final Duration TELL_LIMITED_POINTS = Duration.ofMillis(100);
+  private static final Duration TELL_OTHERWISE = Duration.ofSeconds(1);
+
+  private final Loop loop;
+  private final Metrics metrics;
+  private final GatewayNode gateway;
+  private final Ledger ledger;
+  private final SeriesChecks checks;
+  private final GrowthSampler sampler;
+
+  public Limiter(NodeContext context, GatewayNode gateway) {
+    this.gateway = gateway;
+    loop = context.loop();
+    metrics = context.metrics();
+    ledger = new Ledger(context, gateway.controlLink());
+    Network.Channel<SeriesMessage> channel =
+        context.network().open(SeriesMessage.PROTOCOL, this::receive);
+    checks = new SeriesChecks(context, gateway, channel);
+    sampler = new GrowthSampler(loop, gateway, channel, this::grow);
+  }
+
+  public TokenUsage usage(String token) {
+    return ledger.account(token).usage(loop.nowNanos());
+  }
+
+  /** As {@link GatewayNode#write}, but the sender may hear of a limit inside this call. */
+  public void write(RoutedRows rows, long arrivedNanos, Sender sender) {
+    Account account = ledger.account(sender.token());
+    // Judged before the write is counted, so that one of any size can get in.
+    long waitNanos = account.points.nanosUntilRoom(1, loop.nowNanos());
+    if (waitNanos > 0) {
+      countRefusal(account, Limit.POINTS_PER_SECOND);
+      sender.onOverLimit(
+          "the token %s is over its limit of %d points a second"
+              .formatted(account.token, account.points.limit()),
+          Duration.ofNanos(waitNanos));
+      return;
+    }
+    usePoints(account, rows.points());
+    Charged write = new Charged(account, rows, sender);
+    if (!account.newSeries.isSet()) {
+      gateway.write(rows, arrivedNanos, write);
+    } else if (checks.isFull()) {
+      write.onResult(new WriteResult.Refused("too many writes wait for a count of new series"));
+    } else {
+      checks.count(
+          rows,
+          sender.host(),
+          check -> {
+            if (allows(check, write)) {
+              gateway.write(rows, arrivedNanos, write);
+            }
+          });
+    }
+  }
+
+  /** Either charges the write's new series or refuses it. */
+  private boolean allows(SeriesChecks.Check check, Charged write) {
+    Growth growth = check.growth();
+    if (growth == null) {
+      return true;
+    }
+    Account account = write.account;
+    long waitNanos = account.newSeries.nanosUntilRoom(growth.newSeries(), loop.nowNanos());
+    if (waitNanos == 0) {
+      check.learn();
+      grow(account, growth);
+      return true;
+    }
+    usePoints(account, -write.rows.points());
+    countRefusal(account, Limit.NEW_SERIES_PER_HOUR);
+    String cause =
+        "%d new series, such as %s, would take the token %s over its limit of %d an hour"
+            .formatted(
+                growth.newSeries(), growth.example(), account.token, account.newSeries.limit());
+    if (growth.newSeries() > account.newSeries.limit()) {
+      write.sender.onTooLarge(cause);
+    } else {
+      write.sender.onOverLimit(cause, Duration.ofNanos(waitNanos));
+    }
+    return false;
+  }
+
+  private void usePoints(Account account, long points) {
+    account.usePoints(points, loop.nowNanos());
+    ledger.tell(account, account.points.isSet() ? TELL_LIMITED_POINTS : TELL_OTHERWISE);
+  }
+
+  private void grow(Account account, Growth growth) {
+    account.grow(growth, loop.nowNanos());
+    ledger.tell(account, account.newSeries.isSet() ? TELL_LIMITED_SERIES : TELL_OTHERWISE);
+  }
+
+  private void countRefusal(Account account, Limit limit) {
+    account.refuse(loop.nowNanos());
+    ledger.tell(account, TELL_OTHERWISE);
+    metrics
+        .counter(
+            "skerry_gateway_limited_writes_total",
+            "Writes refused for a token's limit",
+            "token",
+            account.token,
+            "limit",
+            limit.label())
+        .increment();
+  }
+
+  private void receive(Address from, SeriesMessage message) {
+    if (message instanceof SeriesMessage.Counted counted) {
+      checks.onCounted(from, counted);
+    } else if (message instanceof SeriesMessage.Probed probed) {
+      sampler.onProbed(probed);
+    }
+  }
+
+  /** A write whose points have been charged. */
+  private final class Charged implements WriteListener {
+    final Account account;
+    final RoutedRows rows;
+    final Sender sender;
+    private final boolean checked;
+
+    Charged(Account account, RoutedRows rows, Sender sender) {
+      this.account = account;
+      this.rows = rows;
+      this.sender = sender;
+      checked = account.newSeries.isSet();
+    }
+
+    @Override
+    public void onResult(WriteResult result) {
+      if (result instanceof WriteResult.Refused) {
+        usePoints(account, -rows.points());
+      } else if (result instanceof WriteResult.Stored) {
+        account.pointsStoredHere.add(rows.points());
+        if (!checked) {
+          sampler.offer(account, rows, sender);
+        }
+      }
+      sender.onResult(result);
+    }
+
+    @Override
+    public boolean hasLeft() {
+      return sender.hasLeft();
+    }
+
+    @Override
+    public int sender() {
+      return sender.sender();
+    }
+  }
+}

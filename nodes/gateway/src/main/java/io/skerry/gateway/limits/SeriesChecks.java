@@ -1,0 +1,180 @@
+package io.skerry.gateway.limits;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Metrics;
+import io.skerry.base.env.Network;
+import io.skerry.control.RouteTable;
+import io.skerry.gateway.GatewayNode;
+import io.skerry.rows.Partitioner;
+import io.skerry.rows.RoutedRows;
+import io.skerry.write.SeriesHashes;
+import io.skerry.write.SeriesMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks leaders how many of a write's series are new, before any of it is sent. Rows that no leader
+ * answers for count as known: a fault must not turn a limit into an outage.
+ */
+final class SeriesChecks {
+  private static final Duration DEADLINE = SeriesMessage.PATIENCE.plusMillis(500);
+
+  /** A check's own memory, and an allowance for each row's hashes. */
+  private static final int OVERHEAD_BYTES = 1024;
+
+  private static final int BYTES_PER_ROW = 32;
+
+  /** What one node is asked. */
+  private static final class Question {
+    final SeriesHashes.Writer hashes;
+    int rows;
+
+    Question(int schemas) {
+      hashes = new SeriesHashes.Writer(schemas);
+    }
+  }
+
+  /** One write's count. */
+  final class Check {
+    private final long id = nextId++;
+    private final RoutedRows rows;
+    private final String host;
+    private final Consumer<Check> onDone;
+    private final Map<Address, Question> unanswered = new LinkedHashMap<>();
+    private final List<Map.Entry<Address, Question>> withNewSeries = new ArrayList<>();
+    private final Loop.Timer deadline = loop.after(DEADLINE, this::finish);
+    private final long bytes;
+    private SeriesMessage.@Nullable Counted example;
+    private long newSeries;
+
+    private Check(RoutedRows rows, String host, Consumer<Check> onDone) {
+      this.rows = rows;
+      this.host = host;
+      this.onDone = onDone;
+      bytes = OVERHEAD_BYTES + rows.heapBytes() + (long) BYTES_PER_ROW * rows.count();
+    }
+
+    /** Null if no series is new. */
+    @Nullable Growth growth() {
+      if (example == null) {
+        return null;
+      }
+      int row = example.exampleRow();
+      String metric = rows.schema(row).names().get(example.exampleField());
+      return Growth.of(newSeries, metric, Growth.keyOf(rows, row), host);
+    }
+
+    /** Tells the leaders that the new series are paid for. */
+    void learn() {
+      for (Map.Entry<Address, Question> asked : withNewSeries) {
+        channel.send(asked.getKey(), new SeriesMessage.Learn(asked.getValue().hashes.rows()));
+      }
+    }
+
+    private void ask() {
+      RouteTable routes = gateway.routes();
+      long[][] names =
+          Arrays.stream(rows.schemas()).map(SeriesHashes::ofNames).toArray(long[][]::new);
+      for (int row = 0; row < rows.count(); row++) {
+        int region = gateway.partitioner().regionOf(rows.partitions()[row]);
+        Address leader = routes.leader(region);
+        if (leader == null) {
+          uncheckedRows.increment();
+          continue;
+        }
+        Question question = unanswered.get(leader);
+        if (question == null) {
+          question = new Question(names.length);
+          unanswered.put(leader, question);
+        }
+        Slice key = Growth.keyOf(rows, row);
+        long keyHash = Partitioner.hash(key.array(), key.offset(), key.length());
+        int schema = rows.schemaIndexes()[row];
+        question.hashes.add(row, region, routes.epoch(region), keyHash, schema, names[schema]);
+        question.rows++;
+      }
+      unanswered.forEach(
+          (leader, asked) ->
+              channel.send(leader, new SeriesMessage.Count(id, asked.hashes.rows())));
+    }
+
+    private void onCounted(Address from, SeriesMessage.Counted counted) {
+      Question question = unanswered.remove(from);
+      if (question == null) {
+        return;
+      }
+      uncheckedRows.add(counted.uncheckedRows());
+      if (counted.newSeries() > 0) {
+        withNewSeries.add(Map.entry(from, question));
+        newSeries += counted.newSeries();
+        example = example == null || example.newSeries() < counted.newSeries() ? counted : example;
+      }
+      finishIfAnswered();
+    }
+
+    private void finishIfAnswered() {
+      if (unanswered.isEmpty()) {
+        finish();
+      }
+    }
+
+    private void finish() {
+      deadline.cancel();
+      open.remove(id);
+      heldBytes -= bytes;
+      unanswered.values().forEach(question -> uncheckedRows.add(question.rows));
+      onDone.accept(this);
+    }
+  }
+
+  private final Loop loop;
+  private final GatewayNode gateway;
+  private final Network.Channel<SeriesMessage> channel;
+  private final Metrics.Counter uncheckedRows;
+  private final Map<Long, Check> open = new HashMap<>();
+  private long nextId;
+  private long heldBytes;
+
+  SeriesChecks(NodeContext context, GatewayNode gateway, Network.Channel<SeriesMessage> channel) {
+    loop = context.loop();
+    this.gateway = gateway;
+    this.channel = channel;
+    // So that an answer to this gateway's last process matches nothing.
+    nextId = loop.random().nextLong();
+    uncheckedRows =
+        context
+            .metrics()
+            .counter(
+                "skerry_gateway_unchecked_rows_total",
+                "Rows under a limit on new series that no leader could judge");
+  }
+
+  boolean isFull() {
+    return heldBytes >= gateway.settings().memoryBytes() / 4;
+  }
+
+  void count(RoutedRows rows, String host, Consumer<Check> onDone) {
+    Check check = new Check(rows, host, onDone);
+    open.put(check.id, check);
+    heldBytes += check.bytes;
+    check.ask();
+    check.finishIfAnswered();
+  }
+
+  void onCounted(Address from, SeriesMessage.Counted counted) {
+    Check check = open.get(counted.id());
+    if (check != null) {
+      check.onCounted(from, counted);
+    }
+  }
+}

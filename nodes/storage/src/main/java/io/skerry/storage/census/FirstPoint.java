@@ -1,0 +1,56 @@
+package io.skerry.storage.census;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Keys;
+import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
+import io.skerry.series.SeriesSnapshot;
+import io.skerry.write.SeriesMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers a {@link SeriesMessage.Probe} by looking for an earlier point of the series. */
+final class FirstPoint {
+  /** One point is enough, so a long series of strings need not be read whole. */
+  private static final ScanGuard SMALL_PARTS =
+      new ScanGuard() {
+        @Override
+        public void check() {}
+
+        @Override
+        public int partPoints() {
+          return 64;
+        }
+      };
+
+  private FirstPoint() {}
+
+  static boolean is(SeriesMessage.Probe probe, SeriesSnapshot region) {
+    List<Matcher> matchers = new ArrayList<>();
+    matchers.add(Matcher.equal(Labels.METRIC_NAME, probe.metric()));
+    Keys.decode(probe.key()).forEach((name, value) -> matchers.add(Matcher.equal(name, value)));
+    long window = SeriesMessage.WINDOW.toNanos();
+    long nanos = Math.max(probe.nanos(), Long.MIN_VALUE + window);
+    var earlier =
+        new Selection(
+            matchers,
+            nanos - window,
+            nanos - 1,
+            probe.string() ? Selection.Need.ALL_POINTS : Selection.Need.LATEST_NUMBER);
+    try (SeriesCursor series =
+        region.open(earlier, probe.string() ? SMALL_PARTS : ScanGuard.NONE)) {
+      while (series.next()) {
+        // Series with further labels match too.
+        SeriesKey key = series.key();
+        if (probe.key().equals(new Slice(key.bytes(), key.offset(), key.length()))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}

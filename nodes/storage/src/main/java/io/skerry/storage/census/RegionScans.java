@@ -1,0 +1,72 @@
+package io.skerry.storage.census;
+
+import io.skerry.base.env.Loop;
+import io.skerry.query.node.RegionSource;
+import io.skerry.series.SeriesSnapshot;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs jobs on regions' snapshots, off the loop and a few at a time. The caller bounds them. */
+final class RegionScans {
+  private static final Logger LOG = LoggerFactory.getLogger(RegionScans.class);
+  private static final int RUNNING_MAX = 4;
+
+  private final Loop loop;
+  private final RegionSource regions;
+  private final Queue<Runnable> queued = new ArrayDeque<>();
+  private int running;
+
+  RegionScans(Loop loop, RegionSource regions) {
+    this.loop = loop;
+    this.regions = regions;
+  }
+
+  int pending() {
+    return running + queued.size();
+  }
+
+  /** Calls back later, with nothing if the region is not led here or cannot be read. */
+  <T> void run(int region, Function<SeriesSnapshot, T> job, Consumer<Optional<T>> onDone) {
+    Consumer<Optional<T>> finish =
+        result -> {
+          running--;
+          onDone.accept(result);
+          startNext();
+        };
+    queued.add(
+        () -> regions.pin(new int[] {region}, false, all -> scan(all.getFirst(), job, finish)));
+    startNext();
+  }
+
+  private void startNext() {
+    if (running < RUNNING_MAX && !queued.isEmpty()) {
+      running++;
+      loop.post(queued.remove());
+    }
+  }
+
+  private <T> void scan(
+      RegionSource.Answer answer, Function<SeriesSnapshot, T> job, Consumer<Optional<T>> finish) {
+    if (!(answer instanceof RegionSource.Pinned(int region, SeriesSnapshot snapshot))) {
+      finish.accept(Optional.empty());
+      return;
+    }
+    loop.offload(
+        Loop.Pool.FETCH,
+        () -> job.apply(snapshot),
+        result -> {
+          snapshot.close();
+          finish.accept(Optional.of(result));
+        },
+        failure -> {
+          snapshot.close();
+          LOG.debug("cannot read the series of region {}", region, failure);
+          finish.accept(Optional.empty());
+        });
+  }
+}

@@ -1,0 +1,47 @@
+package io.skerry.write;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.codec.Tag;
+import io.skerry.base.env.Protocol;
+import java.time.Duration;
+
+/**
+ * How a gateway asks regions' leaders which series are new. No stored point depends on these
+ * messages, so none is sent again: what is lost goes uncounted.
+ */
+public sealed interface SeriesMessage {
+  Protocol<SeriesMessage> PROTOCOL = Protocol.of(12, SeriesMessage.class);
+
+  /** A series is new if it has had no point for this long. */
+  Duration WINDOW = Duration.ofDays(2);
+
+  /** The longest that a leader keeps a {@link Count} waiting while it reads a region's series. */
+  Duration PATIENCE = Duration.ofSeconds(1);
+
+  /** Asks how many of the series in some {@link SeriesHashes} are new. It changes nothing. */
+  @Tag(1)
+  record Count(long id, Slice rows) implements SeriesMessage {}
+
+  /**
+   * The answer to a {@link Count}.
+   *
+   * @param exampleRow with {@code exampleField}, a new series if there is one
+   * @param uncheckedRows those of regions whose series the node could not tell
+   */
+  @Tag(2)
+  record Counted(long id, int newSeries, int exampleRow, int exampleField, int uncheckedRows)
+      implements SeriesMessage {}
+
+  /** Says that the rows of a {@link Count} are paid for, so that their series are no longer new. */
+  @Tag(3)
+  record Learn(Slice rows) implements SeriesMessage {}
+
+  /** Asks whether a stored point is its series' first in a {@link #WINDOW}. */
+  @Tag(4)
+  record Probe(long id, int region, String metric, Slice key, long nanos, boolean string)
+      implements SeriesMessage {}
+
+  /** The answer to a {@link Probe}. */
+  @Tag(5)
+  record Probed(long id, boolean first) implements SeriesMessage {}
+}
