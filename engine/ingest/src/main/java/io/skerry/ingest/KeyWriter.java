@@ -1,5 +1,7 @@
 package io.skerry.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class KeyWriter {
   static final String GIVEN_TWICE = "a label is given twice";
   private static final int ROOM_BYTES = Rows.MAX_KEY_BYTES + 4 * Long.BYTES;
+
+  private static final long METRIC_PREFIX = prefixOf("__name__".getBytes(UTF_8), 0, Long.BYTES);
 
   private byte[] key = new byte[ROOM_BYTES];
   private byte[] spare = new byte[ROOM_BYTES];
@@ -44,14 +48,55 @@ final class KeyWriter {
     } else if (nameLength + valueLength > Rows.MAX_KEY_BYTES - length) {
       flaw = Output.KEY_TOO_LARGE;
     } else {
-      long prefix =
-          Long.reverseBytes(Bytes.getLong(text, name) & Words.mask(nameLength)) ^ Long.MIN_VALUE;
-      sorted &= prefix > lastPrefix;
+      long prefix = prefixOf(text, name, nameLength);
+      sorted &=
+          prefix > lastPrefix || (prefix == lastPrefix && followsLast(text, name, nameLength));
       lastPrefix = prefix;
       starts[count++] = length;
       int at = Words.copySized(text, name, nameLength, key, length);
       length = Words.copySized(text, value, valueLength, key, at);
     }
+  }
+
+  /**
+   * Adds remote write 1.0's labels for as long as they are plain: name then value, neither empty,
+   * under 128 bytes together, in order, and not the metric name. Such a label holds its name and
+   * value as a key does, each after one byte of length. Returns where the first other field starts.
+   */
+  int addPlainLabels(byte[] text, int position, int end) {
+    if (end - position > Rows.MAX_KEY_BYTES - length) {
+      return position;
+    }
+    byte[] key = this.key;
+    int at = length;
+    int count = this.count;
+    long last = lastPrefix;
+    while (count < Limits.LABELS) {
+      int head = Bytes.getInt(text, position);
+      int labelEnd = position + 2 + ((head >>> 8) & 0xFF);
+      int nameLength = head >>> 24;
+      int value = position + 6 + nameLength;
+      if ((head & PlainLabel.HEAD_MASK) != PlainLabel.HEAD
+          || labelEnd > end
+          || value >= labelEnd
+          || nameLength == 0
+          || (Bytes.getInt(text, value - 2) & 0xFFFF) != PlainLabel.valueHead(labelEnd - value)) {
+        break;
+      }
+      long prefix = prefixOf(text, position + 4, nameLength);
+      if (prefix <= last || prefix == METRIC_PREFIX) {
+        break;
+      }
+      last = prefix;
+      starts[count++] = at;
+      at = Words.copyPairs(text, position + 3, nameLength + 1, key, at);
+      at = Words.copyPairs(text, value - 1, labelEnd - value + 1, key, at);
+      position = labelEnd;
+    }
+    length = at;
+    this.count = count;
+    lastPrefix = last;
+    return position;
   }
 
   int labels() {
@@ -70,6 +115,27 @@ final class KeyWriter {
           label.valueOffset(),
           label.valueLength());
     }
+  }
+
+  /**
+   * Adds a label if it is plain: in order, not the metric name, and with texts of 1 to 127 bytes.
+   */
+  boolean addShort(byte[] text, int name, int nameLength, int value, int valueLength) {
+    long prefix = prefixOf(text, name, nameLength);
+    if (((nameLength - 1) | (valueLength - 1) | nameLength | valueLength) >>> 7 != 0
+        || prefix <= lastPrefix
+        || prefix == METRIC_PREFIX
+        || count >= Limits.LABELS
+        || length > Rows.MAX_KEY_BYTES - 256) {
+      return false;
+    }
+    lastPrefix = prefix;
+    starts[count++] = length;
+    key[length] = (byte) nameLength;
+    int at = Words.copyPairs(text, name, nameLength, key, length + 1);
+    key[at] = (byte) valueLength;
+    length = Words.copyPairs(text, value, valueLength, key, at + 1);
+    return true;
   }
 
   /** Completes the key, or returns why it cannot be stored. */
@@ -101,6 +167,19 @@ final class KeyWriter {
 
   boolean equalsRange(byte[] other, int from, int to) {
     return Arrays.equals(key, 0, length, other, from, to);
+  }
+
+  /** A name's first eight bytes, as a number that sorts as they do. */
+  private static long prefixOf(byte[] text, int name, int nameLength) {
+    return Long.reverseBytes(Bytes.getLong(text, name) & Words.mask(nameLength)) ^ Long.MIN_VALUE;
+  }
+
+  private boolean followsLast(byte[] text, int name, int nameLength) {
+    int last = starts[Math.max(0, count - 1)];
+    return count == 0
+        || Arrays.compareUnsigned(
+                key, textStart(last), textEnd(last), text, name, name + nameLength)
+            < 0;
   }
 
   /** The slow way, for a series that has a label of the same name as one of the request's. */

@@ -1,5 +1,6 @@
 package io.skerry.ingest;
 
+import static io.skerry.ingest.PlainLabel.LABELS;
 import static io.skerry.ingest.Protobuf.FIXED_64;
 import static io.skerry.ingest.Protobuf.SIZED;
 import static io.skerry.ingest.Protobuf.VARINT;
@@ -17,15 +18,12 @@ final class RemoteWriteParser {
   private static final int SYMBOL_2 = 4 << 3 | SIZED;
   private static final int SERIES_2 = 5 << 3 | SIZED;
 
-  private static final int LABELS = 1 << 3 | SIZED;
   private static final int UNPACKED_REFERENCE_2 = 1 << 3 | VARINT;
   private static final int SAMPLE = 2 << 3 | SIZED;
   private static final int HISTOGRAM_1 = 4 << 3 | SIZED;
   private static final int HISTOGRAM_2 = 3 << 3 | SIZED;
   private static final int EXEMPLAR_2 = 4 << 3 | SIZED;
 
-  private static final int LABEL_NAME = 1 << 3 | SIZED;
-  private static final int LABEL_VALUE = 2 << 3 | SIZED;
   private static final int SAMPLE_VALUE = 1 << 3 | FIXED_64;
   private static final int SAMPLE_TIME = 2 << 3 | VARINT;
 
@@ -109,9 +107,7 @@ final class RemoteWriteParser {
       if (tag == LABELS && !version2) {
         readLabel(in.readEnd(end));
       } else if (tag == LABELS) {
-        for (int referencesEnd = in.readEnd(end); in.hasField(referencesEnd); ) {
-          readReference();
-        }
+        readReferences(in.readEnd(end));
       } else if (tag == UNPACKED_REFERENCE_2 && version2) {
         readReference();
       } else {
@@ -136,26 +132,55 @@ final class RemoteWriteParser {
     }
   }
 
-  /** Reads labels for as long as they are name then value, in under 128 bytes, as most are. */
+  /** Reads labels for as long as they are {@link PlainLabel}s. */
   private void readPlainLabels(int end) {
     byte[] text = input.array();
     int position = in.position;
     while (true) {
+      position = series.addPlainLabels(position, end);
       int head = Bytes.getInt(text, position);
       int labelEnd = position + 2 + ((head >>> 8) & 0xFF);
       int nameLength = head >>> 24;
       int value = position + 6 + nameLength;
-      if ((head & 0x80FF80FF) != (LABEL_NAME << 16 | LABELS)
+      if ((head & PlainLabel.HEAD_MASK) != PlainLabel.HEAD
           || labelEnd > end
           || value > labelEnd
-          || text[value - 2] != LABEL_VALUE
-          || text[value - 1] != labelEnd - value) {
+          || (Bytes.getInt(text, value - 2) & 0xFFFF) != PlainLabel.valueHead(labelEnd - value)) {
         in.position = position;
         return;
       }
       series.addLabel(position + 4, nameLength, value, labelEnd - value);
       position = labelEnd;
     }
+  }
+
+  /** Reads packed references, a label's two from one word for as long as they are sound. */
+  private void readReferences(int end) {
+    byte[] text = input.array();
+    int position = in.position;
+    while (pendingName == NONE) {
+      long word = Bytes.getLong(text, position);
+      long lastBytes = ~word & Words.HIGH_BITS;
+      int nameBytes = Words.firstMarked(lastBytes) + 1;
+      int bothBytes = Words.firstMarked(lastBytes & (lastBytes - 1)) + 1;
+      long bits = Long.compress(word, ~Words.HIGH_BITS) & ~(-1L << (7 * bothBytes));
+      long name = bits & ~(-1L << (7 * nameBytes));
+      long value = bits >>> (7 * nameBytes);
+      if (bothBytes > Math.min(Long.BYTES, end - position)
+          || Math.max(name, value) >= symbolCount) {
+        break;
+      }
+      addSymbols((int) name, (int) value);
+      position += bothBytes;
+    }
+    for (in.position = position; in.hasField(end); ) {
+      readReference();
+    }
+  }
+
+  private void addSymbols(int name, int value) {
+    series.addLabel(
+        symbols[2 * name], symbols[2 * name + 1], symbols[2 * value], symbols[2 * value + 1]);
   }
 
   private void readLabel(int end) {
@@ -165,11 +190,11 @@ final class RemoteWriteParser {
     int valueEnd = 0;
     while (in.hasField(end)) {
       int tag = in.readTag();
-      if (tag == LABEL_NAME) {
+      if (tag == PlainLabel.NAME) {
         nameEnd = in.readEnd(end);
         name = in.position;
         in.position = nameEnd;
-      } else if (tag == LABEL_VALUE) {
+      } else if (tag == PlainLabel.VALUE) {
         valueEnd = in.readEnd(end);
         value = in.position;
         in.position = valueEnd;
@@ -185,11 +210,9 @@ final class RemoteWriteParser {
     if (reference < 0 || reference >= symbolCount) {
       series.reject("a label refers to a symbol that the request lacks");
     } else if (pendingName == NONE) {
-      pendingName = 2 * (int) reference;
+      pendingName = (int) reference;
     } else {
-      int value = 2 * (int) reference;
-      series.addLabel(
-          symbols[pendingName], symbols[pendingName + 1], symbols[value], symbols[value + 1]);
+      addSymbols(pendingName, (int) reference);
       pendingName = NONE;
     }
   }

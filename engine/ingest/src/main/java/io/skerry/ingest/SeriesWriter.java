@@ -53,7 +53,18 @@ final class SeriesWriter {
     flaw = null;
   }
 
+  /** See {@link KeyWriter#addPlainLabels}. */
+  int addPlainLabels(int position, int end) {
+    return key.addPlainLabels(text, position, end);
+  }
+
   void addLabel(int name, int nameLength, int value, int valueLength) {
+    if (!key.addShort(text, name, nameLength, value, valueLength)) {
+      addOtherLabel(name, nameLength, value, valueLength);
+    }
+  }
+
+  private void addOtherLabel(int name, int nameLength, int value, int valueLength) {
     if (valueLength == 0) {
       return;
     }

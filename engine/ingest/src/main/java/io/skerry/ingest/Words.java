@@ -58,6 +58,20 @@ final class Words {
     return at + length;
   }
 
+  /** Like {@link #copy}, with fewer branches for texts of any length. It overruns by up to 15. */
+  static int copyPairs(byte[] from, int offset, int length, byte[] to, int at) {
+    Bytes.putLong(to, at, Bytes.getLong(from, offset));
+    Bytes.putLong(to, at + 8, Bytes.getLong(from, offset + 8));
+    if (length > 16) {
+      Bytes.putLong(to, at + 16, Bytes.getLong(from, offset + 16));
+      Bytes.putLong(to, at + 24, Bytes.getLong(from, offset + 24));
+      if (length > 32) {
+        System.arraycopy(from, offset, to, at, length);
+      }
+    }
+    return at + length;
+  }
+
   /** Copies a label's name or value with its length, as a key holds it. */
   static int copySized(byte[] from, int offset, int length, byte[] to, int at) {
     return copy(from, offset, length, to, Bytes.putVarLong(to, at, length));
@@ -65,6 +79,10 @@ final class Words {
 
   static boolean isAscii(byte[] array, int from, int to) {
     long seen = 0;
+    for (; from + 4 * Long.BYTES < to; from += 4 * Long.BYTES) {
+      seen |= Bytes.getLong(array, from) | Bytes.getLong(array, from + 8);
+      seen |= Bytes.getLong(array, from + 16) | Bytes.getLong(array, from + 24);
+    }
     for (; from + Long.BYTES < to; from += Long.BYTES) {
       seen |= Bytes.getLong(array, from);
     }
