@@ -49,6 +49,17 @@ partition label narrowed the deletes, so each reached every region.
 
 The first count ran on colder JVMs, so these show only that one tombstone costs a read little.
 
+On MinIO, with a follower for each of 24 regions, `bench` wrote 100,000 points/s and made 70 moves in 35 s.
+Beside it, 500 series were written and deleted 40 times, and purged 8 times. A delete took 0.42 s at the
+median and 0.57 s at most, and a purge 1.4 to 2.6 s. No leader or follower showed a deleted point, and
+all 3.5M others read back. Deletes at that rate are costly:
+
+| Beside the load | Storage nodes' CPU | Files flushed; merged |
+| --- | --: | --: |
+| Nothing | 19.8 s | 24; 0 |
+| The same writes and reads, with 32 flushes in place of deletes | 54.3 s | 750; 48 |
+| The deletes and purges | 94.6 s | 942; 840 |
+
 Deletes finish in the order of their ids. That keeps progress to one number for each region, but a
 region that has no leader holds up the answer to every delete.
 
