@@ -148,7 +148,7 @@ public final class LogNode implements Node {
       return;
     }
     clients.tick();
-    host.store().tick();
+    host.store().tick(clients.appenders());
     replicas.all().forEach(Replica::tick);
     link.setReady(ready());
     if (++ticks % TICKS_PER_GAUGE_UPDATE == 0) {

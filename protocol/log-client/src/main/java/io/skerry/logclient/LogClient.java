@@ -21,8 +21,11 @@ public final class LogClient implements Log {
   /** Appends leave at most this often, all topics together; after a lull, at once. */
   private static final long PACE_NANOS = 2_000_000;
 
-  /** Gateways that tick together are heard within this time. */
-  private static final Duration LINGER = Duration.ofMillis(2);
+  /** Gateways that tick together are mostly heard within this time. */
+  private static final Duration LINGER = Duration.ofMillis(8);
+
+  /** With fewer topics to write, a second round of messages costs less than the wait. */
+  private static final int MIN_TOPICS_TO_LINGER = 4;
 
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration LAZY_TICK = LogMessage.Committed.DELAY;
@@ -44,6 +47,7 @@ public final class LogClient implements Log {
   private long lastSendNanos;
   private final List<TopicLink> unsent = new ArrayList<>();
   private Loop.@Nullable Timer lazyTick;
+  private Loop.@Nullable Timer lingering;
   private boolean moreExpected;
   private boolean ticking;
   private int unansweredTicks;
@@ -169,6 +173,11 @@ public final class LogClient implements Log {
   @Override
   public void expectMore(boolean expected) {
     moreExpected = expected;
+    if (!expected && lingering != null) {
+      lingering.cancel();
+      lingering = null;
+      loop.atTurnEnd(this::sendAppends);
+    }
   }
 
   @Override
@@ -201,8 +210,8 @@ public final class LogClient implements Log {
 
   private void paceAppends() {
     long waitNanos = lastSendNanos + PACE_NANOS - loop.nowNanos();
-    if (moreExpected) {
-      loop.linger(LINGER, this::sendAppends);
+    if (moreExpected && unsent.size() >= MIN_TOPICS_TO_LINGER) {
+      lingering = loop.after(LINGER, this::sendAppends);
     } else if (waitNanos > 0) {
       loop.after(Duration.ofNanos(waitNanos), this::sendAppends);
     } else {
@@ -211,6 +220,7 @@ public final class LogClient implements Log {
   }
 
   private void sendAppends() {
+    lingering = null;
     lastSendNanos = loop.nowNanos();
     for (TopicLink link : unsent) {
       link.sendAppends();

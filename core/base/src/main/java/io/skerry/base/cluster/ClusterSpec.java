@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * What is fixed when a cluster is formatted.
@@ -28,7 +29,8 @@ public record ClusterSpec(
       StoredFormat.of("skerry-cluster", 1, ClusterSpec.class);
 
   /**
-   * Spreads topics evenly over log nodes, with each topic in as many zones as there are.
+   * Spreads topics evenly over log nodes, with each topic in as many zones as there are. Topics
+   * share their three nodes where they can, so that a node has few peers to exchange entries with.
    *
    * @param logZones the zone of each log node, by id
    */
@@ -62,7 +64,31 @@ public record ClusterSpec(
       founders.add(List.copyOf(chosen));
     }
     return new ClusterSpec(
-        id, regions, partitionBy.stream().sorted().distinct().toList(), List.copyOf(founders));
+        id,
+        regions,
+        partitionBy.stream().sorted().distinct().toList(),
+        copysets(founders, logZones));
+  }
+
+  /**
+   * Sorts each topic's nodes by zone, and then the first, second and third nodes of all topics.
+   * Sorting a table's columns leaves its rows sorted, so every topic keeps its spread over zones.
+   */
+  private static List<List<String>> copysets(List<List<String>> topics, Map<String, String> zones) {
+    Comparator<String> order =
+        Comparator.<String, String>comparing(zones::get).thenComparing(Comparator.naturalOrder());
+    List<List<String>> columns = new ArrayList<>();
+    for (int place = 0; place < REPLICAS; place++) {
+      int column = place;
+      columns.add(
+          topics.stream()
+              .map(nodes -> nodes.stream().sorted(order).toList().get(column))
+              .sorted(order)
+              .toList());
+    }
+    return IntStream.range(0, topics.size())
+        .mapToObj(topic -> columns.stream().map(column -> column.get(topic)).toList())
+        .toList();
   }
 
   /** The cluster that a store holds, if it has been formatted. */

@@ -18,6 +18,11 @@ public interface Network {
      * cannot be reached or its queue is full.
      */
     void send(Address to, M message);
+
+    /** As {@link #send}, but it does not wait for what else this turn has for the same peer. */
+    default void sendNow(Address to, M message) {
+      send(to, message);
+    }
   }
 
   /** The receiving side of a protocol. */

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -27,6 +28,26 @@ final class ClusterSpecTest {
                 .values())
         .hasSize(6)
         .containsOnly(6L);
+  }
+
+  @Test
+  void topicsShareTheirNodesAndStayApartInAnyZones() {
+    for (int zones = 1; zones <= 5; zones++) {
+      for (int nodes = 3; nodes <= 14; nodes++) {
+        Map<String, String> zoneOf = new HashMap<>();
+        for (int node = 0; node < nodes; node++) {
+          zoneOf.put("l" + node, "z" + node % zones);
+        }
+        List<List<String>> founders = ClusterSpec.plan("c", 60, 60, List.of(), zoneOf).founders();
+        for (List<String> ids : founders) {
+          assertThat(ids).hasSize(3).doesNotHaveDuplicates();
+          assertThat(ids.stream().map(zoneOf::get).distinct()).hasSize(Math.min(3, zones));
+        }
+        if (zones == 3) {
+          assertThat(founders.stream().distinct()).hasSizeLessThanOrEqualTo(nodes - 2);
+        }
+      }
+    }
   }
 
   @Test

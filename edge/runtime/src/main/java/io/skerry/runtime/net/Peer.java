@@ -94,7 +94,7 @@ final class Peer {
     }
   }
 
-  private void flush() {
+  void flush() {
     if (chunks.isEmpty()) {
       return;
     }

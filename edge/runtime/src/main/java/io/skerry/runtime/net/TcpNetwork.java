@@ -113,10 +113,21 @@ public final class TcpNetwork implements Network {
     Invariant.check(
         endpoints.put(protocol.id(), new Endpoint<>(protocol, receiver)) == null,
         "a process opens each protocol once");
-    return (to, message) -> send(peer(to), protocol, message);
+    return new Channel<>() {
+      @Override
+      public void send(Address to, M message) {
+        enqueue(peer(to), protocol, message);
+      }
+
+      @Override
+      public void sendNow(Address to, M message) {
+        send(to, message);
+        peer(to).flush();
+      }
+    };
   }
 
-  private <M> void send(Peer peer, Protocol<M> protocol, M message) {
+  private <M> void enqueue(Peer peer, Protocol<M> protocol, M message) {
     long queued = peer.queuedBytes();
     if (queued > queueBudgetBytes / 4
         || (queuedBytes > queueBudgetBytes && queued > PEER_RESERVE_BYTES)) {

@@ -34,7 +34,6 @@ final class Backfill {
   private static final int MAX_FETCHES = 32;
 
   private static final int TICKS_UNTIL_RETRY = 10;
-  private static final int TICKS_PER_SEARCH = 10;
 
   private record Gap(int region, long from, long until) {}
 
@@ -60,7 +59,7 @@ final class Backfill {
   private String source = "";
   private boolean complete;
   private boolean searchScheduled;
-  private long ticks;
+  private long damageSeen;
 
   Backfill(Replica replica, TopicLog log, Metrics metrics) {
     this.replica = replica;
@@ -119,7 +118,9 @@ final class Backfill {
     if (fetches.values().removeIf(fetch -> !fetch.storing && ++fetch.ticks >= TICKS_UNTIL_RETRY)) {
       turnToNextPeer();
     }
-    if (ticks++ % TICKS_PER_SEARCH == 0 || !complete) {
+    long damage = replica.host().store().damageFound();
+    if (!complete || damage != damageSeen) {
+      damageSeen = damage;
       search();
     }
   }

@@ -85,6 +85,11 @@ public final class Clients implements Network.Channel<LogMessage> {
     }
   }
 
+  /** How many clients have appended in the last few seconds. */
+  public int appenders() {
+    return untold.size();
+  }
+
   /** See {@link LogMessage.Hurry}. */
   public void hurry(Address client) {
     Untold known = untold.computeIfAbsent(client, _ -> new Untold());

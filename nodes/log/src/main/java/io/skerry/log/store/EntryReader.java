@@ -25,20 +25,16 @@ final class EntryReader {
   private final NodeContext context;
   private final Journal journal;
   private final Metrics.Counter diskBytes;
-  private final Metrics.Counter damaged;
+  private final DamageCount damaged;
   private final ArrayDeque<Request> queue = new ArrayDeque<>();
   private int running;
 
-  EntryReader(NodeContext context, Journal journal) {
+  EntryReader(NodeContext context, Journal journal, DamageCount damaged) {
     this.context = context;
     this.journal = journal;
     Metrics metrics = context.metrics();
     diskBytes = metrics.counter("skerry_log_disk_read_bytes_total", "Bytes read from log files");
-    damaged = damageCounter(metrics);
-  }
-
-  static Metrics.Counter damageCounter(Metrics metrics) {
-    return metrics.counter("skerry_log_damaged_total", "Reads and scrubs that met damage");
+    this.damaged = damaged;
   }
 
   /** See {@link LogStore#read}. */

@@ -23,12 +23,18 @@ final class FlushRota {
   /** The share of the budget that fills while all of a topic's regions take their turns. */
   private static final double ROUND = 0.7;
 
+  /** A topic's regions are looked over each time that this share of the budget has filled. */
+  private static final double STEP = 0.005;
+
   private record Waiting(RegionIndex region, long ageBytes) {}
 
   private final long budgetBytes;
 
   /** For each segment ahead of the horizon, the fullest topic's bytes from there on. */
   private final Map<StoredFile, Long> ageBytes = new HashMap<>();
+
+  /** For each topic, {@link #oldestBytes} when its regions were last looked over. */
+  private final Map<Integer, Long> lookedAtBytes = new HashMap<>();
 
   private long oldestBytes;
 
@@ -52,9 +58,12 @@ final class FlushRota {
 
   /** The topic's regions whose turn has come. */
   List<Integer> takeTurns(TopicLog log) {
-    if (oldestBytes < (DUE - ROUND) * budgetBytes) {
+    if (oldestBytes < (DUE - ROUND) * budgetBytes
+        || Math.abs(oldestBytes - lookedAtBytes.getOrDefault(log.topic(), 0L))
+            < STEP * budgetBytes) {
       return List.of();
     }
+    lookedAtBytes.put(log.topic(), oldestBytes);
     List<Waiting> queue = new ArrayList<>();
     int unflushed = 0;
     for (RegionIndex region : log.regions()) {

@@ -15,6 +15,9 @@ final class GroupCommitTimer {
   /** A burst has ended once nothing has come for this fraction of an interval. */
   private static final int QUIET_DIVISOR = 4;
 
+  /** A burst from a crowd lasts as long as gateways take to reach it. */
+  private static final int INTERVALS_PER_CROWD = 4;
+
   private final Loop loop;
   private final long intervalNanos;
   private final Runnable task;
@@ -28,6 +31,7 @@ final class GroupCommitTimer {
 
   private boolean scheduled;
   private boolean askedAgain;
+  private boolean crowd;
 
   GroupCommitTimer(Loop loop, Duration interval, Runnable task) {
     this.loop = loop;
@@ -49,10 +53,16 @@ final class GroupCommitTimer {
     loop.atTurnEnd(askedAgain ? runIfQuiet : this::runWhenAllowed);
   }
 
+  /** Says whether bursts come from many senders, and so are long and have gaps. */
+  void expectCrowd(boolean expected) {
+    crowd = expected;
+  }
+
   private void runIfQuiet() {
-    if (askedAgain && loop.nowNanos() - firstAskedNanos < intervalNanos) {
+    long longestNanos = intervalNanos * (crowd ? INTERVALS_PER_CROWD : 1);
+    if (askedAgain && loop.nowNanos() - firstAskedNanos < longestNanos) {
       askedAgain = false;
-      loop.linger(Duration.ofNanos(intervalNanos / QUIET_DIVISOR), runIfQuiet);
+      loop.linger(Duration.ofNanos(intervalNanos * (crowd ? 2 : 1) / QUIET_DIVISOR), runIfQuiet);
     } else {
       runWhenAllowed();
     }

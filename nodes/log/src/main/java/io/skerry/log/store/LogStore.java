@@ -15,6 +15,8 @@ public final class LogStore {
   /** However many topics a node holds, they take no more memory than this many could. */
   private static final int TAILS = 6;
 
+  private static final int CROWD = 24;
+
   /** The store's owner. */
   public interface Listener {
     /** The entries that leaders here have gathered are due to be sent to their followers. */
@@ -37,6 +39,7 @@ public final class LogStore {
   private final CopyWriter copies;
   private final Trimmer trimmer;
   private final Scrubber scrubber;
+  private final DamageCount damage;
   private final GroupCommitTimer releases;
   private final GroupCommitTimer syncs;
   private long uncommittedBytes;
@@ -58,11 +61,12 @@ public final class LogStore {
     journal =
         new Journal(
             context, settings.pageBytes() / 4, segment, contents.nextBatch, this::onDurable);
-    reader = new EntryReader(context, journal);
+    damage = new DamageCount(context.metrics());
+    reader = new EntryReader(context, journal, damage);
     copies = new CopyWriter(context, catalog);
     trimmer = new Trimmer(this, catalog, copies, settings, context.metrics());
     images = new ImageWriter(context, catalog, journal, this::onImageWritten);
-    scrubber = new Scrubber(context, catalog, this::holdsUnapplied, () -> roll(false));
+    scrubber = new Scrubber(context, catalog, damage, this::holdsUnapplied, () -> roll(false));
     journal.roll(segment, true);
     images.capture(topics.values());
     space.measure();
@@ -132,6 +136,11 @@ public final class LogStore {
     return scrubber.damagedRegions(topic);
   }
 
+  /** A number that rises whenever an entry may have been found damaged. */
+  public long damageFound() {
+    return damage.get();
+  }
+
   /** Whether so much waits for the disk that no more entries should be taken. */
   public boolean backlogged() {
     return journal.pendingBytes() > 2L * settings.tailBytes();
@@ -167,8 +176,9 @@ public final class LogStore {
     return trimmer.horizon();
   }
 
-  /** To be called ten times a second. */
-  public void tick() {
+  /** To be called ten times a second, with the number of nodes that have appended lately. */
+  public void tick(int appenders) {
+    releases.expectCrowd(appenders > CROWD);
     if (ticks++ % TICKS_PER_SPACE_CHECK == 0) {
       space.measure();
       topics.values().forEach(TopicLog::sortOutIndex);
@@ -211,9 +221,8 @@ public final class LogStore {
     requestSync();
   }
 
-  /** With several topics, other leaders' entries from the same burst are about to arrive. */
   private void requestSync() {
-    syncs.request(topics.size() > 1);
+    syncs.request(false);
   }
 
   private void sync() {

@@ -36,7 +36,7 @@ final class Scrubber {
   private final Predicate<StoredFile> holdsUnapplied;
   private final Runnable beginSegment;
   private final Metrics.Counter scrubbedBytes;
-  private final Metrics.Counter damaged;
+  private final DamageCount damaged;
   private final ArrayDeque<StoredFile> pass;
   private final Set<RegionIndex> awaitingRepair = new LinkedHashSet<>();
 
@@ -58,6 +58,7 @@ final class Scrubber {
   Scrubber(
       NodeContext context,
       Catalog catalog,
+      DamageCount damaged,
       Predicate<StoredFile> holdsUnapplied,
       Runnable beginSegment) {
     this.context = context;
@@ -66,7 +67,7 @@ final class Scrubber {
     this.beginSegment = beginSegment;
     Metrics metrics = context.metrics();
     scrubbedBytes = metrics.counter("skerry_log_scrubbed_bytes_total", "Bytes read by the scrub");
-    damaged = EntryReader.damageCounter(metrics);
+    this.damaged = damaged;
     firstOwnSegment = catalog.generation();
     pass = new ArrayDeque<>(catalog.files());
     pass.stream().filter(holdsUnapplied).forEach(postponed::add);
