@@ -62,7 +62,10 @@ final class GroupCommitTimer {
     long longestNanos = intervalNanos * (crowd ? INTERVALS_PER_CROWD : 1);
     if (askedAgain && loop.nowNanos() - firstAskedNanos < longestNanos) {
       askedAgain = false;
-      loop.linger(Duration.ofNanos(intervalNanos * (crowd ? 2 : 1) / QUIET_DIVISOR), runIfQuiet);
+      // Work that arrived during the nap may ask only at the end of its turn.
+      loop.linger(
+          Duration.ofNanos(intervalNanos * (crowd ? 2 : 1) / QUIET_DIVISOR),
+          () -> loop.atTurnEnd(runIfQuiet));
     } else {
       runWhenAllowed();
     }
