@@ -204,7 +204,7 @@ final class LineParser {
     String flaw = last.ambiguous == null ? null : spellings.addRow(last.ambiguous, out, body);
     if (flaw != null) {
       return flaw;
-    } else if (output.mayHaveExpired(fields.timestamp)) {
+    } else if (output.mayBeUntimely(fields.timestamp)) {
       return addUnexpired(schema, out, body);
     }
     output.addRow(schema, count);
@@ -220,7 +220,7 @@ final class LineParser {
     String flaw = null;
     for (int field = 0; field < expired.length; field++) {
       String why =
-          output.whyExpired(
+          output.whyUntimely(
               names.get(field), out, Rows.keyOffset(body), keyLength, fields.timestamp);
       expired[field] = why != null;
       if (why == null) {

@@ -32,6 +32,7 @@ final class Output {
   private int rejected;
   private Expiry expiry = Expiry.NONE;
   private long latestCutoff = Long.MIN_VALUE;
+  private long horizon = Long.MAX_VALUE;
 
   Output(Partitioner partitioner, Runnable onLarge) {
     this.partitioner = partitioner;
@@ -62,15 +63,22 @@ final class Output {
   void setExpiry(Expiry next) {
     expiry = next;
     latestCutoff = next.latestCutoff();
+    horizon = next.horizon();
   }
 
-  /** Whether a point at this time needs {@link #whyExpired}. Nearly none does. */
-  boolean mayHaveExpired(long nanos) {
-    return nanos < latestCutoff;
+  /** Whether a point at this time needs {@link #whyUntimely}. Nearly none does. */
+  boolean mayBeUntimely(long nanos) {
+    return nanos < latestCutoff || nanos > horizon;
   }
 
-  /** Says so if a point is past its series' retention, and is otherwise null. */
-  @Nullable String whyExpired(String metric, byte[] key, int offset, int length, long nanos) {
+  /** Says so if a point is past its series' retention or too far ahead, and is otherwise null. */
+  @Nullable String whyUntimely(String metric, byte[] key, int offset, int length, long nanos) {
+    if (nanos > horizon) {
+      return rejected >= CAUSES_KEPT
+          ? "too far ahead"
+          : "%s at %s is too far ahead, as max_future allows up to %s; check the clock and precision"
+              .formatted(metric, Instant.EPOCH.plusNanos(nanos), Instant.EPOCH.plusNanos(horizon));
+    }
     long cutoff = expiry.cutoff(metric, key, offset, length);
     if (nanos >= cutoff) {
       return null;

@@ -77,9 +77,9 @@ final class PointWriter {
 
   /** Adds a point whose value is in the form of {@link io.skerry.rows.Values}. */
   void add(Schema schema, Slice key, long nanos, byte[] value, int from, int to) throws Flaw {
-    if (output.mayHaveExpired(nanos)) {
+    if (output.mayBeUntimely(nanos)) {
       String metric = schema.names().getFirst();
-      String why = output.whyExpired(metric, key.array(), key.offset(), key.length(), nanos);
+      String why = output.whyUntimely(metric, key.array(), key.offset(), key.length(), nanos);
       if (why != null) {
         throw new Flaw(why);
       }

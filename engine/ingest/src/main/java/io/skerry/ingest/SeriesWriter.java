@@ -96,9 +96,9 @@ final class SeriesWriter {
       flaw = Output.TIME_OUT_OF_RANGE;
       return;
     }
-    if (output.mayHaveExpired(timestamp)) {
+    if (output.mayBeUntimely(timestamp)) {
       String metric = new String(text, metricOffset, metricLength, UTF_8);
-      String why = output.whyExpired(metric, key.array(), 0, key.length(), timestamp);
+      String why = output.whyUntimely(metric, key.array(), 0, key.length(), timestamp);
       if (why != null) {
         flaw = why;
         return;

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A point that is past retention is reported, and the rest of its request is kept. */
+/**
+ * A point that is past retention or too far ahead is reported, and the rest of its request is kept.
+ */
 class ExpiryTest {
   private static final long SECOND = 1_000_000_000;
 
@@ -26,6 +28,11 @@ class ExpiryTest {
           @Override
           public long cutoff(String metric, byte[] key, int offset, int length) {
             return (metric.equals("m_short") ? 20 : 10) * SECOND;
+          }
+
+          @Override
+          public long horizon() {
+            return 30 * SECOND;
           }
         });
   }
@@ -58,6 +65,23 @@ class ExpiryTest {
             RemoteWrites.snappy(RemoteWrites.encode(false, sent)), false, RequestLabels.NONE);
     assertThat(Point.all(parsed)).containsExactly(point("m_a", 15, 1), point("m_b", 15, 3));
     assertThat(parsed.causes()).singleElement().asString().contains("series 2", "past retention");
+  }
+
+  @Test
+  void aPointPastTheHorizonIsLeftOut() {
+    Slice lines = Slice.of("m a=1,b=2 31\nm a=3 30".getBytes(UTF_8));
+    List<Series> sent =
+        List.of(Series.of(1, 30_001, "__name__", "m_a"), Series.of(3, 30_000, "__name__", "m_a"));
+    Slice samples = RemoteWrites.snappy(RemoteWrites.encode(false, sent));
+    assertThat(
+            List.of(
+                parser.lineProtocol(lines, false, Precision.SECONDS, RequestLabels.NONE, 0),
+                parser.remoteWrite(samples, false, RequestLabels.NONE)))
+        .allSatisfy(
+            parsed -> {
+              assertThat(Point.all(parsed)).containsExactly(point("m_a", 30, 3));
+              assertThat(parsed.causes()).singleElement().asString().contains("too far ahead");
+            });
   }
 
   private static Point point(String metric, long seconds, double value) {

@@ -2,23 +2,26 @@ package io.skerry.api.write;
 
 import io.skerry.base.env.Loop;
 import io.skerry.gateway.GatewayNode;
-import io.skerry.gateway.WriteListener;
 import io.skerry.gateway.WriteResult;
+import io.skerry.gateway.limits.Limiter;
+import io.skerry.gateway.limits.Sender;
 import io.skerry.rows.RoutedRows;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Hands writes from the HTTP threads to the gateway's loop, waking it once a tick. */
 final class Mailbox {
-  record Letter(RoutedRows rows, long arrivedNanos, WriteListener listener) {}
+  record Letter(RoutedRows rows, long arrivedNanos, Sender listener) {}
 
   private final Loop loop;
   private final GatewayNode gateway;
+  private final Limiter limiter;
   private final long maxBytes;
   private List<Letter> letters = new ArrayList<>();
   private long bytes;
 
-  Mailbox(Loop loop, GatewayNode gateway) {
+  Mailbox(Loop loop, GatewayNode gateway, Limiter limiter) {
+    this.limiter = limiter;
     this.loop = loop;
     this.gateway = gateway;
     maxBytes = gateway.settings().memoryBytes() / 4;
@@ -55,6 +58,6 @@ final class Mailbox {
   }
 
   private void deliver() {
-    takeAll().forEach(letter -> gateway.write(letter.rows, letter.arrivedNanos, letter.listener));
+    takeAll().forEach(letter -> limiter.write(letter.rows, letter.arrivedNanos, letter.listener));
   }
 }

@@ -7,6 +7,7 @@ import io.skerry.base.env.Metrics;
 import io.skerry.control.GatewayLink;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.Pauses;
+import io.skerry.gateway.limits.Limiter;
 import io.skerry.ingest.BodyException;
 import io.skerry.ingest.Limits;
 import io.skerry.ingest.OtlpEncoding;
@@ -46,9 +47,9 @@ public final class WriteApi {
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
 
-  public WriteApi(NodeContext context, GatewayNode gateway) {
+  public WriteApi(NodeContext context, GatewayNode gateway, Limiter limiter) {
     link = gateway.controlLink();
-    mailbox = new Mailbox(context.loop(), gateway);
+    mailbox = new Mailbox(context.loop(), gateway, limiter);
     expiry = new ClusterExpiry(gateway.controlLink());
     pauses = gateway.pauses();
     parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4);

@@ -1,6 +1,7 @@
 package io.skerry.cli.node;
 
 import io.skerry.api.admin.AdminApi;
+import io.skerry.api.admin.LimitsApi;
 import io.skerry.api.admin.StoreApi;
 import io.skerry.api.admin.UpgradeApi;
 import io.skerry.api.console.ConsoleApi;
@@ -12,6 +13,7 @@ import io.skerry.cli.options.ByteSize;
 import io.skerry.cli.options.TimeSpan;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.GatewaySettings;
+import io.skerry.gateway.limits.Limiter;
 import io.skerry.query.ReadSettings;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.http.Route;
@@ -80,7 +82,9 @@ public final class GatewayOptions implements RoleOptions {
         new GatewayNode(
             context, DEFAULTS.withMemoryBytes(buffer.bytes()).withCoalesce(coalesce.duration()));
     List<Route> routes = new ArrayList<>();
-    routes.addAll(new WriteApi(context, gateway).routes());
+    Limiter limiter = new Limiter(context, gateway);
+    routes.addAll(new WriteApi(context, gateway, limiter).routes());
+    routes.addAll(new LimitsApi(context.loop(), gateway.controlLink(), limiter).routes());
     routes.addAll(new StoreApi(context.store()).routes());
     routes.addAll(new AdminApi(context, gateway.controlLink()).routes());
     ReadSettings reads =
