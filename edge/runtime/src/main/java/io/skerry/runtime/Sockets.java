@@ -52,7 +52,8 @@ public final class Sockets {
         null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), handlers());
   }
 
-  private static IoHandlerFactory handlers() {
+  /** For event loops that are made elsewhere. */
+  public static IoHandlerFactory handlers() {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -32,7 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Serves one connection's requests, one at a time and in order. All state belongs to the channel's
  * event loop. The socket is still read while a handler works, to notice a client that leaves, but
- * no further once a pipelined request is waiting.
+ * no further once a pipelined request is waiting. Between requests it may move to another loop, as
+ * {@link LoopChoice} says.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -67,20 +69,28 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final HttpServer server;
   private final SocketChannel channel;
+  private final LoopChoice loops;
   private final ArrayDeque<HttpObject> pipelined = new ArrayDeque<>(0);
   private @Nullable Call call;
   private @Nullable Future<?> deadlineCheck;
   private long deadlineNanos;
   private boolean resuming;
 
+  private boolean moving;
+
   HttpConnection(HttpServer server, SocketChannel channel) {
     this.server = server;
     this.channel = channel;
+    loops = new LoopChoice(channel.eventLoop(), server.batchingLoops());
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     allow(server.limits().idle());
+    watchDeadline();
+  }
+
+  private void watchDeadline() {
     long period = server.limits().transfer().toNanos() / 6;
     deadlineCheck =
         channel
@@ -90,7 +100,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if ((call != null && call.received) || !pipelined.isEmpty()) {
+    if (channel.eventLoop() instanceof BatchingLoop loop) {
+      loop.noteRead();
+    }
+    if ((call != null && call.received) || !pipelined.isEmpty() || moving) {
       pipelined.add((HttpObject) message);
       channel.config().setAutoRead(false);
     } else {
@@ -99,10 +112,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    if (deadlineCheck != null) {
-      deadlineCheck.cancel(false);
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (call != null && !call.received && channel.eventLoop() instanceof BatchingLoop loop) {
+      loop.notePartialBody();
     }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    stopWatching();
     pipelined.forEach(ReferenceCountUtil::release);
     pipelined.clear();
     Call last = call;
@@ -177,6 +195,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     current.keepAlive = keepAlive && !waitsForLeave;
 
     Route route = server.admit(current.exchange);
+    loops.noteRequest(route);
     long announced = HttpUtil.getContentLength(request, -1L);
     if (announced > route.maxBodyBytes()) {
       throw BodyBuffer.tooLarge(route.maxBodyBytes());
@@ -262,7 +281,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   void closeIfIdle() {
     onLoop(
         () -> {
-          if (call == null && pipelined.isEmpty()) {
+          if (!moving && call == null && pipelined.isEmpty()) {
             close();
           }
         });
@@ -311,6 +330,40 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else if (!pipelined.isEmpty() && !resuming) {
       resuming = true;
       channel.eventLoop().execute(this::resume);
+    } else if (!resuming) {
+      moveTo(loops.next());
+    }
+  }
+
+  /** Nothing is accepted from here until the new loop has the channel. */
+  private void moveTo(EventLoop next) {
+    if (next.inEventLoop()) {
+      return;
+    }
+    moving = true;
+    stopWatching();
+    channel.config().setAutoRead(false);
+    var _ = channel.deregister().addListener(_ -> register(next));
+  }
+
+  private void register(EventLoop next) {
+    if (channel.isActive()) {
+      var _ = next.register(channel).addListener(_ -> arrive());
+    }
+  }
+
+  private void arrive() {
+    if (channel.isActive()) {
+      moving = false;
+      watchDeadline();
+      resuming = true;
+      resume();
+    }
+  }
+
+  private void stopWatching() {
+    if (deadlineCheck != null) {
+      deadlineCheck.cancel(false);
     }
   }
 
@@ -340,7 +393,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (channel.eventLoop().inEventLoop()) {
       action.run();
     } else {
-      channel.eventLoop().execute(action);
+      // The channel may be on another loop by the time that this one runs the task.
+      channel.eventLoop().execute(() -> onLoop(action));
     }
   }
 

@@ -51,6 +51,7 @@ public final class HttpServer implements AutoCloseable {
   private final Options options;
   private final BodyBudget bodyBudget;
   private final EventLoopGroup threads;
+  private final BatchingLoops batchingLoops;
 
   /** A loop accepts one client a turn, so one that naps would keep a crowd of them waiting. */
   private final EventLoopGroup acceptor = Sockets.newEventLoops("accept", 1);
@@ -73,6 +74,7 @@ public final class HttpServer implements AutoCloseable {
     this.options = options;
     this.bodyBudget = new BodyBudget(options.limits());
     this.threads = Sockets.newPacedEventLoops("http", options.threads());
+    this.batchingLoops = new BatchingLoops(options.threads(), System.nanoTime());
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(acceptor, threads)
@@ -134,6 +136,7 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    batchingLoops.close();
   }
 
   private void open(SocketChannel channel) {
@@ -220,6 +223,10 @@ public final class HttpServer implements AutoCloseable {
 
   HttpLimits limits() {
     return options.limits();
+  }
+
+  BatchingLoops batchingLoops() {
+    return batchingLoops;
   }
 
   BodyBudget bodyBudget() {

@@ -2,6 +2,8 @@ package io.skerry.runtime.http;
 
 import io.skerry.runtime.security.Access;
 import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An endpoint and the rules for reaching it.
@@ -10,6 +12,9 @@ import java.util.List;
  * @param maxBodyBytes a longer body gets 413. Counts bytes as sent: the server decompresses nothing
  * @param form whether a URL-encoded body adds to the parameters
  * @param beforeBody runs once the head is in. If it answers, the body is discarded as it arrives
+ * @param nextBatchNanos if the handler only gathers requests for batches: when, by {@link
+ *     System#nanoTime}, the next is made. The server may put off reading requests until shortly
+ *     before. A time that has passed means at once. Asked from any thread
  */
 public record Route(
     List<String> methods,
@@ -18,7 +23,8 @@ public record Route(
     int maxBodyBytes,
     boolean form,
     HttpHandler beforeBody,
-    HttpHandler handler) {
+    HttpHandler handler,
+    @Nullable LongSupplier nextBatchNanos) {
   private static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;
 
   /** Serves GET and HEAD. */
@@ -48,14 +54,18 @@ public record Route(
 
   private static Route of(
       List<String> methods, String path, Access access, boolean form, HttpHandler handler) {
-    return new Route(methods, path, access, DEFAULT_MAX_BODY_BYTES, form, _ -> {}, handler);
+    return new Route(methods, path, access, DEFAULT_MAX_BODY_BYTES, form, _ -> {}, handler, null);
   }
 
   public Route withMaxBodyBytes(int limit) {
-    return new Route(methods, path, access, limit, form, beforeBody, handler);
+    return new Route(methods, path, access, limit, form, beforeBody, handler, nextBatchNanos);
   }
 
   public Route withBeforeBody(HttpHandler check) {
-    return new Route(methods, path, access, maxBodyBytes, form, check, handler);
+    return new Route(methods, path, access, maxBodyBytes, form, check, handler, nextBatchNanos);
+  }
+
+  public Route withBatches(LongSupplier nextNanos) {
+    return new Route(methods, path, access, maxBodyBytes, form, beforeBody, handler, nextNanos);
   }
 }
