@@ -39,6 +39,10 @@ public final class Partitioner {
     return HASHER.hashBytesToLong(array, offset, length);
   }
 
+  public List<String> partitionBy() {
+    return partitionBy;
+  }
+
   public int regions() {
     return regions;
   }
@@ -52,6 +56,11 @@ public final class Partitioner {
     return (int) (hash >>> 32);
   }
 
+  public int partitionOf(Slice key) {
+    return partitionOf(key.array(), key.offset(), key.length());
+  }
+
+  /** The region among those that the cluster was formatted with. It may have been split since. */
   public int regionOf(int partition) {
     return (int) ((Integer.toUnsignedLong(partition) * regions) >>> 32);
   }

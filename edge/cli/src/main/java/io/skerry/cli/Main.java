@@ -12,6 +12,7 @@ import io.skerry.cli.admin.LookbackCommand;
 import io.skerry.cli.admin.MoveCommand;
 import io.skerry.cli.admin.RestoreCommand;
 import io.skerry.cli.admin.RetentionCommand;
+import io.skerry.cli.admin.SplitCommand;
 import io.skerry.cli.admin.StatusCommand;
 import io.skerry.cli.admin.UpgradeCommand;
 import io.skerry.cli.local.DemoCommand;
@@ -57,6 +58,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       GatewayCommand.class,
       StatusCommand.class,
       MoveCommand.class,
+      SplitCommand.class,
       DrainCommand.class,
       ImportCommand.class,
       ExportCommand.class,

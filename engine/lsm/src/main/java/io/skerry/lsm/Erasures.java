@@ -18,9 +18,15 @@ public final class Erasures {
 
   private final Cutoffs cutoffs;
   private final Tombstones tombstones;
+  private final Ownership ownership;
   private final Map<Long, List<Selection>> compiled = new HashMap<>();
 
   public Erasures(Cutoffs cutoffs, Tombstones tombstones) {
+    this(cutoffs, tombstones, Ownership.WHOLE);
+  }
+
+  public Erasures(Cutoffs cutoffs, Tombstones tombstones, Ownership ownership) {
+    this.ownership = ownership;
     this.cutoffs = cutoffs;
     this.tombstones = tombstones;
   }
@@ -42,7 +48,7 @@ public final class Erasures {
       }
     }
     boolean ruled = rulesMatter(minNanos) && file.overlaps(minNanos, cutoffs.latestNanos() - 1);
-    return new Erasure(ruled ? cutoffs : Cutoffs.NONE, deleted);
+    return new Erasure(ruled ? cutoffs : Cutoffs.NONE, deleted, ownership.foreignIn(file));
   }
 
   /** No tombstone covers a buffer. */

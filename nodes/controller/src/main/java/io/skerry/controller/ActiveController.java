@@ -1,5 +1,6 @@
 package io.skerry.controller;
 
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
@@ -43,6 +44,8 @@ final class ActiveController implements ControllerNode.Duty {
   private final SettingsKeeper settings;
   private final RetentionKeeper retention;
   private final DeleteKeeper deletes;
+  private final Splitter splitter;
+  private final SplitPolicy splitPolicy;
   private final Admin admin;
   private final Metrics.Counter messages;
   private final Metrics.Counter regionVisits;
@@ -59,7 +62,14 @@ final class ActiveController implements ControllerNode.Duty {
     roster = new Roster(around, state, writer, routes, this::onChange);
     rollCall = new RollCall(around, roster);
     dispatcher = new Dispatcher(around, roster, routes);
-    regions = new RegionMap(around.cluster(), state, roster, writer, dispatcher, this::actSoon);
+    regions =
+        new RegionMap(
+            RegionLayout.of(around.cluster(), around.link().settings()),
+            state,
+            roster,
+            writer,
+            dispatcher,
+            this::actSoon);
     moves = new Moves(around, roster, regions);
     regionKeeper = new RegionKeeper(around, roster, regions, moves);
     storeChecks = new StoreChecks(around, roster, this::onChange);
@@ -74,8 +84,12 @@ final class ActiveController implements ControllerNode.Duty {
     views = new Views(around, roster, regions);
     settings = new SettingsKeeper(around, roster);
     retention = new RetentionKeeper(around, roster, settings);
-    deletes = new DeleteKeeper(around, roster, settings);
-    admin = new Admin(around, roster, regions, moves, surveys, views, settings, retention, deletes);
+    deletes = new DeleteKeeper(around, roster, regions, settings);
+    splitter = new Splitter(around, roster, regions, settings, surveys, views::topics);
+    splitPolicy = new SplitPolicy(around, roster, regions, surveys, splitter);
+    admin =
+        new Admin(
+            around, roster, regions, moves, surveys, views, settings, retention, splitter, deletes);
     Metrics metrics = around.metrics();
     messages = metrics.counter("skerry_controller_messages_total", "Messages taken while active");
     regionVisits =
@@ -129,10 +143,12 @@ final class ActiveController implements ControllerNode.Duty {
     settings.tick();
     retention.tick();
     deletes.tick();
+    splitter.tick(founding.placed());
     admin.tick();
     if (ticks.every(Ticks.PER_SECOND)) {
       if (founding.placed() && !regionKeeper.gathering() && !drainer.working()) {
         balancer.everySecond(this::placer);
+        splitPolicy.everySecond();
       }
       Topics topics = views.topics();
       views.publishMetrics(topics, true);
@@ -162,6 +178,7 @@ final class ActiveController implements ControllerNode.Duty {
     settings.stop();
     retention.stop();
     deletes.stop();
+    splitter.stop();
     admin.stop();
     views.publishMetrics(views.topics(), false);
   }
@@ -259,6 +276,12 @@ final class ActiveController implements ControllerNode.Duty {
     }
     for (Region region : regions.takeDirty()) {
       regionVisits.increment();
+      if (region.retired) {
+        moves.cancel(region);
+        quarantine.forget(region);
+        views.onChange(region);
+        continue;
+      }
       quarantine.review(region);
       if (region.uncommitted == 0) {
         moves.advance(region);

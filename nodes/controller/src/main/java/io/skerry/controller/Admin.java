@@ -1,6 +1,7 @@
 package io.skerry.controller;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.control.admin.AdminReply;
@@ -31,6 +32,7 @@ final class Admin {
   private final Views views;
   private final SettingsKeeper settings;
   private final RetentionKeeper retention;
+  private final Splitter splitter;
   private final DeleteKeeper deletes;
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private final SequencedMap<Long, AdminReply> answered = new LinkedHashMap<>();
@@ -48,6 +50,7 @@ final class Admin {
       Views views,
       SettingsKeeper settings,
       RetentionKeeper retention,
+      Splitter splitter,
       DeleteKeeper deletes) {
     this.around = around;
     this.roster = roster;
@@ -57,6 +60,7 @@ final class Admin {
     this.views = views;
     this.deletes = deletes;
     this.retention = retention;
+    this.splitter = splitter;
     this.settings = settings;
   }
 
@@ -115,6 +119,14 @@ final class Admin {
         listRegions();
       }
       case AdminRequest.Move(int region, String to) -> move(id, region, to);
+      case AdminRequest.Split(int region) -> {
+        if (settings.loaded()) {
+          splitter.split(id, region, reply -> answer(id, reply));
+        } else {
+          // This controller has only just taken over. The gateway will ask again.
+          waiting.remove(id);
+        }
+      }
       case AdminRequest.Drain(String node) -> setDrained(id, node, true);
       case AdminRequest.Undrain(String node) -> setDrained(id, node, false);
       case AdminRequest.Forget(String node) -> forget(id, node);
@@ -158,9 +170,11 @@ final class Admin {
   }
 
   private void move(long id, int regionId, String to) {
-    if (regionId < 0 || regionId >= regions.all().size()) {
-      int last = regions.all().size() - 1;
-      answer(id, unknown("there is no region " + regionId + "; regions run from 0 to " + last));
+    if (regionId >= regions.layout().idLimit() && !settings.loaded()) {
+      waiting.remove(id);
+      return;
+    } else if (!regions.layout().isLive(regionId)) {
+      answer(id, unknownRegion(regions.layout(), regionId));
       return;
     }
     Region region = regions.get(regionId);
@@ -260,6 +274,7 @@ final class Admin {
 
   private void answer(long id, AdminReply reply) {
     drains.remove(id);
+    splitter.forget(id);
     deletes.forget(id);
     FlushAll flush = flushes.remove(id);
     if (flush != null) {
@@ -272,12 +287,24 @@ final class Admin {
     around.link().send(call.gateway, new ControlMessage.Answer(id, reply));
     if (reply instanceof AdminReply.Done
         || reply instanceof AdminReply.Moved
+        || reply instanceof AdminReply.Split
         || reply instanceof Failed) {
       answered.put(id, reply);
       if (answered.size() > REMEMBERED_ANSWERS) {
         answered.pollFirstEntry();
       }
     }
+  }
+
+  static AdminReply unknownRegion(RegionLayout layout, int region) {
+    int child = layout.firstChild(region);
+    String hint =
+        child != RegionLayout.UNSPLIT
+            ? "it was split into " + child + " and " + (child + 1)
+            : layout.splits().parents().isEmpty()
+                ? "regions run from 0 to " + (layout.cluster().regions() - 1)
+                : "/admin/regions lists them";
+    return unknown("there is no region " + region + "; " + hint);
   }
 
   private static AdminReply unknown(String cause) {

@@ -156,7 +156,7 @@ final class BalancePlan {
   }
 
   private boolean hasTopic(Member node, Region region) {
-    return node.leadsByTopic[region.topic] > 0
+    return node.leadsIn(region.topic) > 0
         || topicsGained.contains(List.of(node.id(), region.topic));
   }
 

@@ -1,6 +1,7 @@
 package io.skerry.controller;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.admin.AdminReply;
@@ -11,12 +12,12 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,27 +50,28 @@ final class DeleteKeeper {
 
   private final Surroundings around;
   private final Roster roster;
+  private final RegionMap regions;
   private final SettingsKeeper settings;
   private final Metrics.Gauge unpurgedGauge;
   private final Map<Long, Waiter> waiters = new HashMap<>();
   private final Map<String, Long> appliedByFollowers = new HashMap<>();
 
   /** By region: the latest delete that it is known to have applied, and to have purged. */
-  private final long[] applied;
+  private final Map<Integer, Long> applied = new HashMap<>();
 
-  private final long[] purged;
+  private final Map<Integer, Long> purged = new HashMap<>();
   private Deletes deletes = Deletes.NONE;
   private long version;
   private long eagerUntil;
   private long waitingForFollowersSince = -1;
   private boolean storing;
 
-  DeleteKeeper(Surroundings around, Roster roster, SettingsKeeper settings) {
+  DeleteKeeper(Surroundings around, Roster roster, RegionMap regions, SettingsKeeper settings) {
     this.around = around;
     this.roster = roster;
+    this.regions = regions;
     this.settings = settings;
-    applied = new long[around.cluster().regions()];
-    purged = new long[applied.length];
+
     unpurgedGauge =
         around
             .metrics()
@@ -135,8 +137,8 @@ final class DeleteKeeper {
 
   void onProgress(ControlMessage.DeleteProgress progress) {
     for (ControlMessage.RegionProgress region : progress.regions()) {
-      applied[region.region()] = Math.max(applied[region.region()], region.appliedThrough());
-      purged[region.region()] = Math.max(purged[region.region()], region.purgedThrough());
+      applied.merge(region.region(), region.appliedThrough(), Math::max);
+      purged.merge(region.region(), region.purgedThrough(), Math::max);
     }
     appliedByFollowers.put(progress.node(), progress.appliedByFollowers());
   }
@@ -191,9 +193,9 @@ final class DeleteKeeper {
   }
 
   private void recordProgress(Deletes now) {
-    long everywhere = Math.min(now.lastId(), Arrays.stream(applied).min().orElseThrow());
+    long everywhere = Math.min(now.lastId(), ofEachRegion(applied).min().orElseThrow());
     long nowApplied = followersHave(everywhere, now) ? everywhere : now.appliedThrough();
-    long nowPurged = Math.min(nowApplied, Arrays.stream(purged).min().orElseThrow());
+    long nowPurged = Math.min(nowApplied, ofEachRegion(purged).min().orElseThrow());
     if (nowApplied > now.appliedThrough() || nowPurged > now.purgedThrough()) {
       record(old -> old.reached(nowApplied, nowPurged));
     }
@@ -227,8 +229,22 @@ final class DeleteKeeper {
             > UNPURGED_CHARACTERS_MAX / divisor;
   }
 
-  private static int behind(long[] byRegion, long id) {
-    return (int) Arrays.stream(byRegion).filter(through -> through < id).count();
+  /** A child takes over its parent's last manifest, and so all that the parent has reported. */
+  private LongStream ofEachRegion(Map<Integer, Long> reported) {
+    RegionLayout layout = regions.layout();
+    return layout
+        .leaves()
+        .mapToLong(
+            leaf ->
+                layout
+                    .lineage(leaf)
+                    .mapToLong(id -> reported.getOrDefault(id, 0L))
+                    .max()
+                    .orElseThrow());
+  }
+
+  private int behind(Map<Integer, Long> byRegion, long id) {
+    return (int) ofEachRegion(byRegion).filter(through -> through < id).count();
   }
 
   /** If it fails, a later tick tries again. */

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * One operator's flush. It notes where each region's log ends and waits for the checkpoints to get
@@ -42,7 +41,7 @@ final class FlushAll {
         around
             .log()
             .confirm(
-                IntStream.range(0, targets.size()).toArray(),
+                targets.keySet().stream().mapToInt(Integer::intValue).toArray(),
                 _ -> {
                   confirmed = true;
                   tick();

@@ -27,6 +27,7 @@ final class Founding {
   private final RegionMap regions;
   private final MoveQueue queue;
   private final List<Member> first = new ArrayList<>();
+  private final List<Region> toPlace = new ArrayList<>();
   private int next;
   private boolean placed;
   private long openUntil;
@@ -64,6 +65,7 @@ final class Founding {
     }
     if (!placed) {
       first.addAll(nodes);
+      toPlace.addAll(regions.all());
       first.sort(
           Comparator.<Member>comparingInt(node -> node.id().length()).thenComparing(Member::id));
       LOG.info("placing {} regions on {} storage nodes", regions.all().size(), first.size());
@@ -75,11 +77,11 @@ final class Founding {
 
   /** Gives each node one run of consecutive regions, which lie in as few topics as can be. */
   private void placeSome() {
-    int count = regions.all().size();
+    int count = toPlace.size();
     for (int end = Math.min(count, next + PLACED_PER_TICK); next < end; next++) {
-      Region region = regions.get(next);
-      if (region.placement.leader().isEmpty()) {
-        Member node = first.get((int) ((long) region.id * first.size() / count));
+      Region region = toPlace.get(next);
+      if (region.placement.leader().isEmpty() && !region.retired) {
+        Member node = first.get((int) ((long) next * first.size() / count));
         regions.place(region, region.placement.ledBy(node.id()));
       }
     }

@@ -10,6 +10,7 @@ import io.skerry.control.wire.RegionReport;
 import io.skerry.control.wire.Session;
 import io.skerry.control.wire.TopicStatus;
 import io.skerry.controller.state.Change.NodeRecord;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,7 +83,7 @@ final class Member {
   final Set<Integer> away = new TreeSet<>();
 
   /** How many of {@link #leads} are in each topic. */
-  final int[] leadsByTopic;
+  private int[] leadsByTopic = {};
 
   /** How many topics those are. */
   int topicsLed;
@@ -110,9 +111,8 @@ final class Member {
   /** How many rounds running have said otherwise than {@link #unreachable}. */
   int roundsToTheContrary;
 
-  Member(NodeRecord record, int topics) {
+  Member(NodeRecord record) {
     this.record = record;
-    leadsByTopic = new int[record.info().role() == Role.STORAGE ? topics : 0];
   }
 
   String id() {
@@ -151,6 +151,19 @@ final class Member {
         && !health.sick()
         && process != null
         && (role() != Role.STORAGE || process.reported());
+  }
+
+  int leadsIn(int topic) {
+    return topic < leadsByTopic.length ? leadsByTopic[topic] : 0;
+  }
+
+  void countLead(int topic, int change) {
+    if (topic >= leadsByTopic.length) {
+      leadsByTopic = Arrays.copyOf(leadsByTopic, topic + 1);
+    }
+    topicsLed -= Integer.signum(leadsByTopic[topic]);
+    leadsByTopic[topic] += change;
+    topicsLed += Integer.signum(leadsByTopic[topic]);
   }
 
   void expectTraffic(long regionBytesPerSecond) {

@@ -118,6 +118,14 @@ final class Moves {
     return node.id() + " is sick: " + node.health.cause();
   }
 
+  /** Ends the move of a region that has been retired. */
+  void cancel(Region region) {
+    Running move = running.get(region);
+    if (move != null) {
+      end(region, move, 0, "it has been split");
+    }
+  }
+
   /** Calls back when the region's move has ended. */
   void await(Region region, Consumer<AdminReply> waiter) {
     Objects.requireNonNull(running.get(region)).waiters.add(waiter);

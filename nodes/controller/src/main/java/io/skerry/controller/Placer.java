@@ -63,7 +63,7 @@ final class Placer {
 
   /** How much lighter than it is a node counts when it competes for this region. */
   private double bonus(Region region, double regionWeight, Member node) {
-    boolean neighbour = node.leadsByTopic[region.topic] > 0;
+    boolean neighbour = node.leadsIn(region.topic) > 0;
     return neighbour && weight(node) + regionWeight <= TOPIC_CEILING * mean
         ? mean * TOPIC_BONUS
         : 0;

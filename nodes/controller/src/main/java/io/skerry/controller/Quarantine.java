@@ -148,6 +148,13 @@ final class Quarantine {
     }
   }
 
+  /** The region has been retired. */
+  void forget(Region region) {
+    region.crashes = null;
+    suspects.remove(region);
+    replayedAt.remove(region);
+  }
+
   /** Clears the regions that have proved harmless, and starts the trials that are due. */
   void everySecond() {
     while (!replayedAt.isEmpty()) {

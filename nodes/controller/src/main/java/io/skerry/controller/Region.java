@@ -9,6 +9,9 @@ final class Region {
   final int id;
   final int topic;
 
+  /** Whether it holds no points: it has been split, or is the controller's own. */
+  boolean retired;
+
   /** The latest placement, on which further decisions build. */
   Placement placement;
 
@@ -46,6 +49,13 @@ final class Region {
   long bytesPerSecond = -1;
 
   long bufferBytes;
+  long fileBytes;
+
+  /** The partition key that most of its writes have; empty if there is none. */
+  String hotKey = "";
+
+  /** The tick since which every survey has found it too hot; -1 if the last did not. */
+  long hotSince = -1;
 
   /** The rate on which the balancer planned the latest move; 0 after any other move. */
   long rateAtMove;

@@ -1,6 +1,7 @@
 package io.skerry.controller;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.control.wire.Delta;
 import io.skerry.control.wire.Fact;
 import io.skerry.control.wire.RegionOrder;
@@ -12,47 +13,100 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Every region's placement, indexed by node, and the set of regions that need another look. All
  * work on regions starts from that set, so a region where nothing happens costs nothing.
  */
 final class RegionMap {
+  private final ClusterSpec cluster;
   private final Roster roster;
   private final StateWriter writer;
   private final Dispatcher dispatcher;
   private final Runnable onDirty;
   private final List<Region> regions = new ArrayList<>();
+  private final Map<Integer, Region> live = new TreeMap<>();
   private final Set<Region> dirty = new LinkedHashSet<>();
+  private RegionLayout layout;
 
   RegionMap(
-      ClusterSpec cluster,
+      RegionLayout layout,
       ControlState state,
       Roster roster,
       StateWriter writer,
       Dispatcher dispatcher,
       Runnable onDirty) {
+    cluster = layout.cluster();
+    this.layout = layout;
     this.roster = roster;
     this.writer = writer;
     this.dispatcher = dispatcher;
     this.onDirty = onDirty;
-    for (int id = 0; id < cluster.regions(); id++) {
-      regions.add(new Region(id, cluster.topicOf(id)));
-    }
+    addUpTo(layout.idLimit() - 1);
     for (Placement placement : state.placements()) {
       Region region = get(placement.region());
-      plan(region, placement);
-      commit(region, placement);
+      if (!region.retired) {
+        plan(region, placement);
+        commit(region, placement);
+      }
     }
   }
 
+  /** Placements and reports may name a region before this controller has read of its split. */
   Region get(int id) {
+    addUpTo(id);
     return regions.get(id);
   }
 
-  List<Region> all() {
-    return regions;
+  /** Those that are not retired, by id. */
+  Collection<Region> all() {
+    return live.values();
+  }
+
+  /** Outdated until the cluster's settings have been read. */
+  RegionLayout layout() {
+    return layout;
+  }
+
+  /** Adds the regions that splits have begun, and lets go of those that they have finished with. */
+  void adopt(RegionLayout next) {
+    layout = next;
+    addUpTo(next.idLimit() - 1);
+    live.values().stream()
+        .filter(region -> next.isRetired(region.id))
+        .toList()
+        .forEach(this::retire);
+  }
+
+  private void addUpTo(int last) {
+    for (int id = regions.size(); id <= last; id++) {
+      Region region = new Region(id, cluster.topicOf(id));
+      region.retired = id == cluster.controlRegion() || layout.isRetired(id);
+      regions.add(region);
+      if (!region.retired) {
+        live.put(id, region);
+      }
+    }
+  }
+
+  private void retire(Region region) {
+    live.remove(region.id);
+    index(region, region.placement, -1);
+    region.placement = Placement.none(region.id);
+    commit(region, region.placement);
+    if (region.caretaker != null) {
+      dispatcher.order(region.caretaker, new RegionOrder.Drop(region.id));
+    }
+    if (region.home != null) {
+      region.home.away.remove(region.id);
+    }
+    region.retired = true;
+    region.holder = null;
+    region.held = false;
+    touch(region);
   }
 
   /** Decides on a placement. Nodes hear of it only once it is committed. */
@@ -63,7 +117,9 @@ final class RegionMap {
         placement,
         () -> {
           region.uncommitted--;
-          commit(region, placement);
+          if (!region.retired) {
+            commit(region, placement);
+          }
           touch(region);
           onCommitted.run();
         });
@@ -110,8 +166,10 @@ final class RegionMap {
       process.reports.put(report.region(), report);
     }
     Region region = get(report.region());
-    region.observe(member, report);
-    touch(region);
+    if (!region.retired) {
+      region.observe(member, report);
+      touch(region);
+    }
   }
 
   private void plan(Region region, Placement placement) {
@@ -140,9 +198,7 @@ final class RegionMap {
     }
     Member destination = roster.get(placement.destination());
     toggle(destination.leads, region, sign);
-    int before = destination.leadsByTopic[region.topic];
-    destination.leadsByTopic[region.topic] += sign;
-    destination.topicsLed += Integer.signum(before + sign) - Integer.signum(before);
+    destination.countLead(region.topic, sign);
     placement.followers().forEach(id -> toggle(roster.get(id).follows, region, sign));
     if (placement.move().isPresent()) {
       destination.movesIn += sign;

@@ -256,7 +256,7 @@ final class Roster {
   }
 
   private Member add(NodeRecord record) {
-    Member member = new Member(record, around.cluster().topics());
+    Member member = new Member(record);
     member.presenceChangedAt = around.ticks().now();
     members.put(member.id(), member);
     withRole(member.role()).add(member);

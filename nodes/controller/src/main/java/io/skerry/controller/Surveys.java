@@ -39,6 +39,8 @@ final class Surveys {
       if (node.equals(region.holder)) {
         region.bytesPerSecond = load.bytesPerSecond();
         region.bufferBytes = load.bufferBytes();
+        region.fileBytes = load.fileBytes();
+        region.hotKey = load.hotKey();
       }
     }
     rounds.forEach(round -> round.silent.remove(node));

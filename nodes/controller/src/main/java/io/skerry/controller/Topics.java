@@ -1,6 +1,7 @@
 package io.skerry.controller;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply.TopicView;
 import io.skerry.control.wire.TopicStatus;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One look at the topics, put together from what each live log node last said. */
 final class Topics {
-  private final ClusterSpec cluster;
+  private final RegionLayout layout;
   private final @Nullable TopicStatus[] newest;
   private final @Nullable Member[] leaders;
   private final List<List<String>> waiting = new ArrayList<>();
@@ -27,10 +28,10 @@ final class Topics {
   private final Set<String> joined = new HashSet<>();
   private final Set<String> unheard = new HashSet<>();
 
-  Topics(ClusterSpec cluster, Roster roster) {
-    this.cluster = cluster;
-    newest = new TopicStatus[cluster.topics()];
-    leaders = new Member[cluster.topics()];
+  Topics(RegionLayout layout, Roster roster) {
+    this.layout = layout;
+    newest = new TopicStatus[layout.topics()];
+    leaders = new Member[layout.topics()];
     for (int topic = 0; topic < count(); topic++) {
       waiting.add(new ArrayList<>());
     }
@@ -82,7 +83,7 @@ final class Topics {
 
   List<String> voters(int topic) {
     TopicStatus status = newest[topic];
-    return status == null ? cluster.founders().get(topic) : status.voters();
+    return status == null ? layout.founders(topic) : status.voters();
   }
 
   /** The voters, and a learner that stands in for a missing one, as a demoted voter does. */
@@ -132,6 +133,9 @@ final class Topics {
 
   private void add(Member node, TopicStatus status) {
     int topic = status.topic();
+    if (topic >= count()) {
+      return;
+    }
     if (!status.waiting().isEmpty()) {
       waiting.get(topic).add(node.id() + ": " + status.waiting());
     }

@@ -3,6 +3,7 @@ package io.skerry.controller;
 import static java.util.stream.Collectors.joining;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminReply.NodeView;
@@ -11,6 +12,7 @@ import io.skerry.control.admin.AdminReply.TopicView;
 import io.skerry.control.admin.Problem;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.NodeStatus;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ final class Views {
   private static final List<String> NODE_STATES =
       List.of("up", "recovering", "sick", "draining", "drained", "down", "standby");
   private static final int OUTAGES_TOLD = 3;
+  private static final int HOT_KEYS_TOLD = 8;
 
   private final Surroundings around;
   private final Roster roster;
@@ -43,7 +46,7 @@ final class Views {
     } else {
       held.remove(region);
     }
-    if (region.served()) {
+    if (region.served() || region.retired) {
       unserved.remove(region);
     } else {
       unserved.add(region);
@@ -51,7 +54,7 @@ final class Views {
   }
 
   Topics topics() {
-    return new Topics(around.cluster(), roster);
+    return new Topics(regions.layout(), roster);
   }
 
   AdminReply listRegions() {
@@ -88,8 +91,14 @@ final class Views {
                         || (region.holder != null && hasHotRegion(region.holder)))
             .map(region -> view(region, topics))
             .toList();
-    return new AdminReply.Problems(
-        new Problems(nodeViews(topics), topicViews(topics)).all(suspects));
+    List<Problem> problems =
+        new ArrayList<>(new Problems(nodeViews(topics), topicViews(topics)).all(suspects));
+    regions.all().stream()
+        .filter(SplitPolicy::hasHotKey)
+        .limit(HOT_KEYS_TOLD)
+        .map(SplitPolicy::hotKeyProblem)
+        .forEach(problems::add);
+    return new AdminReply.Problems(problems);
   }
 
   /** Tells the gateways of blocked topics, so that their errors name the true cause. */
@@ -175,6 +184,8 @@ final class Views {
       state = "blocked";
     } else if (region.placement.leader().isEmpty()) {
       state = "unassigned";
+    } else if (regions.layout().firstChild(region.id) != RegionLayout.UNSPLIT) {
+      state = "splitting";
     } else if (region.moving()) {
       state = "moving";
     } else if (region.held) {

@@ -1,6 +1,6 @@
 package io.skerry.gateway;
 
-import io.skerry.rows.Partitioner;
+import io.skerry.control.RegionTree;
 import io.skerry.rows.RoutedRows;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
   private final GatewaySettings settings;
-  private final Partitioner partitioner;
+  private final RegionTree tree;
   private final Destinations destinations;
   private final BiConsumer<Write, String> refuse;
 
@@ -36,11 +36,11 @@ final class Admission {
 
   Admission(
       GatewaySettings settings,
-      Partitioner partitioner,
+      RegionTree tree,
       Destinations destinations,
       BiConsumer<Write, String> refuse) {
     this.settings = settings;
-    this.partitioner = partitioner;
+    this.tree = tree;
     this.destinations = destinations;
     this.refuse = refuse;
   }
@@ -91,6 +91,13 @@ final class Admission {
     return admitted;
   }
 
+  /** What held a write back may no longer be one of its regions. */
+  void onSplit(int parent) {
+    waiting.stream()
+        .filter(write -> write.blocker == parent)
+        .forEach(write -> write.blocker = Write.NO_REGION);
+  }
+
   /** Frees the memory of an admitted write. */
   void release(Write write) {
     admittedBytes -= write.bytes;
@@ -110,7 +117,7 @@ final class Admission {
     boolean fits = true;
     RoutedRows rows = write.rows;
     for (int row = 0; row < rows.count(); row++) {
-      int region = partitioner.regionOf(rows.partitions()[row]);
+      int region = tree.regionOf(rows.partitions()[row]);
       if (!isOpen(region, small)) {
         fits = block(write, region, false);
       } else if (limitOf(region) != null) {
@@ -168,7 +175,7 @@ final class Admission {
     admittedBytes += write.bytes;
     RoutedRows rows = write.rows;
     for (int row = 0; row < rows.count(); row++) {
-      destinations.hold(partitioner.regionOf(rows.partitions()[row]), rows.bytes(row));
+      destinations.hold(tree.regionOf(rows.partitions()[row]), rows.bytes(row));
     }
     shares.forEach(
         (region, share) -> Objects.requireNonNull(limitOf(region)).charge(share, nowNanos));

@@ -1,8 +1,13 @@
 package io.skerry.gateway;
 
+import io.skerry.control.RegionTree;
 import io.skerry.rows.Schema;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +148,36 @@ final class Cut {
     firstRows = starts;
     regions = Arrays.stream(open).map(this::region).toArray();
     bytes = Arrays.stream(open).map(this::bytes).toArray();
+  }
+
+  /** Replaces the open part of a region that has been split with parts for its children. */
+  void divide(int parent, RegionTree tree) {
+    Map<Integer, List<Integer>> rowsByRegion = new TreeMap<>();
+    for (int part = 0; part < parts(); part++) {
+      for (int row = firstRow(part); isOpen(part) && row < endRow(part); row++) {
+        int region =
+            part == parent
+                ? tree.regionOf(write(row).rows.partitions()[indexInWrite(row)])
+                : region(part);
+        rowsByRegion.computeIfAbsent(region, _ -> new ArrayList<>()).add(row);
+      }
+    }
+    int[] divided = new int[rows.length];
+    openParts = rowsByRegion.size();
+    regions = rowsByRegion.keySet().stream().mapToInt(Integer::intValue).toArray();
+    firstRows = new int[openParts + 1];
+    bytes = new int[openParts];
+    for (int part = 0, next = 0; part < openParts; firstRows[++part] = next) {
+      for (int row : Objects.requireNonNull(rowsByRegion.get(regions[part]))) {
+        System.arraycopy(rows, row * ROW_INTS, divided, next++ * ROW_INTS, ROW_INTS);
+        bytes[part] += write(row).rows.bytes(indexInWrite(row));
+      }
+    }
+    rows = divided;
+  }
+
+  private int indexInWrite(int row) {
+    return Arrays.binarySearch(write(row).rows.offsets(), body(row));
   }
 
   private Write write(int row) {

@@ -1,6 +1,6 @@
 package io.skerry.gateway;
 
-import io.skerry.rows.Partitioner;
+import io.skerry.control.RegionTree;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Schema;
 import java.util.ArrayList;
@@ -14,20 +14,23 @@ final class Cutter {
   /** Once a part is this large, later writes go in the next cut. A write is never split. */
   private static final int FULL_PART_BYTES = 1 << 20;
 
-  private final Partitioner partitioner;
+  private final RegionTree tree;
 
   /** The regions that the cut in hand touches. The two arrays are zero for all others. */
   private final BitSet touched = new BitSet();
 
-  private final int[] rowsOfRegion;
-  private final int[] bytesOfRegion;
+  private int[] rowsOfRegion = {};
+  private int[] bytesOfRegion = {};
   private final Map<Schema, Integer> schemaPlaces = new LinkedHashMap<>();
   private long lastNumber;
 
-  Cutter(Partitioner partitioner) {
-    this.partitioner = partitioner;
-    rowsOfRegion = new int[partitioner.regions()];
-    bytesOfRegion = new int[partitioner.regions()];
+  Cutter(RegionTree tree) {
+    this.tree = tree;
+  }
+
+  void resize(int regions) {
+    rowsOfRegion = new int[regions];
+    bytesOfRegion = new int[regions];
   }
 
   /** Returns the cuts in the order in which they must be sent. There is nearly always one. */
@@ -47,7 +50,7 @@ final class Cutter {
   private int count(RoutedRows rows) {
     int largest = 0;
     for (int row = 0; row < rows.count(); row++) {
-      int region = partitioner.regionOf(rows.partitions()[row]);
+      int region = tree.regionOf(rows.partitions()[row]);
       if (rowsOfRegion[region]++ == 0) {
         touched.set(region);
       }
@@ -92,7 +95,7 @@ final class Cutter {
           schemaPlaces.computeIfAbsent(rows.schemas()[index], _ -> schemaPlaces.size());
     }
     for (int row = 0; row < rows.count(); row++) {
-      int at = Cut.ROW_INTS * rowsOfRegion[partitioner.regionOf(rows.partitions()[row])]++;
+      int at = Cut.ROW_INTS * rowsOfRegion[tree.regionOf(rows.partitions()[row])]++;
       sorted[at + Cut.WRITE] = write;
       sorted[at + Cut.BODY] = rows.offsets()[row];
       sorted[at + Cut.SCHEMA] = schemas[rows.schemaIndexes()[row]];

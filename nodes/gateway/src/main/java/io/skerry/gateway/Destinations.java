@@ -1,6 +1,8 @@
 package io.skerry.gateway;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.env.Address;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,18 +17,18 @@ final class Destinations {
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
 
   /** Null until the region has had a leader. */
-  private final @Nullable Peer[] leaders;
+  private @Nullable Peer[] leaders = {};
 
   /** The bytes of admitted rows that are not acknowledged. They also count in the leader's. */
-  private final long[] heldBytes;
+  private long[] heldBytes = {};
 
   /** Whether its oldest part is so old that more writes would likely end in doubt too. */
-  final boolean[] stalled;
+  boolean[] stalled = {};
 
-  Destinations(int regions) {
-    leaders = new Peer[regions];
-    heldBytes = new long[regions];
-    stalled = new boolean[regions];
+  void resize(int regions) {
+    leaders = Arrays.copyOf(leaders, regions);
+    heldBytes = Arrays.copyOf(heldBytes, regions);
+    stalled = Arrays.copyOf(stalled, regions);
   }
 
   int regions() {
@@ -72,6 +74,17 @@ final class Destinations {
     next.heldBytes += heldBytes[region];
     leaders[region] = next;
     return next;
+  }
+
+  /** Forgets a region that has been split, and holds nothing. */
+  void retire(int region) {
+    Invariant.check(heldBytes[region] == 0, "a split region's parts have gone to its children");
+    Peer last = leaders[region];
+    if (last != null) {
+      last.confirm(region);
+      last.regions--;
+    }
+    leaders[region] = null;
   }
 
   /** The node may come back as a new process, which leads nothing yet. */

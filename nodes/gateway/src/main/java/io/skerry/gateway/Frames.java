@@ -34,8 +34,8 @@ final class Frames {
   private final Metrics.Counter bytesSent;
 
   // For each part that was added: the next one for the same node, and the cut that it follows.
-  private final int[] nextParts;
-  private final long[] previousCuts;
+  private int[] nextParts = {};
+  private long[] previousCuts = {};
 
   // For each of the cut's schemas: the last frame that defined it, and its number there.
   private long[] schemaFrames = {};
@@ -55,12 +55,16 @@ final class Frames {
     this.channel = channel;
     this.identity = identity;
     lifetimeNanos = partLifetime.toNanos();
-    nextParts = new int[context.cluster().regions()];
-    previousCuts = new long[nextParts.length];
+
     Metrics metrics = context.metrics();
     framesSent = metrics.counter("skerry_gateway_frames_total", "Frames sent to storage nodes");
     partsSent = metrics.counter("skerry_gateway_parts_total", "Parts sent, resends included");
     bytesSent = metrics.counter("skerry_gateway_sent_bytes_total", "Bytes of parts sent");
+  }
+
+  void resize(int regions) {
+    nextParts = new int[regions];
+    previousCuts = new long[regions];
   }
 
   /** Adds a part of the cut that is flushed next. It follows {@code previousCut}, or none for 0. */

@@ -70,21 +70,23 @@ public final class GatewayNode implements Node {
     this.settings = settings;
     loop = context.loop();
     partitioner = new Partitioner(context.cluster());
-    destinations = new Destinations(context.cluster().regions());
-    cutter = new Cutter(partitioner);
+    link = new GatewayLink(context, this::identified);
+    destinations = new Destinations();
+    cutter = new Cutter(routes().tree());
+    resize();
     meters = new WriteMeters(context.metrics());
     admission =
         new Admission(
             settings,
-            partitioner,
+            routes().tree(),
             destinations,
             (write, why) -> end(write, new WriteResult.Refused(why)));
     pauses = new Pauses(loop);
     ticks = new TickTimer(loop, settings.coalesce(), this::tick);
     channel = context.network().open(WriteMessage.PROTOCOL, new Replies());
     context.network().open(Receipts.PROTOCOL, (_, receipts) -> onReceipts(receipts));
-    link = new GatewayLink(context, this::identified);
     link.routes().onChange(this::rerouted);
+    link.routes().onSplit(this::onSplit);
   }
 
   public RouteTable routes() {
@@ -243,7 +245,30 @@ public final class GatewayNode implements Node {
     retryWaiting();
   }
 
+  private void resize() {
+    int regions = routes().regions();
+    if (regions > destinations.regions()) {
+      destinations.resize(regions);
+      cutter.resize(regions);
+      if (sender != null) {
+        sender.retransmitter.resize(regions);
+      }
+    }
+  }
+
+  private void onSplit(int parent) {
+    resize();
+    if (sender != null) {
+      sender.retransmitter.onSplit(parent, routes().tree());
+    }
+    destinations.retire(parent);
+    admission.onSplit(parent);
+    link.setReady(ready());
+    retryWaiting();
+  }
+
   private void rerouted(int region) {
+    resize();
     Peer leader = destinations.route(region, Objects.requireNonNull(routes().leader(region)));
     if (sender != null) {
       sender.retransmitter.resendSoon(region);
@@ -266,8 +291,10 @@ public final class GatewayNode implements Node {
   private void onReply(Address from, WriteMessage.Reply reply, Retransmitter retransmitter) {
     Peer peer = destinations.peer(from);
     if (peer != null && !peer.reachable) {
-      // What was on its way may have been lost with the connection.
-      destinations.forEachRegionOf(peer, retransmitter::resendSoon);
+      // What was on its way may have been lost with the connection. Not at once: on a link that
+      // keeps
+      // breaking, each resend would draw replies that each cause another.
+      destinations.forEachRegionOf(peer, retransmitter::pause);
     }
     retransmitter.acknowledge(reply.done());
     reply.notices().forEach(notice -> onNotice(from, notice, retransmitter));
@@ -277,7 +304,7 @@ public final class GatewayNode implements Node {
       node.heard(reply.room());
       node.clock.heard(reply, loop.nowNanos());
     }
-    if (from.equals(routes().leader(0))) {
+    if (from.equals(routes().leader(routes().tree().regionOf(0)))) {
       ticks.readClock(reply.room().incarnation(), reply.clockNanos());
     }
     retryWaiting();
@@ -306,6 +333,7 @@ public final class GatewayNode implements Node {
           retransmitter.pause(region);
         }
       }
+      case WriteMessage.Split split -> routes().split(region, split.firstChild());
       case WriteMessage.Superseded _ -> {
         if (!superseded) {
           LOG.error("refusing all writes: {}", SUPERSEDED);

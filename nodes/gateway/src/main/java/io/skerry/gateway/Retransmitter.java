@@ -4,8 +4,10 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
+import io.skerry.control.RegionTree;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.write.WriteMessage;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -45,9 +47,9 @@ final class Retransmitter {
   private final Map<Long, Cut> cuts = new LinkedHashMap<>();
 
   // By region.
-  private final int[] openParts;
-  private final long[] newestCuts;
-  private final @Nullable Delay[] delays;
+  private int[] openParts = {};
+  private long[] newestCuts = {};
+  private @Nullable Delay[] delays = {};
 
   /** These regions send nothing until they send everything again. */
   private final BitSet paused = new BitSet();
@@ -67,9 +69,7 @@ final class Retransmitter {
     this.destinations = destinations;
     this.frames = frames;
     this.onEnd = onEnd;
-    openParts = new int[destinations.regions()];
-    newestCuts = new long[openParts.length];
-    delays = new Delay[openParts.length];
+    resize(destinations.regions());
     resends =
         context
             .metrics()
@@ -121,6 +121,38 @@ final class Retransmitter {
     destinations.stalled[region] = false;
     destinations.hold(region, -cut.bytes(part));
     cut.close(part, doubt, onEnd);
+  }
+
+  void resize(int regions) {
+    openParts = Arrays.copyOf(openParts, regions);
+    newestCuts = Arrays.copyOf(newestCuts, regions);
+    delays = Arrays.copyOf(delays, regions);
+    frames.resize(regions);
+  }
+
+  /**
+   * Divides a split region's open parts between its children, and sends them. They keep their
+   * numbers, so the marks that the children inherit skip those that the parent has stored.
+   */
+  void onSplit(int parent, RegionTree tree) {
+    int[] children = tree.leavesUnder(parent).toArray();
+    for (Cut cut : cuts.values()) {
+      int part = cut.partOf(parent);
+      if (part >= 0 && cut.isOpen(part)) {
+        count(cut, parent, -1);
+        cut.divide(part, tree);
+        Arrays.stream(children).forEach(child -> count(cut, child, 1));
+      }
+    }
+    Arrays.stream(children).forEach(this::resendSoon);
+  }
+
+  private void count(Cut cut, int region, int sign) {
+    int part = cut.partOf(region);
+    if (part >= 0) {
+      openParts[region] += sign;
+      destinations.hold(region, (long) sign * cut.bytes(part));
+    }
   }
 
   /** Leaves a region alone for a moment, then sends again. */

@@ -33,6 +33,7 @@ final class Checkpointer {
   private final RegionData data;
   private final Log.RegionWriter writer;
   private final Intake intake;
+  private final Sealer sealer;
   private final Services services;
   private final Workers workers;
   private final ObjectKeys keys;
@@ -48,6 +49,8 @@ final class Checkpointer {
   private final Map<Long, FileInfo> flushed = new TreeMap<>();
 
   private @Nullable UnaryOperator<FileSet> rewrite;
+  private @Nullable Manifest inherited;
+  private Runnable onInherited = () -> {};
   private boolean rewriting;
   private boolean rewritesAllowed;
   private boolean publishing;
@@ -63,12 +66,14 @@ final class Checkpointer {
       RegionData data,
       Log.RegionWriter writer,
       Intake intake,
+      Sealer sealer,
       Services services,
       Workers workers) {
     this.region = region;
     this.data = data;
     this.writer = writer;
     this.intake = intake;
+    this.sealer = sealer;
     this.services = services;
     this.workers = workers;
     keys = new ObjectKeys(services.context().cluster(), region, writer.epoch());
@@ -166,7 +171,7 @@ final class Checkpointer {
 
   /** Takes the one right to replace files, until the rewrite is committed or cancelled. */
   boolean beginRewrite() {
-    if (rewriting || closed || !rewritesAllowed) {
+    if (rewriting || closed || sealer.stopped() || !rewritesAllowed) {
       return false;
     }
     rewriting = true;
@@ -187,9 +192,25 @@ final class Checkpointer {
     }
   }
 
+  /** Publishes a child's first manifest. */
+  void inherit(Manifest first, Runnable onCommitted) {
+    inherited = first;
+    onInherited = onCommitted;
+    publish();
+  }
+
   /** Publishes all that is ready, unless a checkpoint is already on its way. */
   void publish() {
-    if (publishing || closed) {
+    Checkpoint last = data.checkpoint();
+    // Children take over the manifest with which a sealed region is wholly flushed, so none
+    // follows.
+    if (publishing || closed || (last.sealed() && last.sequence() == intake.logged())) {
+      return;
+    }
+    if (data.awaitsParent()) {
+      if (inherited != null) {
+        save(inherited, false, false);
+      }
       return;
     }
     Manifest current = data.manifest();
@@ -210,18 +231,25 @@ final class Checkpointer {
     }
     Tombstones tombstones = deletes.addTo(set.tombstones(), sequence, files.size());
     boolean withDelete = tombstones.appliedThrough() > current.tombstones().appliedThrough();
-    if (withRewrite || withDelete || sequence > current.sequence()) {
-      List<Mark> kept = sequence >= intake.uncheckedThrough() ? Marks.newestOnly(marks) : marks;
+    boolean sealed = last.sealed() || sealer.isDue(sequence);
+    if (withRewrite || withDelete || sealed != last.sealed() || sequence > current.sequence()) {
+      List<Mark> kept = mayForgetMarks(sequence, sealed) ? Marks.newestOnly(marks) : marks;
       save(
           new Manifest(
               region, sequence, List.copyOf(files), kept, definitions, tombstones, set.rules()),
-          withRewrite);
+          withRewrite,
+          sealed);
     }
   }
 
-  private void save(Manifest manifest, boolean withRewrite) {
+  /** A sealed region keeps them all, since its children log parts before they have the marks. */
+  private boolean mayForgetMarks(long sequence, boolean sealed) {
+    return sequence >= intake.uncheckedThrough() && !sealed;
+  }
+
+  private void save(Manifest manifest, boolean withRewrite, boolean sealed) {
     publishing = true;
-    String key = keys.nextManifest(data.checkpoint(), manifest.sequence());
+    String key = keys.nextManifest(data.checkpoint(), manifest.sequence(), sealed);
     unlisted.add(key);
     Loop loop = services.loop();
     loop.offload(
@@ -234,7 +262,13 @@ final class Checkpointer {
             return;
           }
           Checkpoint next = data.checkpoint().next(manifest.sequence(), key);
-          writer.publish(next, () -> onCommitted(next, manifest, withRewrite));
+          Runnable commit =
+              () -> writer.publish(next, () -> onCommitted(next, manifest, withRewrite));
+          if (sealed && !sealer.stopped()) {
+            sealer.stopWrites(commit);
+          } else {
+            commit.run();
+          }
         },
         failure -> {
           services.metrics().storeFailures.increment();
@@ -258,12 +292,14 @@ final class Checkpointer {
 
   private void onCommitted(Checkpoint checkpoint, Manifest manifest, boolean withRewrite) {
     Set<String> listed = objectsOf(checkpoint, manifest);
+    boolean inherits = data.awaitsParent();
+    boolean seals = checkpoint.sealed() && !data.checkpoint().sealed();
     // The manifest goes first, so that one that is in the store finds its files there.
     if (data.checkpoint().version() > 0) {
       workers.janitor().deleteLater(data.checkpoint().manifest());
     }
     for (FileInfo file : data.manifest().files()) {
-      if (!listed.contains(file.name())) {
+      if (!listed.contains(file.name()) && !SharedFiles.isShared(file, region)) {
         workers.janitor().deleteLater(file.name());
       }
     }
@@ -271,7 +307,7 @@ final class Checkpointer {
     flushed.keySet().removeIf(sequence -> sequence <= checkpoint.sequence());
     data.install(checkpoint, manifest);
     countFiles();
-    if (checkpoint.sequence() >= intake.uncheckedThrough()) {
+    if (mayForgetMarks(checkpoint.sequence(), checkpoint.sealed())) {
       data.marks().forgetBefore(manifest.marks());
     }
     if (withRewrite) {
@@ -280,6 +316,12 @@ final class Checkpointer {
     }
     LOG.debug("region {}: epoch {} published {}", region, epoch(), checkpoint);
     publishing = false;
+    if (inherits) {
+      inherited = null;
+      onInherited.run();
+    } else if (seals) {
+      sealer.onSealed();
+    }
     workers.compactor().offer(this);
     publish();
   }

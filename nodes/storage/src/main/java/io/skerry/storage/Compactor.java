@@ -76,8 +76,11 @@ final class Compactor {
       return;
     }
     LsmSettings lsm = services.removals().adjust(services.settings().lsm());
-    Erasures erasures = new Erasures(cutoffs, set.tombstones());
-    Optional<Compaction> planned = CompactionPlanner.plan(set.files(), retainFromNanos, lsm);
+    Erasures erasures =
+        new Erasures(cutoffs, set.tombstones(), services.lineage().ownership(region.region()));
+    Optional<Compaction> planned =
+        CompactionPlanner.plan(set.files(), retainFromNanos, lsm)
+            .or(() -> SharedFiles.planRewrite(set.files(), region.region(), retainFromNanos));
     if (planned.isPresent()) {
       running++;
       merge(region, planned.get().erasing(set.files(), erasures), (current, _) -> current);

@@ -33,6 +33,10 @@ final class Deleter {
     long appliedByFollowers = deletes.lastId();
     sweeps.values().removeIf(sweep -> sweep.isOutdated(deletes.purgeThrough()));
     for (Region region : regions.all()) {
+      if (region.data().awaitsParent()) {
+        // Its parent reports for it.
+        continue;
+      }
       Tombstones tombstones = region.data().manifest().tombstones();
       List<Delete> missing =
           unpurged.stream()

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The gateways that write to this node, and its replies to them. */
@@ -137,7 +138,11 @@ final class Gateways {
   }
 
   void tellAll(Notice notice) {
-    bySlot.values().forEach(session -> session.tell(notice));
+    tellEach(_ -> notice);
+  }
+
+  void tellEach(Function<Session, Notice> notice) {
+    bySlot.values().forEach(session -> session.tell(notice.apply(session)));
   }
 
   /** Whether any gateway has written lately, as of the last {@link #update}. */

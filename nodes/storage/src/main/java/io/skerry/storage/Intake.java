@@ -35,6 +35,7 @@ final class Intake {
   private final StorageMetrics metrics;
   private final PartEntry scratchEntry;
   private final long inherited;
+  private final Lineage lineage;
   private long[] streams = {};
 
   /** Null if the next entry starts the region's numbers again. */
@@ -50,6 +51,9 @@ final class Intake {
   private long inFlightBytes;
   private long numberingBytes;
   private boolean leavesInLog;
+  private int bytesUntilSample = HotKey.BYTES_PER_SAMPLE;
+  private @Nullable HotKey hotKey;
+  private @Nullable Runnable onAllCommitted;
 
   /** Takes writes after {@code inherited}, the last entry of the earlier epochs. */
   Intake(
@@ -65,6 +69,7 @@ final class Intake {
     this.inherited = inherited;
     this.gateways = gateways;
     memory = services.memory();
+    lineage = services.lineage();
     metrics = services.metrics();
     scratchEntry = services.scratchEntry();
     logged = inherited;
@@ -144,7 +149,7 @@ final class Intake {
     } else {
       log(arrival, part);
       streams[stream + LOGGED_CUT] = arrival.cut();
-      if (!checked && data.applied() < inherited) {
+      if (!checked && !hasEarlierMarks()) {
         uncheckedThrough = logged;
       }
     }
@@ -167,8 +172,12 @@ final class Intake {
     long mark = data.marks().sequence(from.slot(), generation);
     streams[stream + LOGGED_CUT] = Math.max(streams[stream + LOGGED_CUT], mark);
     streams[stream + COMMITTED_CUT] = Math.max(streams[stream + COMMITTED_CUT], mark);
-    streams[stream + CHECKED] = data.applied() >= inherited ? 1 : 0;
+    streams[stream + CHECKED] = hasEarlierMarks() ? 1 : 0;
     return true;
+  }
+
+  private boolean hasEarlierMarks() {
+    return data.applied() >= inherited && !data.awaitsParent();
   }
 
   /** The log's receipts may not be reaching the gateway, so this node answers for a while. */
@@ -194,6 +203,38 @@ final class Intake {
     inFlightBytes += entry.length();
     memory.addInFlight(entry.length());
     writtenBytes += arrival.parts().bytes(part);
+    bytesUntilSample -= arrival.parts().bytes(part);
+    if (bytesUntilSample < 0) {
+      sampleKeys(arrival.parts(), part);
+    }
+  }
+
+  private void sampleKeys(FrameReader frame, int part) {
+    if (hotKey == null) {
+      hotKey = new HotKey(lineage);
+    }
+    long rows = (long) frame.endRow(part) - frame.firstRow(part);
+    int bytes = frame.bytes(part);
+    for (; bytesUntilSample < 0; bytesUntilSample += HotKey.BYTES_PER_SAMPLE) {
+      hotKey.sample(
+          frame.rows(), frame.firstRow(part) + (int) ((bytes + bytesUntilSample) * rows / bytes));
+    }
+  }
+
+  /** See {@link HotKey#name}. */
+  String hotKey() {
+    return hotKey == null ? "" : hotKey.name();
+  }
+
+  /** Runs a task once all that is logged is committed. No part may be accepted meanwhile. */
+  void whenAllCommitted(Runnable task) {
+    if (committed == logged) {
+      onAllCommitted = null;
+      task.run();
+    } else {
+      onAllCommitted = task;
+      writer.hurry();
+    }
   }
 
   private void chargeNumbering(long bytes) {
@@ -225,7 +266,10 @@ final class Intake {
     }
     gateways.onCommitted(region, part, receiptSent);
 
-    if (sequence == data.applied() + 1 && memory.mayApply() && !leavesInLog) {
+    if (sequence == data.applied() + 1
+        && memory.mayApply()
+        && !leavesInLog
+        && !data.awaitsParent()) {
       data.applyNext(part);
     } else if (sequence > data.applied()) {
       if (backlog == null) {
@@ -235,11 +279,14 @@ final class Intake {
       metrics.entriesDeferred.increment();
     }
     data.wakeWaiters();
+    if (onAllCommitted != null && committed == logged) {
+      whenAllCommitted(onAllCommitted);
+    }
   }
 
   /** Applies the deferred entries that replay has reached. */
   void applyRecent() {
-    if (backlog != null && !leavesInLog) {
+    if (backlog != null && !leavesInLog && !data.awaitsParent()) {
       backlog.applyTo(data);
       if (!behind()) {
         backlog = null;

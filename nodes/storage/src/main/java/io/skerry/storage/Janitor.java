@@ -1,12 +1,15 @@
 package io.skerry.storage;
 
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Loop;
+import io.skerry.base.env.ObjectStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +29,8 @@ final class Janitor {
   private record Sweep(Checkpointer region, long dueNanos) {}
 
   private record UrgentSweep(Checkpointer region, Consumer<List<String>> onGarbage) {}
+
+  private record Found(List<String> own, SharedFiles.Listing ofAncestors) {}
 
   private final Services services;
   private final Snapshots snapshots;
@@ -52,7 +57,10 @@ final class Janitor {
     }
   }
 
-  /** Sweeps a region ahead of the others, and reports the garbage that it found. */
+  /**
+   * Sweeps a region ahead of the others, and reports its garbage and all that its ancestors still
+   * store.
+   */
   void sweepNow(Checkpointer region, Consumer<List<String>> onGarbage) {
     urgentSweeps.put(region.region(), new UrgentSweep(region, onGarbage));
     work();
@@ -84,13 +92,14 @@ final class Janitor {
       UrgentSweep urgent = urgentSweeps.pollFirstEntry().getValue();
       sweep(
           urgent.region,
+          true,
           urgent.onGarbage,
           () -> urgentSweeps.putIfAbsent(urgent.region.region(), urgent));
     }
     while (!busy && !sweeps.isEmpty() && sweeps.firstEntry().getValue().dueNanos - now <= 0) {
       Checkpointer region = sweeps.pollFirstEntry().getValue().region;
       if (!region.closed()) {
-        sweep(region, _ -> {}, () -> sweepLater(region));
+        sweep(region, false, _ -> {}, () -> sweepLater(region));
       }
     }
   }
@@ -140,20 +149,29 @@ final class Janitor {
             });
   }
 
-  private void sweep(Checkpointer region, Consumer<List<String>> onGarbage, Runnable tryAgain) {
+  private void sweep(
+      Checkpointer region,
+      boolean everyAncestor,
+      Consumer<List<String>> onGarbage,
+      Runnable tryAgain) {
     busy = true;
+    ObjectStore store = services.context().store();
+    RegionLayout layout = services.lineage().layout();
     services
         .loop()
         .offload(
             Loop.Pool.IO,
             () ->
-                ObjectKeys.list(
-                    services.context().store(), services.context().cluster(), region.region()),
-            stored -> {
+                new Found(
+                    ObjectKeys.list(store, layout.cluster(), region.region()),
+                    SharedFiles.list(store, layout, region.region(), everyAncestor)),
+            found -> {
+              found.ofAncestors.garbage().forEach(this::deleteLater);
               if (!region.closed()) {
-                List<String> garbage = region.garbageAmong(stored);
+                List<String> garbage = region.garbageAmong(found.own);
                 garbage.forEach(this::deleteLater);
-                onGarbage.accept(garbage);
+                onGarbage.accept(
+                    Stream.concat(garbage.stream(), found.ofAncestors.stored().stream()).toList());
               }
               busy = false;
               work();

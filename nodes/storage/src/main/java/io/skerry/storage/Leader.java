@@ -3,6 +3,7 @@ package io.skerry.storage;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import io.skerry.write.WriteMessage;
+import org.jspecify.annotations.Nullable;
 
 /** The role of a node that has won an epoch, and knows of no later one. */
 final class Leader implements Role {
@@ -13,7 +14,10 @@ final class Leader implements Role {
   private final Role.Claiming claim;
   private final Intake intake;
   private final Checkpointer checkpointer;
+  private final Sealer sealer;
+  private final Services services;
   private final Workers workers;
+  private @Nullable Inheritance inheritance;
   private boolean open;
   private long pauseNanos;
   private long flushWantedThrough;
@@ -29,6 +33,7 @@ final class Leader implements Role {
     this.data = data;
     this.claim = claim;
     this.workers = workers;
+    this.services = services;
     claimed = won.state();
     writer = won.writer();
     intake =
@@ -39,7 +44,8 @@ final class Leader implements Role {
             claimed.nextSequence() - 1,
             services,
             workers.writes().gateways());
-    checkpointer = new Checkpointer(region, data, writer, intake, services, workers);
+    sealer = new Sealer(this, claimed.checkpoint().sealed(), services, workers.writes());
+    checkpointer = new Checkpointer(region, data, writer, intake, sealer, services, workers);
   }
 
   int region() {
@@ -82,6 +88,10 @@ final class Leader implements Role {
     return checkpointer;
   }
 
+  Sealer sealer() {
+    return sealer;
+  }
+
   /** Whether it takes writes, which needs the last manifest but none of the entries after it. */
   boolean open() {
     return open;
@@ -92,10 +102,16 @@ final class Leader implements Role {
     return pauseNanos;
   }
 
-  void open(long nowNanos) {
+  /** For a child, runs {@code onInherited} once it has its parent's data. */
+  void open(long nowNanos, Runnable onInherited) {
     open = true;
     pauseNanos = nowNanos - claim.sinceNanos();
     checkpointer.start();
+    if (data.awaitsParent()) {
+      inheritance =
+          new Inheritance(
+              region, services, manifest -> checkpointer.inherit(manifest, onInherited));
+    }
   }
 
   /** Flushes every entry up to this one, once it is applied. */
@@ -138,6 +154,9 @@ final class Leader implements Role {
   @Override
   public void end() {
     writer.close();
+    if (inheritance != null) {
+      inheritance.close();
+    }
     intake.close();
     data.cancelFreeze();
     checkpointer.close();

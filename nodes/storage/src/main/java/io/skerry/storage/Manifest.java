@@ -40,6 +40,11 @@ record Manifest(
     return new FileSet(files, tombstones, rules);
   }
 
+  /** The first manifest of a child, given its parent's last. */
+  Manifest inheritedBy(int child) {
+    return new Manifest(child, 0, files, marks, Slice.EMPTY, tombstones, rules);
+  }
+
   static Manifest empty(int region) {
     return new Manifest(region, 0, List.of(), List.of());
   }

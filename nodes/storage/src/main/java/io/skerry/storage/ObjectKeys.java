@@ -58,7 +58,9 @@ final class ObjectKeys {
   }
 
   /** Names the manifest that is to follow a checkpoint. */
-  String nextManifest(Checkpoint current, long sequence) {
-    return ManifestKey.of(cluster, region, epoch, ++counter, current.version() + 1, sequence).key();
+  String nextManifest(Checkpoint current, long sequence, boolean sealed) {
+    ManifestKey key =
+        ManifestKey.of(cluster, region, epoch, ++counter, current.version() + 1, sequence);
+    return (sealed ? key.sealed() : key).key();
   }
 }

@@ -116,7 +116,9 @@ final class Reads implements RegionSource {
 
     /** The log may have committed, and a follower shown, more than the leader has heard of. */
     void onConfirmed(long epoch, long committed) {
-      if (leader != null && leader.epoch() == epoch) {
+      if (leader != null && leader.sealer().stopped()) {
+        refuse();
+      } else if (leader != null && leader.epoch() == epoch) {
         sequence = committed;
         run();
       } else {
@@ -130,7 +132,7 @@ final class Reads implements RegionSource {
     public void run() {
       if (region.role() instanceof Role.Closed) {
         refuse();
-      } else if (region.data().applied() < sequence) {
+      } else if (region.data().applied() < sequence || region.data().awaitsParent()) {
         region.data().await(this);
       } else if (!answered) {
         answered = true;
@@ -152,6 +154,7 @@ final class Reads implements RegionSource {
         region,
         regions.redirection(region) instanceof WriteMessage.Leader leader
             ? Optional.of(leader.address())
-            : Optional.empty());
+            : Optional.empty(),
+        regions.firstChild(region));
   }
 }

@@ -84,7 +84,9 @@ final class Region {
   }
 
   boolean servesAsFollower() {
-    return shownThrough >= 0 && !role.equals(new Role.Following(false));
+    return shownThrough >= 0
+        && !role.equals(new Role.Following(false))
+        && !known.checkpoint().sealed();
   }
 
   /** Asks the log who leads, since a read has found that it may not be this node. */
@@ -202,7 +204,7 @@ final class Region {
   }
 
   boolean mayReplay() {
-    return mayReplay && !held && services.memory().mayApply();
+    return mayReplay && !held && !data.awaitsParent() && services.memory().mayApply();
   }
 
   void allowReplay(boolean allowed) {
@@ -269,7 +271,7 @@ final class Region {
 
   /** A move must not turn a region that works into one that cannot be written or read. */
   private void endCatchUp(long epoch, Optional<Address> from) {
-    if (loaded() && mayReplay() && takesWrites()) {
+    if (loaded() && (mayReplay() || data.awaitsParent()) && takesWrites()) {
       claim(epoch, from);
       return;
     }
@@ -340,18 +342,27 @@ final class Region {
     if (leader.open() || !loaded()) {
       return;
     }
-    leader.open(services.loop().nowNanos());
-    workers.writes().route(id, leader.intake());
+    leader.open(services.loop().nowNanos(), this::onInherited);
     LOG.info(
         "region {}: leading at epoch {} with {} entries to replay",
         id,
         leader.epoch(),
         wantedSequence() - data.applied());
     services.metrics().takeOver.recordNanos(leader.pauseNanos());
-    workers.writes().gateways().tellAll(leader.announcement());
+    if (leader.sealer().stopped()) {
+      leader.sealer().handOver();
+    } else {
+      workers.writes().route(id, leader.intake());
+      workers.writes().gateways().tellAll(leader.announcement());
+    }
     var took = new PeerMessage.Took(id, leader.claimed());
     leader.claim().from().ifPresent(old -> workers.peers().send(old, took));
     reportLeading(leader);
+  }
+
+  private void onInherited() {
+    onReplayed();
+    replayer.restart();
   }
 
   private void become(Role next) {

@@ -33,6 +33,7 @@ final class RegionData {
   }
 
   private final Services services;
+  private final boolean child;
   private final List<Frozen> frozen = new ArrayList<>();
   private Checkpoint checkpoint = Checkpoint.NONE;
   private Manifest manifest;
@@ -54,6 +55,7 @@ final class RegionData {
   RegionData(int region, Services services) {
     this.services = services;
     manifest = Manifest.empty(region);
+    child = services.lineage().isChild(region);
   }
 
   Checkpoint checkpoint() {
@@ -62,6 +64,13 @@ final class RegionData {
 
   Manifest manifest() {
     return manifest;
+  }
+
+  /**
+   * Whether it came from a split and lacks its parent's data. Until then nothing can be applied.
+   */
+  boolean awaitsParent() {
+    return child && checkpoint.version() == 0;
   }
 
   Marks marks() {
@@ -100,6 +109,7 @@ final class RegionData {
     return liveBytes() + frozenBytes;
   }
 
+  /** Of the files that it shares with no other region. */
   long fileBytes() {
     return fileBytes;
   }
@@ -122,6 +132,7 @@ final class RegionData {
 
   void applyNext(PartEntry part) {
     if (!hasLiveEntries()) {
+      Invariant.check(!awaitsParent(), "a child's entries follow its parent's");
       liveSinceNanos = services.loop().nowNanos();
     }
     applied++;
@@ -254,6 +265,7 @@ final class RegionData {
     Invariant.check(
         next.version() > checkpoint.version() && next.sequence() >= checkpoint.sequence(),
         "checkpoints only advance");
+    boolean inherits = awaitsParent();
     long covered = checkpoint.sequence();
     while (!frozen.isEmpty() && frozen.getFirst().lastSequence <= next.sequence()) {
       Frozen flushed = frozen.removeFirst();
@@ -265,8 +277,12 @@ final class RegionData {
     }
     checkpoint = next;
     manifest = nextManifest;
-    fileBytes = manifest.files().stream().mapToLong(FileInfo::bytes).sum();
-    if (covered != next.sequence()) {
+    fileBytes =
+        manifest.files().stream()
+            .filter(file -> !SharedFiles.isShared(file, manifest.region()))
+            .mapToLong(FileInfo::bytes)
+            .sum();
+    if (inherits || covered != next.sequence()) {
       dropBuffers();
     }
   }

@@ -1,8 +1,10 @@
 package io.skerry.storage;
 
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Address;
 import io.skerry.logclient.RegionState;
 import io.skerry.write.WriteMessage;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,13 +14,14 @@ import org.jspecify.annotations.Nullable;
 /** The regions that this node has open, and where those that it let go of went. */
 final class Regions {
   private final Address self;
-  private final @Nullable Region[] byId;
+  private final Lineage lineage;
+  private @Nullable Region[] byId = {};
   private final Map<Integer, Region> open = new TreeMap<>();
   private final Map<Integer, WriteMessage.Leader> leaders = new HashMap<>();
 
-  Regions(int count, Address self) {
+  Regions(Lineage lineage, Address self) {
     this.self = self;
-    byId = new Region[count];
+    this.lineage = lineage;
   }
 
   @Nullable Region get(int id) {
@@ -31,6 +34,9 @@ final class Regions {
   }
 
   void add(Region region) {
+    if (region.id() >= byId.length) {
+      byId = Arrays.copyOf(byId, 2 * region.id() + 1);
+    }
     byId[region.id()] = region;
     open.put(region.id(), region);
   }
@@ -50,10 +56,34 @@ final class Regions {
   }
 
   /** Names this node if it takes the region's writes, and is a {@link #redirection} otherwise. */
-  WriteMessage.Notice whoLeads(int id) {
+  WriteMessage.Notice whoLeads(int id, Gateways.Session gateway) {
+    Leader leader = openLeader(id);
+    return leader == null || leader.sealer().stopped()
+        ? redirection(id, gateway)
+        : leader.announcement();
+  }
+
+  /** What to tell a gateway whose parts this node does not take. */
+  WriteMessage.Notice redirection(int id, Gateways.Session gateway) {
+    Leader leader = openLeader(id);
+    if (lineage.layout().isRetired(id)) {
+      return new WriteMessage.Split(id, firstChild(id));
+    }
+    return leader == null ? redirection(id) : leader.sealer().redirection(gateway);
+  }
+
+  /** {@link RegionLayout#UNSPLIT} unless this node knows that the region is sealed. */
+  int firstChild(int id) {
+    Leader leader = openLeader(id);
+    if (lineage.layout().isRetired(id)) {
+      return lineage.layout().firstChild(id);
+    }
+    return leader == null ? RegionLayout.UNSPLIT : leader.sealer().firstChild();
+  }
+
+  private @Nullable Leader openLeader(int id) {
     Region region = get(id);
-    Leader leader = region == null ? null : region.openLeader();
-    return leader == null ? redirection(id) : leader.announcement();
+    return region == null ? null : region.openLeader();
   }
 
   /** What to tell those who come here for a region that this node does not lead. */

@@ -19,7 +19,8 @@ record Services(
     MemoryBudget memory,
     StorageMetrics metrics,
     PartEntry scratchEntry,
-    Removals removals) {
+    Removals removals,
+    Lineage lineage) {
   Loop loop() {
     return context.loop();
   }

@@ -34,7 +34,10 @@ final class Snapshots {
                 data.manifest().files(),
                 buffers.stream().map(Buffer::snapshot).toList(),
                 services.removals().visible().earliestNanos(),
-                new Erasures(services.removals().visible(), data.manifest().tombstones()),
+                new Erasures(
+                    services.removals().visible(),
+                    data.manifest().tombstones(),
+                    services.lineage().ownership(data.manifest().region())),
                 () -> {});
     long id = nextId++;
     RevocableSnapshot snapshot = new RevocableSnapshot(view, () -> release(id));

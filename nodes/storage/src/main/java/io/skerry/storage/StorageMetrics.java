@@ -37,6 +37,7 @@ final class StorageMetrics {
   final Gauge inFlightBytes;
   final Gauge pinnedBytes;
   final Durations takeOver;
+  final Durations splitPause;
   final Durations flushTime;
 
   private final Metrics metrics;
@@ -77,6 +78,8 @@ final class StorageMetrics {
     inFlightBytes = memory("in_flight");
     pinnedBytes = memory("pinned");
     takeOver = metrics.durations("skerry_storage_take_over_seconds", "From claim to taking writes");
+    splitPause =
+        metrics.durations("skerry_storage_split_pause_seconds", "The write pause of splits");
     flushTime = metrics.durations("skerry_storage_flush_seconds", "Writing one buffer to a file");
   }
 

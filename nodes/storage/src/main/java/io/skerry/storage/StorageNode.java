@@ -1,7 +1,9 @@
 package io.skerry.storage;
 
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Loop;
 import io.skerry.control.StorageLink;
 import io.skerry.control.StoreMonitor;
@@ -13,7 +15,10 @@ import io.skerry.query.node.RegionSource;
 import io.skerry.write.PartEntry;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** A storage node's whole logic: it puts the parts together and keeps their few timers. */
 public final class StorageNode implements Node {
@@ -35,6 +40,9 @@ public final class StorageNode implements Node {
   /** The regions that may still be waiting for a manifest. */
   private final Set<Region> opening = new LinkedHashSet<>();
 
+  /** Orders for regions of splits that this node has yet to hear of. */
+  private final Map<Integer, RegionOrder> early = new TreeMap<>();
+
   private Loop.Timer tick;
   private long roundNanos;
   private boolean reviewScheduled;
@@ -44,7 +52,8 @@ public final class StorageNode implements Node {
     StoreMonitor store = new StoreMonitor(process);
     NodeContext context = store.monitoredContext();
     loop = context.loop();
-    regions = new Regions(context.cluster().regions(), context.self().address());
+    Lineage lineage = new Lineage(context.cluster());
+    regions = new Regions(lineage, context.self().address());
     services =
         new Services(
             context,
@@ -54,10 +63,12 @@ public final class StorageNode implements Node {
             new MemoryBudget(settings.writeBufferBytes(), this::reviewSoon),
             new StorageMetrics(context.metrics()),
             new PartEntry(),
-            new Removals());
+            new Removals(),
+            lineage);
     snapshots = new Snapshots(services);
     link = new StorageLink(context, store, new Orders());
     link.watchSettings(services.removals()::update);
+    link.watchSettings(this::onSettings);
     workers =
         new Workers(
             new WriteService(services, regions, this::tickNow),
@@ -68,6 +79,7 @@ public final class StorageNode implements Node {
             new Compactor(services),
             new Janitor(services, snapshots));
     link.onDeleteSurvey(new Deleter(services, workers, regions)::survey);
+    new CacheSweeper(services, regions, snapshots).start();
     governor = new Governor(services, workers, regions);
     reads = new Reads(services, regions, snapshots);
     new ReadService(context, reads, settings.reads());
@@ -102,6 +114,11 @@ public final class StorageNode implements Node {
 
   Services services() {
     return services;
+  }
+
+  private void onSettings(ClusterSettings settings) {
+    services.lineage().update(settings);
+    List.copyOf(early.values()).forEach(orders()::onOrder);
   }
 
   private void reviewSoon() {
@@ -153,6 +170,15 @@ public final class StorageNode implements Node {
   private final class Orders implements StorageLink.Listener {
     @Override
     public void onOrder(RegionOrder order) {
+      early.remove(order.region());
+      RegionLayout layout = services.lineage().layout();
+      if (!order.blank() && !layout.isLive(order.region())) {
+        // A restored log may not know that a retired region was sealed, so it must never be opened.
+        if (!layout.isRetired(order.region())) {
+          early.put(order.region(), order);
+        }
+        return;
+      }
       Region region = regions.get(order.region());
       if (region == null) {
         region = new Region(order.region(), services, workers);
@@ -174,6 +200,15 @@ public final class StorageNode implements Node {
     }
 
     @Override
+    public void onSealWanted(int id) {
+      Region region = regions.get(id);
+      Leader leader = region == null ? null : region.openLeader();
+      if (leader != null && services.lineage().layout().firstChild(id) != RegionLayout.UNSPLIT) {
+        leader.sealer().begin();
+      }
+    }
+
+    @Override
     public boolean logSilent() {
       return services.log().silent();
     }
@@ -187,7 +222,11 @@ public final class StorageNode implements Node {
     public StorageLink.RegionUsage usage(int id) {
       Region region = regions.get(id);
       return region != null && region.role() instanceof Leader leader
-          ? new StorageLink.RegionUsage(leader.intake().writtenBytes(), region.data().bytes())
+          ? new StorageLink.RegionUsage(
+              leader.intake().writtenBytes(),
+              region.data().bytes(),
+              region.data().fileBytes(),
+              leader.intake().hotKey())
           : new StorageLink.RegionUsage(0, 0);
     }
 

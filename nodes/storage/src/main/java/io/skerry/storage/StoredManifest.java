@@ -55,6 +55,10 @@ public final class StoredManifest {
             kept.rules()));
   }
 
+  public StoredManifest inheritedBy(int descendant) {
+    return new StoredManifest(manifest.inheritedBy(descendant));
+  }
+
   public void save(ObjectStore store, String key) throws IOException {
     manifest.save(store, key);
   }

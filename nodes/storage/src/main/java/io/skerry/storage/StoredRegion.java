@@ -2,6 +2,7 @@ package io.skerry.storage;
 
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
@@ -45,11 +46,16 @@ public final class StoredRegion {
   /** Every region that holds points. */
   public static List<StoredRegion> all(ObjectStore store, ClusterSpec cluster) throws IOException {
     List<StoredRegion> regions = new ArrayList<>();
-    for (int topic = 0; topic < cluster.topics(); topic++) {
+    RegionLayout layout = RegionLayout.load(cluster, store);
+    // A split that finishes meanwhile may move regions to a new topic.
+    for (int topic = 0; topic < layout.topics(); topic++) {
       regions.addAll(ofTopic(store, cluster, topic));
+      if (topic == layout.topics() - 1) {
+        layout = RegionLayout.load(cluster, store);
+      }
     }
-    regions.removeIf(region -> region.id == cluster.controlRegion());
-    return regions;
+    RegionLayout latest = layout;
+    return regions.stream().filter(region -> latest.isLive(region.id)).toList();
   }
 
   /** The regions that a topic began with, and any other that has a manifest there. */
@@ -70,9 +76,12 @@ public final class StoredRegion {
       throws IOException {
     long epoch = Baseline.load(store, topic).epoch();
     List<ManifestKey> chosen = new ArrayList<>();
+    RegionLayout layout = RegionLayout.load(cluster, store);
     for (StoredRegion region : ofTopic(store, cluster, topic)) {
       epoch = Math.max(epoch, region.newest(store).map(ManifestKey::epoch).orElse(0L));
-      region.best(store).ifPresent(chosen::add);
+      if (!layout.isRetired(region.id)) {
+        region.best(store).ifPresent(chosen::add);
+      }
     }
     return new Baseline(epoch + EPOCH_JUMP, chosen);
   }

@@ -7,6 +7,7 @@ import io.skerry.logclient.Log;
 import io.skerry.logclient.Recipient;
 import io.skerry.write.FrameReader;
 import io.skerry.write.WriteMessage;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +21,7 @@ final class WriteService {
 
   private final NodeContext context;
   private final Regions regions;
-  private final @Nullable Intake[] intakes;
+  private @Nullable Intake[] intakes;
   private final StorageMetrics metrics;
   private final Gateways gateways;
   private final Runnable onFirstFrame;
@@ -55,6 +56,9 @@ final class WriteService {
 
   /** Sends a region's parts to an open leader's intake, or with null back to their gateways. */
   void route(int region, @Nullable Intake intake) {
+    if (region >= intakes.length) {
+      intakes = Arrays.copyOf(intakes, 2 * region);
+    }
     intakes[region] = intake;
   }
 
@@ -65,7 +69,7 @@ final class WriteService {
       Gateways.Session session = heardFrom(from, probe.slot(), probe.generation());
       session.oweReply();
       for (int region : probe.regions()) {
-        session.tell(regions.whoLeads(region));
+        session.tell(regions.whoLeads(region, session));
       }
     }
   }
@@ -103,7 +107,7 @@ final class WriteService {
       Intake intake = intakeOf(parts.region(part));
       if (intake == null) {
         metrics.partsDropped.increment();
-        session.tell(regions.redirection(parts.region(part)));
+        session.tell(regions.redirection(parts.region(part), session));
       } else {
         intake.accept(arrival, part);
       }

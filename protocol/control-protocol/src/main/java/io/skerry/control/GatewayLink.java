@@ -1,6 +1,7 @@
 package io.skerry.control;
 
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Address;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -61,6 +62,7 @@ public final class GatewayLink extends ControlLink {
     this.onIdentity = onIdentity;
     routes = new RouteTable(context.cluster().regions());
     rollCaller = new RollCaller(context);
+    watchSettings(settings -> routes.apply(RegionLayout.of(context.cluster(), settings)));
   }
 
   public RouteTable routes() {

@@ -98,8 +98,12 @@ final class LoadMeter {
   List<RegionLoad> loads() {
     List<RegionLoad> loads = new ArrayList<>();
     rates.forEach(
-        (region, rate) ->
-            loads.add(new RegionLoad(region, rate.perSecond(), usage.apply(region).bufferBytes())));
+        (region, rate) -> {
+          RegionUsage now = usage.apply(region);
+          loads.add(
+              new RegionLoad(
+                  region, rate.perSecond(), now.bufferBytes(), now.fileBytes(), now.hotKey()));
+        });
     return loads;
   }
 }

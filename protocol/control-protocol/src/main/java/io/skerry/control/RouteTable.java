@@ -1,8 +1,10 @@
 package io.skerry.control;
 
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Address;
 import io.skerry.control.wire.Fact;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -18,26 +20,35 @@ import org.jspecify.annotations.Nullable;
 public final class RouteTable {
   private final Map<Integer, Address> peers = new HashMap<>();
   private final List<IntConsumer> listeners = new ArrayList<>();
-  private final @Nullable Address[] leaders;
-  private final long[] epochs;
-  private final long[] confirmedEpochs;
+  private final List<IntConsumer> splitListeners = new ArrayList<>();
+  private final RegionTree tree;
+  private @Nullable Address[] leaders;
+  private long[] epochs;
+  private long[] confirmedEpochs;
   private final List<List<Address>> followers;
-  private int routed;
+  private int unrouted;
 
   public RouteTable(int regions) {
+    tree = new RegionTree(regions);
+    unrouted = regions;
     leaders = new Address[regions];
     epochs = new long[regions];
     confirmedEpochs = new long[regions];
     followers = new ArrayList<>(Collections.nCopies(regions, List.of()));
   }
 
+  /** Above the id of every region that has a route or owns partitions. */
   public int regions() {
     return leaders.length;
   }
 
-  /** The last known leader, which may be dead; null until the region has had one. */
+  public RegionTree tree() {
+    return tree;
+  }
+
+  /** The last known leader, which may be dead; null if it has had none, or is split. */
   public @Nullable Address leader(int region) {
-    return leaders[region];
+    return region < leaders.length ? leaders[region] : null;
   }
 
   public long epoch(int region) {
@@ -46,17 +57,64 @@ public final class RouteTable {
 
   /** The followers that have caught up. */
   public List<Address> followers(int region) {
-    return followers.get(region);
+    return region < leaders.length ? followers.get(region) : List.of();
   }
 
   /** Whether every region has a known leader. */
   public boolean complete() {
-    return routed == leaders.length;
+    return unrouted == 0;
   }
 
   /** Calls back with the region, at once, whenever its leader or epoch changes. */
   public void onChange(IntConsumer listener) {
     listeners.add(listener);
+  }
+
+  /** Calls back with the parent, at once, when the {@link #tree} gains a split. */
+  public void onSplit(IntConsumer listener) {
+    splitListeners.add(listener);
+  }
+
+  /**
+   * Takes the word that a region is sealed, so that its children own its partitions. If an earlier
+   * split is not known yet, this one is ignored, and is heard of again when the region is used.
+   */
+  public void split(int parent, int firstChild) {
+    if (!tree.isLeaf(parent)) {
+      return;
+    }
+    makeRoom(firstChild + 1);
+    Address leader = leaders[parent];
+    for (int child = firstChild; child <= firstChild + 1; child++) {
+      if (leaders[child] == null && leader != null) {
+        // Children start out on their parent's node.
+        set(child, 0, leader);
+      }
+      unrouted += leaders[child] == null ? 1 : 0;
+    }
+    unrouted -= leader == null ? 1 : 0;
+    leaders[parent] = null;
+    tree.split(parent, firstChild);
+    splitListeners.forEach(listener -> listener.accept(parent));
+  }
+
+  /** Takes in the finished splits. */
+  void apply(RegionLayout layout) {
+    for (int parent : layout.splits().parents()) {
+      if (layout.isRetired(parent)) {
+        split(parent, layout.firstChild(parent));
+      }
+    }
+  }
+
+  private void makeRoom(int region) {
+    if (region >= leaders.length) {
+      int length = region + 1 + region / 4;
+      followers.addAll(Collections.nCopies(length - leaders.length, List.of()));
+      leaders = Arrays.copyOf(leaders, length);
+      epochs = Arrays.copyOf(epochs, length);
+      confirmedEpochs = Arrays.copyOf(confirmedEpochs, length);
+    }
   }
 
   /**
@@ -65,6 +123,7 @@ public final class RouteTable {
    * that was fenced may claim the region back. Returns whether the route changed.
    */
   public boolean hint(int region, long epoch, Address leader) {
+    makeRoom(region);
     return epoch > confirmedEpochs[region] && epoch >= epochs[region] && set(region, epoch, leader);
   }
 
@@ -77,6 +136,7 @@ public final class RouteTable {
     for (Fact fact : facts) {
       if (fact instanceof Fact.Route route) {
         int region = route.region();
+        makeRoom(region);
         followers.set(region, route.followers().stream().map(this::address).toList());
         if (route.epoch() >= epochs[region]) {
           confirmedEpochs[region] = route.epoch();
@@ -92,10 +152,10 @@ public final class RouteTable {
 
   private boolean set(int region, long epoch, Address leader) {
     Address before = leaders[region];
-    if (epoch == epochs[region] && leader.equals(before)) {
+    if (tree.isSplit(region) || (epoch == epochs[region] && leader.equals(before))) {
       return false;
     }
-    routed += before == null ? 1 : 0;
+    unrouted -= before == null && tree.isLeaf(region) ? 1 : 0;
     leaders[region] = leader;
     epochs[region] = epoch;
     listeners.forEach(listener -> listener.accept(region));

@@ -41,6 +41,9 @@ public final class StorageLink extends ControlLink {
      */
     void onFlushWanted(int region, long sequence);
 
+    /** The region's children are open. Repeated until they have its data. */
+    default void onSealWanted(int region) {}
+
     /** Asked once a second. */
     Usage usage();
 
@@ -64,7 +67,11 @@ public final class StorageLink extends ControlLink {
    *
    * @param writtenBytes a running count of the bytes of writes taken as leader, from any origin
    */
-  public record RegionUsage(long writtenBytes, long bufferBytes) {}
+  public record RegionUsage(long writtenBytes, long bufferBytes, long fileBytes, String hotKey) {
+    public RegionUsage(long writtenBytes, long bufferBytes) {
+      this(writtenBytes, bufferBytes, 0, "");
+    }
+  }
 
   public StorageLink(NodeContext context, StoreMonitor store, Listener listener) {
     super(context);
@@ -142,6 +149,8 @@ public final class StorageLink extends ControlLink {
     switch (message) {
       case ControlMessage.Survey survey when survey.session().equals(session()) ->
           send(from, new ControlMessage.Loads(context.self().id(), meter.loads()));
+      case ControlMessage.Seal seal when seal.session().equals(session()) ->
+          listener.onSealWanted(seal.region());
       case ControlMessage.ProbeStore(long round) -> store.probe(round, done -> send(from, done));
       case ControlMessage.DeleteSurvey _ when deleter != null -> send(from, deleter.get());
       case ControlMessage.Flush flush when flush.session().equals(session()) -> {

@@ -25,10 +25,12 @@ public record ManifestKey(
 
   public static final String PREFIX = "manifests/";
 
+  static final String SEALED_SUFFIX = ".sealed";
+
   private static final Pattern KEY =
       Pattern.compile(
           PREFIX
-              + "(\\d{1,9})/(\\d{1,9})/(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})\\.manifest");
+              + "(\\d{1,9})/(\\d{1,9})/(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})\\.manifest(?:\\.sealed)?");
 
   public static ManifestKey of(
       ClusterSpec cluster, int region, long epoch, long counter, long version, long sequence) {
@@ -79,6 +81,11 @@ public record ManifestKey(
   /** The same manifest under another key. */
   public ManifestKey at(String otherKey) {
     return new ManifestKey(otherKey, topic, region, epoch, counter, version, sequence);
+  }
+
+  /** The key that marks its checkpoint as {@link Checkpoint#sealed}. */
+  public ManifestKey sealed() {
+    return at(key + SEALED_SUFFIX);
   }
 
   /** The key that this manifest gets as its region's first, in a restored cluster. */

@@ -11,4 +11,9 @@ public record RegionState(long epoch, Owner owner, long nextSequence, Checkpoint
   public boolean owned() {
     return !owner.equals(Owner.NONE);
   }
+
+  /** Whether the region is sealed and wholly in files, so that its manifest is its last. */
+  public boolean finished() {
+    return checkpoint.sealed() && checkpoint.sequence() == nextSequence - 1;
+  }
 }

@@ -80,6 +80,13 @@ public sealed interface WriteMessage {
   @Tag(2)
   record Leader(int region, long epoch, String node, Address address) implements Notice {}
 
+  /**
+   * The region is sealed, and two others own its halves. The gateway divides the parts that it
+   * holds between them, under the same numbers, and sends those at once.
+   */
+  @Tag(4)
+  record Split(int region, int firstChild) implements Notice {}
+
   /** A later generation has used this slot, so the gateway's parts will never be acknowledged. */
   @Tag(3)
   record Superseded(int region) implements Notice {}

@@ -67,6 +67,9 @@ public final class Run {
     if (scenario == Scenario.TWO_LOG_NODES_LOST) {
       shape = shape.withLog(5);
     }
+    if (scenario.splits(seed)) {
+      shape = shape.withSplits();
+    }
     LOG.info("{} on {}", scenario, shape);
     cluster = new SimCluster(seed, shape);
     world = cluster.world();
@@ -97,6 +100,7 @@ public final class Run {
         case MOVES -> moves();
         case FROZEN_LEADER -> frozenLeader();
         case DEATH_MID_MOVE -> deathMidMove();
+        case DEATH_MID_SPLIT -> deathMidSplit();
         case STORE_OUTAGE -> storeOutage();
         case CUT_FROM_GATEWAYS -> cutFromGateways();
         case TWIN_LOG_NODE -> twinLogNode();
@@ -137,6 +141,7 @@ public final class Run {
         history.count(Write.Outcome.IN_DOUBT),
         history.reads().size(),
         operator.completedMoves(),
+        operator.finishedSplits(),
         cluster.count("skerry_log_fenced_total"));
   }
 
@@ -234,6 +239,25 @@ public final class Run {
     return move;
   }
 
+  /** The first split waits for its topic, so the second is the one whose steps fit this window. */
+  private void deathMidSplit() {
+    promises.add(new WritesPauseBriefly(Duration.ofSeconds(10)));
+    warmUp();
+    for (int splits = world.random().nextInt(3); splits > 0; splits--) {
+      operator.splitAnyRegion();
+      world.runFor(Duration.ofSeconds(2));
+    }
+    operator.splitAnyRegion();
+    world.runFor(Duration.ofNanos(world.random().nextLong(600_000_000)));
+    SimHost victim =
+        world.pick(
+            world.hosts(
+                world.pick(List.of(Role.STORAGE, Role.STORAGE, Role.CONTROLLER, Role.LOG))));
+    victim.losePower();
+    world.runFor(Duration.ofSeconds(11));
+    cluster.start(victim);
+  }
+
   private void storeOutage() {
     promises.add(new MemoryPressureLeavesNoDoubt());
     warmUp();
@@ -313,6 +337,9 @@ public final class Run {
     clients.readEveryRegion(PATIENCE);
     if (world.chance(0.3)) {
       operator.awaitTrimmed(2 * LogSettings.tiny().topicBudgetBytes(), PATIENCE);
+      if (cluster.shape().splitDepth() > 0) {
+        operator.awaitSharedFilesGone(PATIENCE.multipliedBy(2));
+      }
     }
   }
 

@@ -35,7 +35,20 @@ public enum Scenario {
   /** A leader pauses for 2 s while the store is down: no region stops for 4 s. */
   PAUSE_IN_OUTAGE,
   /** A region kills whichever node loads it: it is held after a few deaths. */
-  POISONED_REGION;
+  POISONED_REGION,
+
+  /** Any node dies at a random step of a split: writes pause for 10 s at most. */
+  DEATH_MID_SPLIT;
+
+  /** Whether regions are split too, as in a third of the seeds of each scenario with many moves. */
+  boolean splits(long seed) {
+    return switch (this) {
+      case DEATH_MID_SPLIT -> true;
+      case CHAOS, MOVES, REMOVALS, ROLLED_BACK_LOG, RESTORE, VOTER_CHURN ->
+          Math.floorMod(seed / 20, 3) == 2;
+      default -> false;
+    };
+  }
 
   /** Each other scenario gets one seed in twenty, and the rest are chaos. */
   static Scenario of(long seed) {

@@ -27,8 +27,10 @@ public final class Simulate {
   private Simulate() {}
 
   public static void main(String[] arguments) {
-    if (arguments.length == 0 || arguments.length > 2) {
-      System.err.println("usage: simulate SEED [COUNT]");
+    if (arguments.length == 0
+        || arguments.length > 3
+        || (arguments.length == 3 && !arguments[2].equals("splits"))) {
+      System.err.println("usage: simulate SEED [COUNT [splits]]");
       System.exit(2);
     }
     long first = Long.parseLong(arguments[0]);
@@ -38,6 +40,7 @@ public final class Simulate {
     }
     Simulate simulate = new Simulate();
     LongStream.range(first, first + Long.parseLong(arguments[1]))
+        .filter(seed -> arguments.length == 2 || Scenario.of(seed).splits(seed))
         .parallel()
         .forEach(simulate::attempt);
     simulate.report();

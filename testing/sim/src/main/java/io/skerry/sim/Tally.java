@@ -10,8 +10,9 @@ public record Tally(
     long inDoubt,
     long reads,
     long moves,
+    long splits,
     long fenced) {
-  public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0);
+  public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   public Tally plus(Tally other) {
     return new Tally(
@@ -23,6 +24,7 @@ public record Tally(
         inDoubt + other.inDoubt,
         reads + other.reads,
         moves + other.moves,
+        splits + other.splits,
         fenced + other.fenced);
   }
 }

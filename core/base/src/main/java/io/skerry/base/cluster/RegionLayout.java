@@ -85,10 +85,14 @@ public final class RegionLayout {
 
   /** The region itself if it is unsplit, and otherwise its unsplit descendants, by range. */
   public IntStream leavesUnder(int region) {
-    int child = firstChild(region);
+    return leavesUnder(region, this::firstChild);
+  }
+
+  public static IntStream leavesUnder(int region, IntUnaryOperator firstChild) {
+    int child = firstChild.applyAsInt(region);
     return child == UNSPLIT
         ? IntStream.of(region)
-        : IntStream.concat(leavesUnder(child), leavesUnder(child + 1));
+        : IntStream.concat(leavesUnder(child, firstChild), leavesUnder(child + 1, firstChild));
   }
 
   /** The child with the lower half, or {@link #UNSPLIT}. The other one has the next id. */
@@ -99,6 +103,11 @@ public final class RegionLayout {
   public OptionalInt parent(int region) {
     int added = region - cluster.firstAddedRegion();
     return added < 0 ? OptionalInt.empty() : OptionalInt.of(splits.parents().get(added / 2));
+  }
+
+  /** The region, its parent, and so on up to one that the cluster was formatted with. */
+  public IntStream lineage(int region) {
+    return IntStream.iterate(region, each -> each >= 0, each -> parent(each).orElse(-1));
   }
 
   public HashRange range(int region) {

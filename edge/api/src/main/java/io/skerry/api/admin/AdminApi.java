@@ -46,6 +46,7 @@ public final class AdminApi {
         listing("/admin/problems", new AdminRequest.ListProblems()),
         listing("/admin/moves", new AdminRequest.ListMoves()),
         action("/admin/regions/{id}/move", AdminApi::move),
+        action("/admin/regions/{id}/split", http -> new AdminRequest.Split(regionOf(http))),
         action("/admin/nodes/{id}/drain", http -> new AdminRequest.Drain(http.pathVariable("id"))),
         action(
             "/admin/nodes/{id}/undrain", http -> new AdminRequest.Undrain(http.pathVariable("id"))),
@@ -78,10 +79,14 @@ public final class AdminApi {
   }
 
   private static AdminRequest move(HttpExchange exchange) {
-    String region = exchange.pathVariable("id");
     String to = required(exchange, "to", "the storage node to move the region to");
+    return new AdminRequest.Move(regionOf(exchange), to);
+  }
+
+  private static int regionOf(HttpExchange exchange) {
+    String region = exchange.pathVariable("id");
     try {
-      return new AdminRequest.Move(Integer.parseInt(region), to);
+      return Integer.parseInt(region);
     } catch (NumberFormatException _) {
       throw new HttpException(404, "there is no region " + region + "; a region's id is a number");
     }
@@ -146,6 +151,7 @@ public final class AdminApi {
       case AdminReply.Done() -> respond(exchange, Map.of("status", "done"));
       case AdminReply.Moved(long epoch, long pauseMicros) ->
           respond(exchange, new MoveResult(epoch, (double) pauseMicros / 1000));
+      case AdminReply.Split split -> respond(exchange, split);
       case AdminReply.Regions(var regions) -> respond(exchange, regions);
       case AdminReply.Nodes(var nodes) -> respond(exchange, nodes);
       case AdminReply.Topics(var topics) -> respond(exchange, topics);

@@ -1,7 +1,9 @@
 package io.skerry.api.read;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.syntax.Parser;
 import io.skerry.query.protocol.Chunks;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * {@code /admin/locate}: the region of a series. A label that is left out changes the hash, so
@@ -30,8 +33,10 @@ final class LocateEndpoint {
 
   private final Partitioner partitioner;
   private final List<String> partitionBy;
+  private final Supplier<RegionLayout> layouts;
 
-  LocateEndpoint(ClusterSpec cluster) {
+  LocateEndpoint(ClusterSpec cluster, Supplier<ClusterSettings> settings) {
+    layouts = () -> RegionLayout.of(cluster, settings.get());
     partitioner = new Partitioner(cluster);
     partitionBy = cluster.partitionBy();
   }
@@ -41,12 +46,13 @@ final class LocateEndpoint {
         Parser.parseSelector(
             request.parameters().text(SERIES).orElseThrow(() -> Parameters.missing(SERIES)));
     Map<String, String> labels = labelsOf(matchers);
-    int region = partitioner.regionOf(labels);
+    RegionLayout layout = layouts.get();
+    int region = layout.regionOf(partitioner.partitionOf(Keys.encode(labels)));
     String doubt = null;
     if (partitioner.regionMatching(labels).isEmpty()) {
       NavigableMap<Integer, Labels> found = new TreeMap<>();
       try {
-        findStored(request, matchers, region, found);
+        findStored(request, layout, matchers, region, found);
         doubt = found.isEmpty() ? "no such series is stored" : null;
       } catch (QueryException unreadable) {
         // An operator asks most of all while a region is down.
@@ -73,7 +79,11 @@ final class LocateEndpoint {
 
   /** Notes a matching series for each region, or only the one that has exactly the labels. */
   private void findStored(
-      Request request, List<Matcher> matchers, int exactRegion, Map<Integer, Labels> found)
+      Request request,
+      RegionLayout layout,
+      List<Matcher> matchers,
+      int exactRegion,
+      Map<Integer, Labels> found)
       throws IOException {
     long given =
         matchers.stream()
@@ -86,7 +96,7 @@ final class LocateEndpoint {
         new ReadTask.ListSeries(List.of(ReadTask.Filter.of(all))),
         chunk -> {
           for (Labels series : Chunks.readLabels(chunk)) {
-            int region = partitioner.regionOf(series.key(), 0, series.key().length);
+            int region = layout.regionOf(partitioner.partitionOf(Slice.of(series.key())));
             if (region == exactRegion && Keys.decode(Slice.of(series.key())).size() == given) {
               found.clear();
               found.put(region, series);

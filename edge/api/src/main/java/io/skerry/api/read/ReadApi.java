@@ -82,7 +82,7 @@ public final class ReadApi {
         Route.get(
             "/admin/locate",
             Access.ADMIN,
-            handler("locate", new LocateEndpoint(context.cluster())::serve)),
+            handler("locate", new LocateEndpoint(context.cluster(), link::settings)::serve)),
         route("format_query", SyntaxEndpoints::format),
         route("parse_query", SyntaxEndpoints::tree),
         // Agents ask these with the token that they write with.

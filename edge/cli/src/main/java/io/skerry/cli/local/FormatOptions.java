@@ -24,7 +24,6 @@ import picocli.CommandLine.Option;
 final class FormatOptions {
   private static final int DEFAULT_REGIONS = 24;
   private static final int MAX_REGIONS = 1_000_000;
-  private static final int REGIONS_PER_TOPIC = 200;
 
   @Option(names = "--regions", paramLabel = "N", description = "Regions (default: 24).")
   @Nullable Integer regions;
@@ -94,7 +93,8 @@ final class FormatOptions {
       throw new StartupException("--regions must be from 1 to " + MAX_REGIONS);
     }
     int topicCount =
-        Objects.requireNonNullElse(topics, Math.ceilDiv(regionCount, REGIONS_PER_TOPIC));
+        Objects.requireNonNullElse(
+            topics, Math.ceilDiv(regionCount, ClusterSpec.REGIONS_PER_TOPIC));
     if (labels().contains("__name__")) {
       throw new StartupException(
           "--partition-by cannot use __name__: a row's fields stay together");

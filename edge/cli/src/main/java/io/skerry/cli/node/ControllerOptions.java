@@ -27,6 +27,14 @@ public final class ControllerOptions implements RoleOptions {
   OnOff balance = new OnOff(DEFAULTS.balance());
 
   @Option(
+      names = "--auto-split",
+      paramLabel = "on|off",
+      description =
+          "Split regions that are too hot, too large or too few, while balancing (default:"
+              + " ${DEFAULT-VALUE}).")
+  OnOff autoSplit = new OnOff(DEFAULTS.autoSplit());
+
+  @Option(
       names = "--failure-timeout",
       paramLabel = "TIME",
       description = "The silence after which a node counts as down (default: ${DEFAULT-VALUE}).")
@@ -71,6 +79,7 @@ public final class ControllerOptions implements RoleOptions {
         DEFAULTS
             .withFollowers(followers)
             .withBalance(balance.on())
+            .withAutoSplit(autoSplit.on())
             .withFailureTimeout(failureTimeout.duration())
             .withReplaceLogAfter(replaceLogAfter.duration())
             .withMoveCooldown(moveCooldown.duration());

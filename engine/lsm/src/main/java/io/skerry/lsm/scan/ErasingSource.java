@@ -27,7 +27,7 @@ public record ErasingSource(Source source, Erasure erasure) implements Source {
 
   @Override
   public void metrics(ScanGuard guard, LabelSink names) {
-    if (holdsDeleted(guard)) {
+    if (indexListsMore(guard)) {
       remaining().labelValues(Labels.METRIC_NAME, ALL_SERIES, guard, names);
     } else {
       source.metrics(guard, names);
@@ -36,7 +36,7 @@ public record ErasingSource(Source source, Erasure erasure) implements Source {
 
   @Override
   public void labelNames(ScanGuard guard, LabelSink names) {
-    if (holdsDeleted(guard)) {
+    if (indexListsMore(guard)) {
       remaining().labelNames(ALL_SERIES, guard, names);
     } else {
       source.labelNames(guard, names);
@@ -45,11 +45,15 @@ public record ErasingSource(Source source, Erasure erasure) implements Source {
 
   @Override
   public void labelValues(byte[] name, ScanGuard guard, LabelSink values) {
-    if (holdsDeleted(guard)) {
+    if (indexListsMore(guard)) {
       remaining().labelValues(new String(name, StandardCharsets.UTF_8), ALL_SERIES, guard, values);
     } else {
       source.labelValues(name, guard, values);
     }
+  }
+
+  private boolean indexListsMore(ScanGuard guard) {
+    return erasure.foreign() != null || holdsDeleted(guard);
   }
 
   /** Whether any chunk overlaps a delete of its series. It reads no points. */

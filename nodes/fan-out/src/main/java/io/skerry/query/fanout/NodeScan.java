@@ -2,6 +2,7 @@ package io.skerry.query.fanout;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Address;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.ReadMessage;
@@ -9,6 +10,8 @@ import io.skerry.query.protocol.SeriesStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A read's request to one node. Unless the read streams, nothing is passed on until the last page
@@ -137,7 +140,9 @@ final class NodeScan {
     heldBytes += page.bytes().length();
     chunkPieces.add(page.bytes());
     page.refused().forEach(refusal -> owed.clear(refusal.region()));
-    read.retryRefused(page.refused(), "storage node " + node + " does not lead it");
+    read.retryRefused(
+        page.refused().stream().flatMap(this::toAskNext).toList(),
+        "storage node " + node + " does not lead it");
     page.chunkEnd().ifPresent(this::onChunk);
     if (read.over()) {
       return;
@@ -158,6 +163,14 @@ final class NodeScan {
           held.forEach(read::deliver);
           read.onScanEnd(this);
         });
+  }
+
+  /** Children start out on their parent's node. */
+  private Stream<ReadMessage.Refusal> toAskNext(ReadMessage.Refusal refusal) {
+    int child = refusal.firstChild();
+    return child == RegionLayout.UNSPLIT
+        ? Stream.of(refusal)
+        : Stream.of(child, child + 1).map(id -> new ReadMessage.Refusal(id, Optional.of(node)));
   }
 
   private void onChunk(ReadMessage.Progress progress) {

@@ -2,6 +2,7 @@ package io.skerry.query.fanout;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
+import io.skerry.control.RegionTree;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.ReadMessage;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,11 +108,28 @@ public final class Read {
 
   private void makeReady(List<Integer> regions) {
     List<Integer> unrouted = new ArrayList<>();
-    for (int region : regions) {
+    for (int region : afterSplits(regions)) {
       Address node = choose(region);
       (node == null ? unrouted : ready.computeIfAbsent(node, _ -> new ArrayDeque<>())).add(region);
     }
     retry(unrouted, "it has no leader yet");
+  }
+
+  /** Replaces each region that has been split with those of its descendants that the read needs. */
+  private int[] afterSplits(List<Integer> regions) {
+    RegionTree tree = reader.routes.tree();
+    IntStream ids = regions.stream().mapToInt(Integer::intValue);
+    if (regions.stream().noneMatch(tree::isSplit)) {
+      return ids.toArray();
+    }
+    BitSet owners = new BitSet();
+    Arrays.stream(request.partitions()).map(tree::regionOf).forEach(owners::set);
+    return ids.flatMap(
+            region ->
+                tree.isSplit(region)
+                    ? tree.leavesUnder(region).filter(leaf -> owners.isEmpty() || owners.get(leaf))
+                    : IntStream.of(region))
+        .toArray();
   }
 
   /** Asks for the regions that are ready, with one scan for each node. */

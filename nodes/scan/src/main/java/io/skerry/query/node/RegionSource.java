@@ -1,5 +1,6 @@
 package io.skerry.query.node;
 
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Address;
 import io.skerry.series.SeriesSnapshot;
 import java.util.List;
@@ -26,6 +27,13 @@ public interface RegionSource {
 
   record Pinned(int region, SeriesSnapshot snapshot) implements Answer {}
 
-  /** The node cannot answer for the region now. It names the likely leader if it knows one. */
-  record NotHere(int region, Optional<Address> leader) implements Answer {}
+  /**
+   * The node cannot answer for the region now. It names the likely leader if it knows one, or the
+   * first child if the region is split.
+   */
+  record NotHere(int region, Optional<Address> leader, int firstChild) implements Answer {
+    public NotHere(int region, Optional<Address> leader) {
+      this(region, leader, RegionLayout.UNSPLIT);
+    }
+  }
 }

@@ -77,7 +77,7 @@ final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
       switch (answer) {
         case Pinned here -> pinned.add(here);
         case RegionSource.NotHere away ->
-            refused.add(new ReadMessage.Refusal(away.region(), away.leader()));
+            refused.add(new ReadMessage.Refusal(away.region(), away.leader(), away.firstChild()));
       }
     }
     regions = pinned.stream().mapToInt(Pinned::region).toArray();

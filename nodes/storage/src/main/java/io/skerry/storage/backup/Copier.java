@@ -2,6 +2,8 @@ package io.skerry.storage.backup;
 
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.cluster.Splits;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileCheck;
@@ -75,12 +77,15 @@ public final class Copier {
       throws IOException {
     Map<Integer, Optional<ManifestKey>> done = new TreeMap<>();
     while (true) {
+      Splits splits = RegionLayout.load(cluster, source).splits();
       List<StoredRegion> regions = new ArrayList<>(StoredRegion.all(source, cluster));
       regions.removeIf(region -> done.containsKey(region.id()));
-      if (regions.isEmpty()) {
+      // A listing misses both a parent and its children if their split overtakes it.
+      if (regions.isEmpty() && splits.equals(RegionLayout.load(cluster, source).splits())) {
         return done.values().stream().flatMap(Optional::stream).toList();
       }
-      List<Optional<ManifestKey>> results = forRegions(regions, region -> chase(region, job));
+      List<Optional<ManifestKey>> results =
+          forRegions(regions, region -> chase(cluster, region, job));
       for (int i = 0; i < regions.size(); i++) {
         done.put(regions.get(i).id(), results.get(i));
       }
@@ -88,13 +93,19 @@ public final class Copier {
   }
 
   private Optional<ManifestKey> chase(
-      StoredRegion region, Workforce.Job<ManifestKey, Optional<ManifestKey>> job)
+      ClusterSpec cluster,
+      StoredRegion region,
+      Workforce.Job<ManifestKey, Optional<ManifestKey>> job)
       throws IOException {
     Optional<ManifestKey> newest = region.newest(source);
     for (int attempt = 1; newest.isPresent(); attempt++) {
       try {
         return job.run(newest.get());
       } catch (IOException | MalformedException failure) {
+        if (RegionLayout.load(cluster, source).isRetired(region.id())) {
+          // Its children have the data, and the next listing shows them.
+          break;
+        }
         Optional<ManifestKey> next = region.newest(source);
         if (next.isEmpty() || next.equals(newest) || attempt == ATTEMPTS) {
           throw failure;

@@ -3,7 +3,9 @@ package io.skerry.storage.backup;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.cluster.Splits;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
@@ -14,11 +16,16 @@ import io.skerry.storage.StoredManifest;
 import io.skerry.storage.StoredRegion;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,17 +111,61 @@ public final class Restore {
       level = backup.formatLevel();
     }
     new LevelStore(target).format(new Levels(level, level));
-    SettingsStore.update(target, _ -> settings);
+    RegionLayout layout = restored(RegionLayout.of(cluster, settings));
+    SettingsStore.update(
+        target,
+        _ ->
+            settings.has(Splits.SETTING)
+                ? settings.with(Splits.SETTING, layout.splits())
+                : settings);
+    List<ManifestKey> ofLeaves = inheritWhereMissing(layout, manifests);
     long epoch = manifests.stream().mapToLong(ManifestKey::epoch).max().orElse(0);
-    for (int topic = 0; topic < cluster.topics(); topic++) {
+    for (int topic = 0; topic < layout.topics(); topic++) {
       int id = topic;
-      new Baseline(epoch, manifests.stream().filter(key -> key.topic() == id).toList())
+      new Baseline(epoch, ofLeaves.stream().filter(key -> key.topic() == id).toList())
           .store(target, topic);
     }
     if (!cluster.format(target)) {
       throw new IOException("another cluster was made in the target meanwhile");
     }
     return cluster;
+  }
+
+  /** Every split counts as finished, and added topics go on the new cluster's log nodes. */
+  private static RegionLayout restored(RegionLayout layout) {
+    ClusterSpec cluster = layout.cluster();
+    List<List<String>> founders =
+        IntStream.range(cluster.topics(), layout.topics())
+            .mapToObj(topic -> cluster.founders().get(topic % cluster.topics()))
+            .toList();
+    return new RegionLayout(
+        cluster, new Splits(layout.splits().parents(), List.of(), founders, List.of()));
+  }
+
+  /** A child that had no manifest yet takes that of its nearest ancestor with one. */
+  private List<ManifestKey> inheritWhereMissing(RegionLayout layout, List<ManifestKey> manifests)
+      throws IOException {
+    Map<Integer, ManifestKey> byRegion = new HashMap<>();
+    manifests.forEach(key -> byRegion.put(key.region(), key));
+    List<ManifestKey> ofLeaves = new ArrayList<>();
+    for (int leaf : layout.leaves().toArray()) {
+      ManifestKey nearest =
+          layout
+              .lineage(leaf)
+              .mapToObj(byRegion::get)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(null);
+      if (nearest != null && nearest.region() == leaf) {
+        ofLeaves.add(nearest);
+      } else if (nearest != null) {
+        ManifestKey key =
+            ManifestKey.of(layout.cluster(), leaf, nearest.epoch(), nearest.counter(), 1, 0);
+        StoredManifest.load(target, nearest).inheritedBy(leaf).save(target, key.key());
+        ofLeaves.add(key);
+      }
+    }
+    return ofLeaves;
   }
 
   private Optional<ManifestKey> usable(ManifestKey newest) throws IOException {

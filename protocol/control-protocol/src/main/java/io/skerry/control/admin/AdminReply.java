@@ -31,6 +31,10 @@ public sealed interface AdminReply {
   @Tag(3)
   record Moved(long epoch, long pauseMicros) implements AdminReply {}
 
+  /** A finished split: the regions that have the lower and the upper half. */
+  @Tag(60)
+  record Split(List<Integer> regions) implements AdminReply {}
+
   /** Every region, by id. */
   @Tag(4)
   record Regions(List<RegionView> regions) implements AdminReply {}
@@ -74,7 +78,7 @@ public sealed interface AdminReply {
    * One region.
    *
    * @param state {@code blocked} by its topic, {@code unassigned}, {@code opening}, {@code active},
-   *     {@code moving} or {@code held}
+   *     {@code moving}, {@code splitting} or {@code held}
    * @param reason why it is held
    */
   record RegionView(

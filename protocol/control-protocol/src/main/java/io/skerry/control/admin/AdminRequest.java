@@ -32,6 +32,10 @@ public sealed interface AdminRequest {
   @Tag(5)
   record Move(int region, String to) implements AdminRequest {}
 
+  /** Gets {@link AdminReply.Split} once two new regions have taken its place. */
+  @Tag(60)
+  record Split(int region) implements AdminRequest {}
+
   /** Gets {@link AdminReply.Done} once the node holds no region or replica. */
   @Tag(6)
   record Drain(String node) implements AdminRequest {}

@@ -51,8 +51,14 @@ public sealed interface ControlMessage {
   @Tag(3)
   record Loads(String node, List<RegionLoad> regions) implements ToController {}
 
-  /** One region's smoothed write rate and unflushed bytes. */
-  record RegionLoad(int region, long bytesPerSecond, long bufferBytes) {}
+  /**
+   * One region's smoothed write rate and unflushed bytes.
+   *
+   * @param fileBytes of the files that it shares with no other region
+   * @param hotKey the partition key that most of its writes have; empty if there is none
+   */
+  record RegionLoad(
+      int region, long bytesPerSecond, long bufferBytes, long fileBytes, String hotKey) {}
 
   /** An operator's request, repeated until it is answered. The id is random. */
   @Tag(4)
@@ -108,6 +114,10 @@ public sealed interface ControlMessage {
   /** Asks a storage node to get each region's entries into files, up to its sequence. */
   @Tag(15)
   record Flush(Session session, int[] regions, long[] sequences) implements ToNode {}
+
+  /** Asks the leader of a region that is being split to seal it, since its children are open. */
+  @Tag(60)
+  record Seal(Session session, int region) implements ToNode {}
 
   /** Asks a topic's leader to work toward these three voters. */
   @Tag(16)

@@ -1,6 +1,7 @@
 package io.skerry.query.protocol;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Protocol;
@@ -71,7 +72,14 @@ public sealed interface ReadMessage {
   record Failed(long scan, long run, QueryException.Kind kind, String message)
       implements ReadMessage {}
 
-  record Refusal(int region, Optional<Address> leader) {}
+  /**
+   * With a {@code firstChild} other than 0, the region is split, and its children are to be asked.
+   */
+  record Refusal(int region, Optional<Address> leader, int firstChild) {
+    public Refusal(int region, Optional<Address> leader) {
+      this(region, leader, RegionLayout.UNSPLIT);
+    }
+  }
 
   /**
    * Where a chunk of an export leaves the scan.

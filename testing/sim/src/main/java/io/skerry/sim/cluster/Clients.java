@@ -20,7 +20,7 @@ public final class Clients {
   public Clients(SimCluster cluster) {
     this.cluster = cluster;
     world = cluster.world();
-    Fleet fleet = new Fleet(world.cluster());
+    Fleet fleet = new Fleet(cluster);
     writers = new Writers(cluster, fleet);
     readers = new Readers(cluster, fleet, "m_[wab]", cluster.history());
     longestGapMicros = world.random().nextInt(30_000, 150_000);
@@ -56,7 +56,7 @@ public final class Clients {
   }
 
   private void act() {
-    int regions = cluster.shape().regions();
+    int regions = cluster.shape().ranges();
     if (world.chance(0.1)) {
       int[] read = world.chance(0.2) ? everyRegion() : new int[] {world.random().nextInt(regions)};
       readers.read(read, world.chance(0.7), _ -> {});
@@ -77,7 +77,7 @@ public final class Clients {
   }
 
   private int[] everyRegion() {
-    return IntStream.range(0, cluster.shape().regions()).toArray();
+    return IntStream.range(0, cluster.shape().ranges()).toArray();
   }
 
   public void writeEveryRegion(Duration limit) {

@@ -1,6 +1,6 @@
 package io.skerry.sim.cluster;
 
-import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,9 +13,10 @@ final class Fleet {
   private final Partitioner partitioner;
   private final List<List<Integer>> devices = new ArrayList<>();
 
-  Fleet(ClusterSpec cluster) {
-    partitioner = new Partitioner(cluster);
-    for (int region = 0; region < cluster.regions(); region++) {
+  Fleet(SimCluster cluster) {
+    partitioner =
+        new Partitioner(cluster.shape().ranges(), cluster.world().cluster().partitionBy());
+    for (int region = 0; region < partitioner.regions(); region++) {
       List<Integer> found = new ArrayList<>();
       for (int device = 0; found.size() < DEVICES_PER_REGION; device++) {
         if (regionOf(device) == region) {
@@ -32,6 +33,11 @@ final class Fleet {
 
   int regionOf(int device) {
     return partitioner.regionOf(Map.of("d", Integer.toString(device)));
+  }
+
+  /** The partition of one of a region's devices. */
+  int partitionIn(int region) {
+    return partitioner.partitionOf(Keys.encode(Map.of("d", devices(region).getFirst().toString())));
   }
 
   List<Integer> devices(int region) {

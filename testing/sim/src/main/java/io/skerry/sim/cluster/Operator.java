@@ -1,12 +1,16 @@
 package io.skerry.sim.cluster;
 
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.Splits;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.gateway.GatewayNode;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -33,6 +37,9 @@ public final class Operator {
     working = true;
     repeat(400, this::moveAnyRegion);
     repeat(8_000, () -> call(new AdminRequest.FlushAll(), _ -> {}));
+    if (cluster.shape().splitDepth() > 0) {
+      repeat(2_500, this::splitAnyRegion);
+    }
   }
 
   /** Also drains storage and log nodes for a few seconds at a time. */
@@ -98,7 +105,53 @@ public final class Operator {
   }
 
   private void moveAnyRegion() {
-    move(world.random().nextInt(cluster.shape().regions()), world.pick(world.hosts(Role.STORAGE)));
+    int region =
+        cluster.shape().splitDepth() == 0
+            ? world.random().nextInt(cluster.shape().regions())
+            : world.pick(layout().liveRegions().boxed().toList());
+    move(region, world.pick(world.hosts(Role.STORAGE)));
+  }
+
+  /** Asks for a split, unless every region is as small as the shape allows. */
+  public void splitAnyRegion() {
+    RegionLayout layout = layout();
+    List<Integer> wide =
+        layout
+            .liveRegions()
+            .filter(region -> layout.lineage(region).count() <= cluster.shape().splitDepth())
+            .boxed()
+            .toList();
+    if (!wide.isEmpty()) {
+      call(new AdminRequest.Split(world.pick(wide)), _ -> {});
+    }
+  }
+
+  public int finishedSplits() {
+    Splits splits = layout().splits();
+    return splits.parents().size() - splits.unfinished().size();
+  }
+
+  /** Waits until the store holds nothing of the regions that have been split. */
+  public void awaitSharedFilesGone(Duration limit) {
+    List<String> folders =
+        layout().splits().parents().stream().map(region -> "regions/" + region + "/").toList();
+    for (long endNanos = world.nowNanos() + limit.toNanos();
+        ;
+        world.runFor(Duration.ofSeconds(1))) {
+      List<String> left =
+          folders.stream().flatMap(folder -> world.store().list(folder).stream()).toList();
+      if (left.isEmpty()) {
+        return;
+      } else if (world.nowNanos() > endNanos) {
+        throw world.failure("NoProgress: split regions still store " + left);
+      }
+    }
+  }
+
+  /** As the first gateway last knew it. */
+  private RegionLayout layout() {
+    GatewayNode gateway = (GatewayNode) cluster.node(world.hosts(Role.GATEWAY).getFirst());
+    return RegionLayout.of(world.cluster(), gateway.controlLink().settings());
   }
 
   private void move(int region, SimHost target) {

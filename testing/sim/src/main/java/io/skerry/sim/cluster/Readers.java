@@ -16,9 +16,10 @@ import io.skerry.sim.history.Cell;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Read;
 import io.skerry.testkit.SimWorld;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +45,10 @@ final class Readers {
   }
 
   void read(int[] regions, boolean fromLeaders, Consumer<Boolean> onEnd) {
-    ReadRequest request = new ReadRequest(export, regions, world.chance(0.5), true, !fromLeaders);
+    int[] formatted = Arrays.stream(regions).map(cluster.shape()::regionOf).distinct().toArray();
+    int[] partitions = Arrays.stream(regions).map(fleet::partitionIn).toArray();
+    ReadRequest request =
+        new ReadRequest(export, formatted, partitions, world.chance(0.5), true, !fromLeaders);
     QueryBudget budget = new QueryMemory(64 << 20).newBudget();
     cluster
         .anyGateway()
@@ -82,9 +86,14 @@ final class Readers {
 
     private void onSeries(Labels labels, Points points) {
       int device = Integer.parseInt(labels.get("d"));
-      Map<Cell, Integer> cells =
-          Objects.requireNonNull(
-              byRegion.get(fleet.regionOf(device)), "a region that was asked for");
+      int range = fleet.regionOf(device);
+      Shape shape = cluster.shape();
+      if (byRegion.keySet().stream()
+          .noneMatch(asked -> shape.regionOf(asked) == shape.regionOf(range))) {
+        throw world.failure("OnlyAskedRegionsShow: a read returned device " + device);
+      }
+      // A region that is not split all the way has more ranges than were asked for.
+      Map<Cell, Integer> cells = byRegion.getOrDefault(range, new HashMap<>());
       for (int i = 0; i < points.size(); i++) {
         Cell cell = new Cell(labels.metric(), device, points.timestamps()[i]);
         if (cells.put(cell, (int) points.number(i)) != null) {

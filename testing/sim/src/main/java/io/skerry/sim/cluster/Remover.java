@@ -58,8 +58,8 @@ public final class Remover {
     this.cluster = cluster;
     this.operator = operator;
     world = cluster.world();
-    fleet = new Fleet(world.cluster());
-    history = new History(cluster.shape().regions());
+    fleet = new Fleet(cluster);
+    history = new History(cluster.shape().ranges());
     writers = new Writers(cluster, fleet);
     readers = new Readers(cluster, fleet, "r_.*", history);
     recoverable = world.chance(0.5);
@@ -140,7 +140,7 @@ public final class Remover {
 
   /** Some of the series, at some of the times that have been written or soon will be. */
   private void delete() {
-    int region = world.random().nextInt(cluster.shape().regions());
+    int region = world.random().nextInt(cluster.shape().ranges());
     int device = world.pick(fleet.devices(region));
     boolean oneDevice = world.chance(0.6);
     String metrics = world.pick(List.of("r_a", "r_b", "r_.*"));
@@ -165,7 +165,8 @@ public final class Remover {
         new AdminRequest.Delete(
             new Deletion(List.of(Selector.of(matchers)), from, to),
             oneDevice && world.chance(0.5)
-                ? new Deletes.Reach(List.of(region), cluster.shape().regions())
+                ? new Deletes.Reach(
+                    List.of(cluster.shape().regionOf(region)), cluster.shape().regions())
                 : Deletes.Reach.EVERYWHERE),
         reply -> {
           if (reply instanceof AdminReply.Done) {
@@ -236,6 +237,6 @@ public final class Remover {
   }
 
   private int[] everyRegion() {
-    return IntStream.range(0, cluster.shape().regions()).toArray();
+    return IntStream.range(0, cluster.shape().ranges()).toArray();
   }
 }

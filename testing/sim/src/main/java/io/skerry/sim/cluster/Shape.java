@@ -11,7 +11,8 @@ public record Shape(
     int regions,
     int topics,
     int followers,
-    long writeBufferBytes) {
+    long writeBufferBytes,
+    int splitDepth) {
   /** A small cluster, whose buffers fill in about a second. */
   public static Shape draw(RandomGenerator random) {
     int topics = random.nextInt(1, 3);
@@ -23,15 +24,52 @@ public record Shape(
         random.nextInt(topics, 7),
         topics,
         random.nextInt(2),
-        (32 << 10) << random.nextInt(4));
+        (32 << 10) << random.nextInt(4),
+        0);
   }
 
   public Shape withLog(int nodes) {
     return new Shape(
-        nodes, storage, gateways, controllers, regions, topics, followers, writeBufferBytes);
+        nodes,
+        storage,
+        gateways,
+        controllers,
+        regions,
+        topics,
+        followers,
+        writeBufferBytes,
+        splitDepth);
   }
 
   public Shape withWriteBufferBytes(long bytes) {
-    return new Shape(log, storage, gateways, controllers, regions, topics, followers, bytes);
+    return new Shape(
+        log, storage, gateways, controllers, regions, topics, followers, bytes, splitDepth);
+  }
+
+  /** Starts with fewer regions, each of which may be split, and its children too. */
+  public Shape withSplits() {
+    return new Shape(
+        log,
+        storage,
+        gateways,
+        controllers,
+        Math.clamp(regions / 2, topics, 3),
+        topics,
+        followers,
+        writeBufferBytes,
+        2);
+  }
+
+  /**
+   * How many regions there are once all that may be split has been. Clients and checkers take these
+   * for the regions, since each always lies within one real region.
+   */
+  public int ranges() {
+    return regions << splitDepth;
+  }
+
+  /** The formatted region that holds a range. */
+  public int regionOf(int range) {
+    return range >> splitDepth;
   }
 }

@@ -39,7 +39,7 @@ public final class SimCluster {
   public SimCluster(long seed, Shape shape) {
     this.shape = shape;
     world = new SimWorld(seed, SimWorld.spec(shape.regions(), shape.topics(), shape.log()));
-    history = new History(shape.regions());
+    history = new History(shape.ranges());
     storageSettings =
         StorageSettings.tiny()
             .withWriteBufferBytes(shape.writeBufferBytes())
@@ -48,6 +48,7 @@ public final class SimCluster {
     controllerSettings =
         ControllerSettings.defaults()
             .withFollowers(shape.followers())
+            .withAutoSplit(false)
             .withBalance(world.chance(0.5))
             .withReplaceLogAfter(Duration.ofSeconds(world.random().nextInt(1, 5)))
             .withMoveCooldown(Duration.ofSeconds(2))
