@@ -55,7 +55,9 @@ public final class StoredRegion {
       }
     }
     RegionLayout latest = layout;
-    return regions.stream().filter(region -> latest.isLive(region.id)).toList();
+    return regions.stream()
+        .filter(region -> region.id != cluster.controlRegion() && !latest.isRetired(region.id))
+        .toList();
   }
 
   /** The regions that a topic began with, and any other that has a manifest there. */
