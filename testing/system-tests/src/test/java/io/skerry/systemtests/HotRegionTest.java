@@ -15,13 +15,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * One region fills the write buffer faster than a throttled store drains it. Three senders share
  * the node: one writes to the hot region alone, one to the others alone, and one to both in each
- * request. None retries, so the check also shows that a refused request left no trace.
+ * request, with under a tenth of the hot region's bytes. None retries, so the check also shows that
+ * a refused request left no trace.
  */
 class HotRegionTest {
   private static final int BUFFER_MIB = Scale.pick(24, 2048);
@@ -40,23 +44,26 @@ class HotRegionTest {
   private static final String COLD_LOAD =
       Scale.pick("--rate 10k --batch 20 --connections 4", "--rate 3M --connections 64");
   private static final String MIXED_LOAD =
-      Scale.pick("--rate 2k --batch 20 --connections 4", "--rate 50k --batch 100 --connections 16")
-          + " --shuffled";
+      Scale.pick("--rate 2k --connections 4", "--rate 50k --connections 16") + " --shuffled";
   private static final String HOT_LOAD =
-      Scale.pick("--rate 600k --connections 300", "--rate 1300k --connections 5200")
-          + " --batch 100";
+      Scale.pick("--rate 600k --connections 300", "--rate 1300k --connections 5200");
   private static final Duration CALM = Duration.ofSeconds(Scale.pick(3, 90));
   private static final Duration HOT = Duration.ofSeconds(Scale.pick(6, 90));
 
-  @Test
-  void theHotRegionSuffersAlone(@TempDir Path dir) throws Exception {
+  @ParameterizedTest(name = "hot batches of {0} lines, mixed ones of {1}")
+  @MethodSource("batchSizes")
+  void theHotRegionSuffersAlone(int hotLines, int mixedLines, @TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
       NodeProcess storage = cluster.nodes("storage").getFirst();
       int hotRegion = regionOf(cluster, "hot", 0);
-      Bench hot = sender(cluster, "hot", 1, HOT_LOAD);
+      Bench hot = sender(cluster, "hot", 1, HOT_LOAD + " --batch " + hotLines);
       Bench cold = sender(cluster, name(cluster, COLD_ZONES, hotRegion, 0), COLD_ZONES, COLD_LOAD);
       Bench mixed =
-          sender(cluster, name(cluster, MIXED_ZONES, hotRegion, 1), MIXED_ZONES, MIXED_LOAD);
+          sender(
+              cluster,
+              name(cluster, MIXED_ZONES, hotRegion, 1),
+              MIXED_ZONES,
+              MIXED_LOAD + " --batch " + mixedLines);
 
       // Compilation and a fresh heap would flatter the comparison with the calm phase.
       Phase warming = new Phase(cold, mixed);
@@ -109,6 +116,11 @@ class HotRegionTest {
     }
   }
 
+  static Stream<Arguments> batchSizes() {
+    return Stream.of(
+        Arguments.of(50, Scale.pick(24, 240)), Arguments.of(1000, Scale.pick(60, 5000)));
+  }
+
   /** A stretch in which the cold and the mixed sender write. */
   private static final class Phase {
     private final Bench cold;
@@ -129,6 +141,9 @@ class HotRegionTest {
       mixed.stop();
       Report ofMixed = print(name + ", mixed", mixedReport.get());
       assertThat(ofMixed.statuses().keySet()).as("none in doubt").isSubsetOf("204", "503");
+      assertThat(ofMixed.clientErrors() * 100)
+          .as("at most 1 in 100 refused")
+          .isLessThanOrEqualTo(ofMixed.statuses().get("204"));
       assertThat(mixed.tally().longestAttempt()).isLessThan(LONGEST_STALL);
       System.out.printf(
           "longest stall of a mixed request %d ms%n", mixed.tally().longestAttempt().toMillis());
