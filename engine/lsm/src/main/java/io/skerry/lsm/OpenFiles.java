@@ -88,6 +88,10 @@ final class OpenFiles {
   }
 
   private OpenFile load(FileInfo file, ScanGuard guard) {
+    return load(file, guard, false);
+  }
+
+  private OpenFile load(FileInfo file, ScanGuard guard, boolean wantsSegments) {
     OpenFile cached = cached(open.get(file.name()));
     if (cached != null) {
       return cached;
@@ -102,7 +106,7 @@ final class OpenFiles {
                 file,
                 offset,
                 file.indexBytes(),
-                miss(guard, () -> false),
+                miss(guard, () -> wantsSegments),
                 bytes -> index(file, bytes, guard)));
     guard.release(2L * file.indexBytes());
 
@@ -116,8 +120,9 @@ final class OpenFiles {
     return loaded;
   }
 
+  /** A merge reads all of a file, so a small one comes with its index in one request. */
   FileMerge.Input mergeInput(FileInfo file) {
-    OpenFile opened = load(file, ScanGuard.NONE);
+    OpenFile opened = load(file, ScanGuard.NONE, true);
     return new FileMerge.Input(opened.index, opened.pages(ScanGuard.NONE, _ -> true));
   }
 

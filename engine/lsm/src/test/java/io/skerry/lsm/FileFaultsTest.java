@@ -169,6 +169,15 @@ final class FileFaultsTest {
     assertThat(fixtures.metrics.sum("skerry_file_fetched_bytes_total")).isLessThan(150 << 10);
   }
 
+  @Test
+  void aMergeFetchesEachSmallFileOnce() throws IOException {
+    FileStore writer = fixtures.start(UNCACHED);
+    List<FileInfo> files = List.of(write(writer, "a", 100, 100), write(writer, "b", 100, 100));
+    Compaction plan = new Compaction(files, Long.MIN_VALUE, Compaction.Coding.QUICK);
+    assertThat(Fixtures.merge(fixtures.start(DISK_ONLY), plan, "merged")).hasSize(1);
+    assertThat(fetches()).isEqualTo(files.size());
+  }
+
   private int fetches() {
     return (int) fixtures.metrics.sum("skerry_file_fetches_total");
   }
