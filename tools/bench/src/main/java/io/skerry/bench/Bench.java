@@ -108,7 +108,8 @@ public final class Bench {
 
   /** Checks through other URLs than were written to, as when an agent stands in between. */
   public Verdict check(StoreClient reader) throws IOException, InterruptedException {
-    return new Checker(reader, options.kind, ledger).check(options.checkThreads);
+    return new Checker(reader, options.kind, ledger)
+        .check(options.checkThreads, options.checkSites);
   }
 
   /** Returns the live counts of the current phase. */

@@ -168,6 +168,12 @@ final class BenchOptions {
   int checkThreads = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   @Option(
+      names = "--check-sites",
+      paramLabel = "N",
+      description = "Read back only this many sites of each kind of device (default: all).")
+  int checkSites;
+
+  @Option(
       names = "--trace",
       paramLabel = "FILE",
       description = "Save each request's end (Unix ms) and wait (µs), a line each.")
@@ -179,6 +185,9 @@ final class BenchOptions {
   Workload workload() {
     if (shards < 1 || connections() < 1 || checkThreads < 1) {
       throw new IllegalArgumentException("shards, connections and check threads start at 1");
+    }
+    if (checkSites < 0) {
+      throw new IllegalArgumentException("--check-sites cannot be negative");
     }
     if (remoteWrite && gzip) {
       throw new IllegalArgumentException("remote write is always Snappy, so it cannot be gzip");

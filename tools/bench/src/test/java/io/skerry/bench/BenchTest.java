@@ -52,6 +52,18 @@ class BenchTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"NONE, true", "KEEPS_DUPLICATES, false"})
+  void checksASampleOfSites(Flaw flaw, boolean passes) throws Exception {
+    try (FakeStore store = new FakeStore(flaw)) {
+      Bench bench = Bench.of(arguments(store, "--shuffled --check-sites 1"));
+      Report report = bench.write();
+      Verdict verdict = bench.check();
+      assertThat(verdict.passed()).as(verdict.text()).isEqualTo(passes);
+      assertThat(verdict.points()).isBetween(report.points() / 4, report.points() * 3 / 4);
+    }
+  }
+
   @Test
   void aSavedLedgerChecksAnyStoreLater(@TempDir Path directory) throws Exception {
     Path ledger = directory.resolve("ledger.json");

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 
 /** A tiny line protocol store that can be told to misbehave, to show that the checker notices. */
@@ -83,7 +85,12 @@ final class FakeStore implements AutoCloseable {
 
   private void export(HttpExchange exchange) throws IOException {
     StringBuilder lines = new StringBuilder();
+    Matcher site = Pattern.compile("site=(\"\\w+\")").matcher(exchange.getRequestURI().getQuery());
+    String wanted = site.find() ? "\"site\":" + site.group(1) : "";
     for (var one : series.entrySet()) {
+      if (!one.getKey().contains(wanted)) {
+        continue;
+      }
       for (var point : one.getValue().entrySet()) {
         for (String value : point.getValue()) {
           lines.append(

@@ -6,7 +6,6 @@ import io.skerry.bench.store.StoreClient;
 import io.skerry.bench.store.StoreKind;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -15,7 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
-/** Reads a whole run back, several zones at a time, and compares every point with the ledger. */
+/** Reads a run back, several exports at a time, and compares every point with the ledger. */
 public final class Checker {
   /** A read may fail while a store recovers. Only a wrong answer is a violation. */
   private static final int ATTEMPTS = 15;
@@ -34,18 +33,21 @@ public final class Checker {
     this.outcomes = ledger.outcomes();
   }
 
-  public Verdict check(int threads) throws IOException, InterruptedException {
+  /** Checks {@code sampledSites} sites of each kind of device, or with 0 the whole grid. */
+  public Verdict check(int threads, int sampledSites) throws IOException, InterruptedException {
     if (store == StoreKind.QUESTDB) {
       return countRows();
     }
     long start = System.nanoTime();
     ExecutorService pool = Executors.newFixedThreadPool(threads);
     try {
-      List<Future<Verdict>> zones = new ArrayList<>();
-      IntStream.range(0, grid.zones()).forEach(z -> zones.add(pool.submit(() -> checkZone(z))));
+      List<Portion> portions =
+          sampledSites == 0 ? Portion.everyZone(grid) : Portion.sampledSites(grid, sampledSites);
+      List<Future<Verdict>> verdicts =
+          portions.stream().map(portion -> pool.submit(() -> check(portion))).toList();
       Verdict total = new Verdict(0, Map.of(), List.of(), 0);
-      for (Future<Verdict> zone : zones) {
-        total = total.plus(zone.get(), (System.nanoTime() - start) / 1e9);
+      for (Future<Verdict> verdict : verdicts) {
+        total = total.plus(verdict.get(), (System.nanoTime() - start) / 1e9);
       }
       return total;
     } catch (ExecutionException e) {
@@ -55,10 +57,10 @@ public final class Checker {
     }
   }
 
-  private Verdict checkZone(int zone) throws IOException, InterruptedException {
+  private Verdict check(Portion portion) throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
-      var check = new ZoneCheck(grid, outcomes, store == StoreKind.VICTORIA_METRICS, zone);
-      String path = "/api/v1/export?match%5B%5D=" + StoreClient.escape(check.selector());
+      var check = new ZoneCheck(grid, outcomes, store == StoreKind.VICTORIA_METRICS, portion);
+      String path = "/api/v1/export?match%5B%5D=" + StoreClient.escape(portion.selector());
       try (ExportReader export = new ExportReader(client.download(path))) {
         return check.check(export);
       } catch (IOException e) {

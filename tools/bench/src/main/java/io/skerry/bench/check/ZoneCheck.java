@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Checks one zone's export against the ledger, holding one byte for each point of the zone. */
+/** Checks an export of one zone's sites against the ledger, holding one byte for each point. */
 final class ZoneCheck {
   private static final int SEEN_ORIGINAL = 1;
   private static final int SEEN_CORRECTED = 2;
@@ -44,29 +44,26 @@ final class ZoneCheck {
     }
   }
 
-  ZoneCheck(Grid grid, byte[] outcomes, boolean keepsDuplicates, int zone) {
+  ZoneCheck(Grid grid, byte[] outcomes, boolean keepsDuplicates, Portion portion) {
     this.grid = grid;
     this.outcomes = outcomes;
     this.keepsDuplicates = keepsDuplicates;
-    this.zone = zone;
+    this.zone = portion.zone();
     int fields = grid.fields().size();
-    for (Fleet fleet : grid.fleets()) {
+    for (Portion.Site site : portion.sites()) {
+      Fleet fleet = site.fleet();
       int passes = Math.toIntExact(grid.passesWithin(fleet, outcomes.length));
       int perSite = fleet.kind().devicesPerSite();
-      for (int site = zone; site < fleet.sites(); site += grid.zones()) {
-        int end = Math.min(fleet.devices(), (site + 1) * perSite);
-        for (int number = site * perSite; number < end; number++) {
-          devices.put(label(fleet, number), new Device(fleet, number, passes, fields));
-        }
+      int end = Math.min(fleet.devices(), (site.number() + 1) * perSite);
+      for (int number = site.number() * perSite; number < end; number++) {
+        devices.put(label(fleet, number), new Device(fleet, number, passes, fields));
       }
+    }
+    for (Fleet fleet : grid.fleets()) {
       for (int field = 0; field < fields; field++) {
         fieldByName.put(metricName(fleet, field), field);
       }
     }
-  }
-
-  String selector() {
-    return "{grid=\"%s\",zone=\"z%d\"}".formatted(grid.workload().name(), grid.labelNumber(zone));
   }
 
   Verdict check(ExportReader export) throws IOException {
