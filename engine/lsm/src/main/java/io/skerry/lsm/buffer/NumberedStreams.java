@@ -1,12 +1,17 @@
 package io.skerry.lsm.buffer;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Definitions;
+import java.util.Arrays;
 
 /**
  * Finds a buffer's stream by the numbers that the log gives its key and schema, so that only a
- * stream's first row pays for a look-up by bytes.
+ * key's first row pays for a look-up by bytes. A key's first stream is found in an array, and its
+ * further streams in a hash table.
  */
 final class NumberedStreams {
+  static final int NONE = -1;
+
   private static final int STRIDE = 3;
   private static final int KEY = 0;
   private static final int SCHEMA = 1;
@@ -16,7 +21,13 @@ final class NumberedStreams {
 
   private final Definitions definitions;
 
-  /** Open addressing. */
+  /**
+   * By a key's number: its first stream's schema plus one, above that stream plus one. Either is
+   * zero until it is known.
+   */
+  private long[] firstStreams = {};
+
+  /** Open addressing. Under the key {@link #NONE} it has the table's own number for each schema. */
   private int[] slots = new int[4 * STRIDE];
 
   private int count;
@@ -27,17 +38,54 @@ final class NumberedStreams {
 
   /** Without the definitions, which belong to the region. */
   long heapBytes() {
-    return (long) Integer.BYTES * slots.length;
+    return (long) Long.BYTES * firstStreams.length + (long) Integer.BYTES * slots.length;
   }
 
-  /** Reads the slot where a look-up will start, to bring it into the cache. */
+  Slice text(int number) {
+    return definitions.text(number);
+  }
+
+  /** Reads where a look-up will start, to bring it into the cache. */
   int touch(int key, int schema) {
-    return slots[home(key, schema) + STREAM];
+    return firstStream(key) + slots[home(key, schema) + STREAM];
   }
 
-  int stream(int key, int schema, RowTable table) {
-    int at = find(key, schema);
-    return slots[at + STREAM] != 0 ? slots[at + STREAM] - 1 : add(at, key, schema, table);
+  /** The key's first stream, or {@link #NONE} if no row has had this number yet. */
+  int firstStream(int key) {
+    return (int) entry(key) - 1;
+  }
+
+  /** The stream, or {@link #NONE} if no row has had these numbers yet. */
+  int stream(int key, int schema) {
+    long entry = entry(key);
+    return (entry >>> Integer.SIZE == schema + 1L ? (int) entry : slots[find(key, schema) + STREAM]) - 1;
+  }
+
+  /** Notes a stream, and the first of its key. */
+  void add(int key, int schema, int first, int stream) {
+    if (key >= firstStreams.length) {
+      firstStreams = Arrays.copyOf(firstStreams, key + 4 + key / 2);
+    }
+    if (stream == first) {
+      firstStreams[key] = (schema + 1L) << Integer.SIZE | (first + 1);
+    } else {
+      firstStreams[key] |= first + 1;
+      put(key, schema, stream);
+    }
+  }
+
+  /** Finds or makes the table's own number for a schema. */
+  int schemaIn(RowTable table, int schema) {
+    int own = slots[find(NONE, schema) + STREAM] - 1;
+    if (own == NONE) {
+      own = table.schemaNumber(text(schema));
+      put(NONE, schema, own);
+    }
+    return own;
+  }
+
+  private long entry(int key) {
+    return key < firstStreams.length ? firstStreams[key] : 0;
   }
 
   private int home(int key, int schema) {
@@ -53,15 +101,14 @@ final class NumberedStreams {
     return at;
   }
 
-  private int add(int at, int key, int schema, RowTable table) {
-    int stream = table.stream(definitions.text(key), definitions.text(schema));
+  private void put(int key, int schema, int stream) {
+    int at = find(key, schema);
     slots[at + KEY] = key;
     slots[at + SCHEMA] = schema;
     slots[at + STREAM] = stream + 1;
     if (4L * STRIDE * ++count > 3L * slots.length) {
       grow();
     }
-    return stream;
   }
 
   private void grow() {

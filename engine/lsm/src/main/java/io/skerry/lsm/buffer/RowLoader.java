@@ -23,6 +23,12 @@ final class RowLoader {
   /** The last is a sum that keeps the warming reads from being dropped. */
   private final int[] streams = new int[GROUP_ROWS + 1];
 
+  /** The rows whose numbers are new to the buffer, and by row what is worked out for each. */
+  private final int[] unknownRows = new int[GROUP_ROWS];
+
+  private final int[] ownSchemas = new int[GROUP_ROWS];
+  private final int[] keyHashes = new int[GROUP_ROWS];
+
   private int count;
 
   private RowLoader() {}
@@ -69,8 +75,15 @@ final class RowLoader {
     for (int row = 0; row < size; row++) {
       sum += numbers.touch(keys[row], schemas[row]);
     }
+    int unknown = 0;
     for (int row = 0; row < size; row++) {
-      streams[row] = numbers.stream(keys[row], schemas[row], table);
+      streams[row] = numbers.stream(keys[row], schemas[row]);
+      unknownRows[unknown] = row;
+      unknown += streams[row] == NumberedStreams.NONE ? 1 : 0;
+    }
+    if (unknown > 0) {
+      sum += warmUnknown(table, numbers, unknown);
+      resolveUnknown(table, numbers, unknown);
     }
     for (int row = 0; row < size; row++) {
       sum += table.touch(streams[row]);
@@ -78,6 +91,49 @@ final class RowLoader {
     streams[GROUP_ROWS] = sum;
     for (int row = 0; row < size; row++) {
       table.add(streams[row], nanos[row], source, valueOffsets[row], valueLengths[row]);
+    }
+  }
+
+  /** Each loop only starts misses or only computes, so that many misses are under way at once. */
+  private int warmUnknown(RowTable table, NumberedStreams numbers, int unknown) {
+    int sum = 0;
+    for (int index = 0; index < unknown; index++) {
+      int key = keys[unknownRows[index]];
+      int first = numbers.firstStream(key);
+      sum += first == NumberedStreams.NONE ? numbers.text(key).length() : table.touch(first);
+    }
+    for (int index = 0; index < unknown; index++) {
+      int row = unknownRows[index];
+      ownSchemas[row] = numbers.schemaIn(table, schemas[row]);
+      if (numbers.firstStream(keys[row]) == NumberedStreams.NONE) {
+        keyHashes[row] = StreamIndex.hash(numbers.text(keys[row]));
+      }
+    }
+    for (int index = 0; index < unknown; index++) {
+      int row = unknownRows[index];
+      int first = numbers.firstStream(keys[row]);
+      sum +=
+          first == NumberedStreams.NONE
+              ? table.streams().touchKey(keyHashes[row])
+              : table.streams().touchFurther(first, ownSchemas[row]);
+    }
+    return sum;
+  }
+
+  private void resolveUnknown(RowTable table, NumberedStreams numbers, int unknown) {
+    for (int index = 0; index < unknown; index++) {
+      int row = unknownRows[index];
+      int key = keys[row];
+      // An earlier row of the group may have had the same key, or the same stream.
+      streams[row] = numbers.stream(key, schemas[row]);
+      if (streams[row] == NumberedStreams.NONE) {
+        int first = numbers.firstStream(key);
+        if (first == NumberedStreams.NONE) {
+          first = table.streams().firstStream(numbers.text(key), keyHashes[row], ownSchemas[row]);
+        }
+        streams[row] = table.streams().stream(first, ownSchemas[row]);
+        numbers.add(key, schemas[row], first, streams[row]);
+      }
     }
   }
 }

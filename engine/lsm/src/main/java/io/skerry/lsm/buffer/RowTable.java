@@ -2,7 +2,6 @@ package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
-import io.skerry.rows.Partitioner;
 import io.skerry.rows.Schema;
 import io.skerry.series.ByteKeyTable;
 
@@ -58,22 +57,25 @@ final class RowTable {
         maxNanos);
   }
 
-  private int schemaNumber(byte[] source, int offset, int length) {
+  StreamIndex streams() {
+    return streams;
+  }
+
+  /** Finds or makes the table's own number for a schema. */
+  int schemaNumber(Slice text) {
     int known = schemas.size();
-    int schema = schemas.intern(source, offset, offset + length);
+    int schema = schemas.intern(text.array(), text.offset(), text.end());
     if (schema == known) {
       schemaStarts.add(schemas.start(schema));
-      fieldCount += new Schema(new Slice(source, offset, length)).size();
+      fieldCount += new Schema(text).size();
     }
     return schema;
   }
 
   /** Finds or makes the stream of a key and a schema. */
   int stream(Slice key, Slice schema) {
-    // The low half: the high bits chose the region, so they are alike for all its keys.
-    int hash = (int) Partitioner.hash(key.array(), key.offset(), key.length());
-    int number = schemaNumber(schema.array(), schema.offset(), schema.length());
-    return streams.stream(key.array(), key.offset(), key.length(), hash, number);
+    int number = schemaNumber(schema);
+    return streams.stream(streams.firstStream(key, StreamIndex.hash(key), number), number);
   }
 
   /** Brings a stream's record into the cache. The caller must keep the result. */

@@ -1,7 +1,9 @@
 package io.skerry.lsm.buffer;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
+import io.skerry.rows.Partitioner;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
@@ -59,46 +61,61 @@ final class StreamIndex {
         + (long) Long.BYTES * records.length;
   }
 
-  int stream(byte[] source, int key, int keyLength, int keyHash, int schema) {
-    int furtherHash = furtherHash(keyHash, schema);
-    if (streamCount > firstStreamOfKey.size()) {
-      // With one key, equal hashes mean equal schemas.
-      int known = streamAt(find(source, key, keyLength, furtherHash));
-      if (known >= 0) {
-        return known;
+  /** The low half of the hash: the high bits chose the region, so they are alike for all its keys. */
+  static int hash(Slice key) {
+    return (int) Partitioner.hash(key.array(), key.offset(), key.length());
+  }
+
+  /** The first stream of a key. If the key is new, it is made with this schema. */
+  int firstStream(Slice key, int keyHash, int schema) {
+    int index = probe(keyHash, keyHash);
+    for (; slots[index] != 0; index = probe(keyHash, index + 1)) {
+      int stream = streamAt(index);
+      int start = Streams.keyStart(records, stream);
+      int end = start + Streams.keyLength(records, stream);
+      if (Streams.hash(records, stream) == keyHash
+          && Arrays.equals(keyBytes, start, end, key.array(), key.offset(), key.end())) {
+        return stream;
       }
-    }
-    int index = find(source, key, keyLength, keyHash);
-    int first = streamAt(index);
-    if (first >= 0) {
-      return Streams.schema(records, first) == schema
-          ? first
-          : addFurther(find(source, key, keyLength, furtherHash), first, schema, furtherHash);
     }
     firstStreamOfKey.add(streamCount);
     nextStreamOfKey.add(NO_NEXT);
     int keyStart = keyBytesUsed;
-    keyBytesUsed += keyLength;
+    keyBytesUsed += key.length();
     if (keyBytesUsed > keyBytes.length) {
       keyBytes = Arrays.copyOf(keyBytes, grown(keyBytesUsed, 1));
     }
-    System.arraycopy(source, key, keyBytes, keyStart, keyLength);
-    return add(index, keyStart, keyLength, schema, keyHash);
+    System.arraycopy(key.array(), key.offset(), keyBytes, keyStart, key.length());
+    return add(index, keyStart, key.length(), schema, keyHash);
   }
 
-  /** The slot of the stream with this key and hash, or the free one where it belongs. */
-  private int find(byte[] source, int key, int keyLength, int hash) {
+  /** The stream with a schema, of the key whose first stream is given. It reads no key's bytes. */
+  int stream(int first, int schema) {
+    if (Streams.schema(records, first) == schema) {
+      return first;
+    }
+    int hash = furtherHash(Streams.hash(records, first), schema);
     int index = probe(hash, hash);
     for (; slots[index] != 0; index = probe(hash, index + 1)) {
       int stream = streamAt(index);
-      int start = Streams.keyStart(records, stream);
-      int end = start + Streams.keyLength(records, stream);
-      if (Streams.hash(records, stream) == hash
-          && Arrays.equals(keyBytes, start, end, source, key, key + keyLength)) {
-        break;
+      // The length tells the empty key from the one that starts where it does.
+      if (Streams.schema(records, stream) == schema
+          && Streams.keyStart(records, stream) == Streams.keyStart(records, first)
+          && Streams.keyLength(records, stream) == Streams.keyLength(records, first)) {
+        return stream;
       }
     }
-    return index;
+    return addFurther(index, first, schema, hash);
+  }
+
+  /** Brings into the cache what {@link #firstStream} reads first. The caller must keep the result. */
+  int touchKey(int keyHash) {
+    return slots[keyHash & (slots.length - 1)];
+  }
+
+  /** The same for {@link #stream}. */
+  int touchFurther(int first, int schema) {
+    return touchKey(furtherHash(Streams.hash(records, first), schema)) + nextStreamOfKey.get(first);
   }
 
   private int addFurther(int slot, int first, int schema, int hash) {

@@ -61,6 +61,12 @@ public final class LsmBenchmark implements Callable<Integer> {
   @Option(names = "--series")
   long series = 1_000_000;
 
+  @Option(names = "--fields")
+  int fields = 10;
+
+  @Option(names = "--labels")
+  int labels = Workload.BASE_LABELS;
+
   @Option(names = "--points")
   long points = 500_000_000;
 
@@ -122,7 +128,7 @@ public final class LsmBenchmark implements Callable<Integer> {
                 "g",
                 1,
                 series,
-                10,
+                fields,
                 batch,
                 true,
                 remoteWrite,
@@ -133,7 +139,7 @@ public final class LsmBenchmark implements Callable<Integer> {
                 1,
                 START_MILLIS,
                 series / 6,
-                0));
+                labels - Workload.BASE_LABELS));
     long written = write(grid);
     System.out.printf(
         "ns a point: apply %.2f, flush %.2f, compact %.2f, all %.2f%n",
