@@ -147,6 +147,11 @@ public final class GatewayNode implements Node {
     ticks.request();
   }
 
+  /** When a tick that is asked for now will run. */
+  public long nextTickNanos() {
+    return ticks.nextNanos();
+  }
+
   @Override
   public boolean ready() {
     return sender != null && routes().complete() && !superseded && stopMark < 0;

@@ -60,9 +60,7 @@ final class TickTimer {
     armed = true;
     aligned = loop.nowNanos() - busyUntilNanos < 0;
     if (aligned) {
-      long waitNanos =
-          periodNanos - Math.floorMod(loop.nowNanos() + sharedOffsetNanos, periodNanos);
-      loop.after(Duration.ofNanos(waitNanos), this::run);
+      loop.after(Duration.ofNanos(untilMultiple(loop.nowNanos())), this::run);
     } else {
       loop.atTurnEnd(this::run);
     }
@@ -80,6 +78,16 @@ final class TickTimer {
     if (openWrites > 1 || periods > 1) {
       busyUntilNanos = nowNanos + BUSY_PERIODS * periodNanos;
     }
+  }
+
+  /** When a tick that is asked for now will run. */
+  long nextNanos() {
+    long now = loop.nowNanos();
+    return now - busyUntilNanos < 0 ? now + untilMultiple(now) : now;
+  }
+
+  private long untilMultiple(long nowNanos) {
+    return periodNanos - Math.floorMod(nowNanos + sharedOffsetNanos, periodNanos);
   }
 
   private void run() {

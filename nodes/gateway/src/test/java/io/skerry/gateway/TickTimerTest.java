@@ -52,6 +52,31 @@ class TickTimerTest {
     assertThat(moments.getFirst()).isEqualTo(moments.getLast());
   }
 
+  @Test
+  void theNextTickRunsWhenItWasForetold() {
+    SimHost host = world.addHost(Role.GATEWAY, "g1");
+    List<Long> lateness = new ArrayList<>();
+    long[] foretold = {0};
+    TickTimer timer =
+        host.start(
+            context -> {
+              Runnable tick = () -> lateness.add(context.loop().nowNanos() - foretold[0]);
+              TickTimer busy = new TickTimer(context.loop(), Duration.ofMillis(10), tick);
+              busy.ticked(context.loop().nowNanos(), 5, 150);
+              return busy;
+            });
+    // The ticks are spaced at first, and later go at once.
+    for (int write = 0; write < 10; write++) {
+      host.post(
+          () -> {
+            foretold[0] = timer.nextNanos();
+            timer.request();
+          });
+      world.runFor(Duration.ofMillis(47));
+    }
+    assertThat(lateness).hasSize(10).allMatch(nanos -> nanos >= 0 && nanos < 1_000_000);
+  }
+
   private TickTimer start(NodeContext context, int openWrites, int nodes) {
     Runnable tick =
         () -> {

@@ -19,6 +19,7 @@ final class Mailbox {
   private final long maxBytes;
   private List<Letter> letters = new ArrayList<>();
   private long bytes;
+  private volatile long nextTickNanos = System.nanoTime();
 
   Mailbox(Loop loop, GatewayNode gateway, Limiter limiter) {
     this.limiter = limiter;
@@ -34,6 +35,11 @@ final class Mailbox {
     } else if (ahead < 0) {
       letter.listener.onResult(new WriteResult.Refused(Parsers.OVERLOADED));
     }
+  }
+
+  /** When letters are next needed. A time that has passed means as soon as they come. */
+  long nextTickNanos() {
+    return nextTickNanos;
   }
 
   synchronized boolean isFull() {
@@ -58,6 +64,7 @@ final class Mailbox {
   }
 
   private void deliver() {
+    nextTickNanos = gateway.nextTickNanos();
     takeAll().forEach(letter -> limiter.write(letter.rows, letter.arrivedNanos, letter.listener));
   }
 }

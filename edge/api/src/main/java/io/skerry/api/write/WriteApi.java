@@ -74,8 +74,10 @@ public final class WriteApi {
     return routes;
   }
 
-  private static Route route(String path, HttpHandler handler) {
-    return Route.post(path, Access.WRITE, handler).withMaxBodyBytes(Limits.BODY_BYTES);
+  private Route route(String path, HttpHandler handler) {
+    return Route.post(path, Access.WRITE, handler)
+        .withMaxBodyBytes(Limits.BODY_BYTES)
+        .withBatches(mailbox::nextTickNanos);
   }
 
   private HttpHandler lines(Precision byDefault) {

@@ -58,7 +58,8 @@ final class NumberedStreams {
   /** The stream, or {@link #NONE} if no row has had these numbers yet. */
   int stream(int key, int schema) {
     long entry = entry(key);
-    return (entry >>> Integer.SIZE == schema + 1L ? (int) entry : slots[find(key, schema) + STREAM]) - 1;
+    return (entry >>> Integer.SIZE == schema + 1L ? (int) entry : slots[find(key, schema) + STREAM])
+        - 1;
   }
 
   /** Notes a stream, and the first of its key. */

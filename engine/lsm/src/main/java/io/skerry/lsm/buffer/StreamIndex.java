@@ -61,7 +61,9 @@ final class StreamIndex {
         + (long) Long.BYTES * records.length;
   }
 
-  /** The low half of the hash: the high bits chose the region, so they are alike for all its keys. */
+  /**
+   * The low half of the hash: the high bits chose the region, so they are alike for all its keys.
+   */
   static int hash(Slice key) {
     return (int) Partitioner.hash(key.array(), key.offset(), key.length());
   }
@@ -108,7 +110,9 @@ final class StreamIndex {
     return addFurther(index, first, schema, hash);
   }
 
-  /** Brings into the cache what {@link #firstStream} reads first. The caller must keep the result. */
+  /**
+   * Brings into the cache what {@link #firstStream} reads first. The caller must keep the result.
+   */
   int touchKey(int keyHash) {
     return slots[keyHash & (slots.length - 1)];
   }
