@@ -160,7 +160,8 @@ final class Frames {
   }
 
   private void send(Peer peer, WriteMessage message) {
-    channel.send(peer.address, message);
+    // The network carries one frame while the next is packed.
+    channel.sendNow(peer.address, message);
     framesSent.increment();
   }
 }
