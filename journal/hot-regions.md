@@ -1,0 +1,44 @@
+# Who waits for a hot region
+
+## Problem
+
+0.3.0 slowed a full region by taking at most 8 KiB from each request, and closed it if it still grew. That
+punishes batch size, which says nothing of who fills the region. A sender of 50-line batches passed under the limit and
+closed the region for all; shuffled senders, with one line in 24 there, had 67 to 96% of their requests refused.
+With 1,000-line hot batches, a 5,000-line shuffled request had over 8 KiB for the region and lost 82%.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A smaller or adaptive size limit | Any limit on size has a batch size that defeats it |
+| Judge by the share of a request that is for the region | A hot sender that mixes in other regions passes; a light sender of one site does not |
+| Judge by address or token | Agents share both, behind one proxy |
+| **Rates of flows, and the log as overflow** | Chosen |
+
+None but the last was built.
+
+## The design (e34570a)
+
+The storage node measures the region's rate when it is first slowed, and tells gateways that a flow above half
+of it is *heavy*. It halves that until the region's own rate has halved, but never below a tenth, divided by the
+gateways, since a sender may use them all. So "under a tenth of the bytes" is never heavy by construction.
+
+A gateway keeps leaky buckets only for regions that have a limit, so calm traffic pays nothing. A request counts in
+two flows, its sender's to the partition key and its sender's to the whole region. The first tells a hot site from its
+neighbours behind one address. The second catches a sender that spreads over many keys of one region.
+
+Light senders may still be more than flushes drain. An acknowledgement needs only the log, so the region then stops
+applying and leaves entries there; its reads wait. It closes only when a whole write buffer's worth lies in the log.
+
+## Result
+
+`HotRegionTest` at its small size, one run on a busy machine, with a 24 MiB buffer and a store that takes 96 KiB/s. Half of
+each mixed request is for the hot region. Every point was read back.
+
+| Hot batches | Mixed batches | Hot requests refused | Mixed requests refused | Mixed p99 while full |
+| --: | --: | --: | --: | --: |
+| 50 lines | 24 lines | 600 of 5,814 | 0 of 99 | 16 ms |
+| 1,000 lines | 60 lines | 396 of 696 | 0 of 39 | 30 ms |
+
+Three cases of `MemoryTest` expected the region to close at 70%, and now expect it to leave entries in the log.
