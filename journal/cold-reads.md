@@ -8,7 +8,7 @@ a proxy that delays each request by 30 to 100 ms.
 
 | One field of one meter, 8,633 points | Time | Requests | Fetched | Load average |
 | --- | --: | --: | --: | --- |
-| 0.3.0 | 9.2 s, 14.0 s | 321 | 200 MB | About 30, and over 100 |
+| 0.3.0 | 9.2 s, 14.0 s | 321 | 200 MB | Not noted, and over 100 |
 | Single pages, all files side by side (bfc5b37) | 0.99 s, 4.6 s | 649 | 4.2 MB | 18, and over 100 |
 | The same after a restart that keeps the disk cache | 0.33 s | 0 | 0 | Over 100 |
 
