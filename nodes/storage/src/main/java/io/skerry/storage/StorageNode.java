@@ -80,6 +80,7 @@ public final class StorageNode implements Node {
             new Janitor(services, snapshots));
     link.onDeleteSurvey(new Deleter(services, workers, regions)::survey);
     new CacheSweeper(services, regions, snapshots).start();
+    new CacheSweeper(services, regions, snapshots).start();
     governor = new Governor(services, workers, regions);
     reads = new Reads(services, regions, snapshots);
     new ReadService(context, reads, settings.reads());
