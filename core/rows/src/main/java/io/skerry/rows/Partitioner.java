@@ -6,7 +6,6 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -104,13 +103,21 @@ public final class Partitioner {
       int nameEnd = Keys.textEnd(array, label);
       position = Keys.textEnd(array, nameEnd);
       for (byte[] wanted : names) {
-        if (wanted.length == nameEnd - name
-            && Arrays.equals(wanted, 0, wanted.length, array, name, nameEnd)) {
+        if (wanted.length == nameEnd - name && isAt(wanted, array, name)) {
           hash = 31 * hash + hash(array, label, position - label);
           missing--;
         }
       }
     }
     return hash;
+  }
+
+  /** For a few bytes this is quicker than a call of {@code Arrays.equals}. */
+  private static boolean isAt(byte[] name, byte[] array, int offset) {
+    int same = 0;
+    while (same < name.length && name[same] == array[offset + same]) {
+      same++;
+    }
+    return same == name.length;
   }
 }

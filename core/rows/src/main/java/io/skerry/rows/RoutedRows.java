@@ -35,7 +35,7 @@ public record RoutedRows(
     while (rows.next()) {
       byte[] out = builder.reserve(rows.bodyLength());
       System.arraycopy(rows.array(), rows.bodyOffset(), out, builder.end(), rows.bodyLength());
-      builder.add(rows.schema(), rows.schema().size());
+      builder.add(rows.schema(), rows.schema().size(), 0);
     }
     return builder.build();
   }
@@ -100,8 +100,12 @@ public record RoutedRows(
       return bodies.size();
     }
 
-    /** Takes in the body that was written at {@link #end}. */
-    public void add(Schema schema, int values) {
+    /**
+     * Takes in the body that was written at {@link #end}.
+     *
+     * @param skip the size of some first labels of the key that do not decide its partition, or 0
+     */
+    public void add(Schema schema, int values, int skip) {
       byte[] array = bodies.array();
       int body = bodies.size();
       if (count == partitions.length) {
@@ -111,7 +115,8 @@ public record RoutedRows(
       }
       int length = Rows.length(array, body);
       partitions[count] =
-          partitioner.partitionOf(array, Rows.keyOffset(body), Rows.keyLength(array, body));
+          partitioner.partitionOf(
+              array, Rows.keyOffset(body) + skip, Rows.keyLength(array, body) - skip);
       schemaIndexes[count] = indexOf(schema);
       offsets[++count] = body + length;
       bodies.setSize(body + length);

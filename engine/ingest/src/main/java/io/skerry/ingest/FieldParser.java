@@ -99,7 +99,26 @@ final class FieldParser {
         : readOther(text, position, out, at);
   }
 
+  /** Reads today's 19 digits of nanoseconds as three words at once, or leaves it to the other. */
   int readTimestamp(byte[] text, int position, long unitNanos) {
+    long high = Bytes.getLong(text, position);
+    long middle = Bytes.getLong(text, position + 8);
+    long low = Bytes.getLong(text, position + 16);
+    if (unitNanos == 1
+        && Words.countDigits(high) + Words.countDigits(middle) == 16
+        && Words.countDigits(low) == 3
+        && text[position] < '9'
+        && LineText.endsValue(text[position + 19])) {
+      timestamp =
+          Words.parseDigits(high, 8) * 100_000_000_000L
+              + Words.parseDigits(middle, 8) * 1000
+              + Words.parseDigits(low, 3);
+      return position + 19;
+    }
+    return readAnyTimestamp(text, position, unitNanos);
+  }
+
+  private int readAnyTimestamp(byte[] text, int position, long unitNanos) {
     boolean negative = text[position] == '-';
     int from = negative ? position + 1 : position;
     int next = readDigits(text, from, 0);

@@ -5,6 +5,7 @@ import io.skerry.rows.Keys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     the request's labels
  * @param contested pairs of places: a tag, and the request's label of the same name. The plan has
  *     such a tag under its exported name, to be left out if the two values are equal
+ * @param beforePartition how many of the names sort before every partition label
  * @param flaw why no line with these tags can be stored
  */
 record KeyPlan(
@@ -26,11 +28,12 @@ record KeyPlan(
     int[] nameEnds,
     int[] tags,
     int[] contested,
+    int beforePartition,
     @Nullable String flaw) {
   static final int FIRST_REQUEST_LABEL = Limits.LABELS;
 
-  static KeyPlan of(List<String> tagNames, Input input) {
-    Map<String, Integer> places = new TreeMap<>(Keys.NAME_ORDER);
+  static KeyPlan of(List<String> tagNames, Input input, String firstPartitionLabel) {
+    NavigableMap<String, Integer> places = new TreeMap<>(Keys.NAME_ORDER);
     String flaw = null;
     for (int place = 0; place < tagNames.size(); place++) {
       if (places.put(tagNames.get(place), place) != null) {
@@ -51,7 +54,8 @@ record KeyPlan(
       tags[index++] = tag.getValue();
     }
     byte[] padded = names.reserve(2 * Long.BYTES);
-    return new KeyPlan(input.labelNames(), padded, nameEnds, tags, contested, flaw);
+    int before = places.headMap(firstPartitionLabel).size();
+    return new KeyPlan(input.labelNames(), padded, nameEnds, tags, contested, before, flaw);
   }
 
   int heapBytes() {

@@ -27,6 +27,8 @@ final class KeyWriter {
   /** Where each label starts, and once they are being sorted, in the order found so far. */
   private final int[] starts = new int[Limits.LABELS + Limits.REQUEST_LABELS];
 
+  private final long partitionPrefix;
+  private int beforePartition;
   private int count;
   private RequestLabels requestLabels = RequestLabels.NONE;
   private int ownLength;
@@ -34,7 +36,14 @@ final class KeyWriter {
   private boolean sorted;
   private @Nullable String flaw;
 
+  /** The partition label is the first by name, or empty if whole keys are partitioned. */
+  KeyWriter(String partitionLabel) {
+    byte[] name = Arrays.copyOf(partitionLabel.getBytes(UTF_8), Long.BYTES);
+    partitionPrefix = prefixOf(name, 0, Long.BYTES);
+  }
+
   void reset() {
+    beforePartition = 0;
     length = 0;
     count = 0;
     lastPrefix = Long.MIN_VALUE;
@@ -70,6 +79,7 @@ final class KeyWriter {
     byte[] key = this.key;
     int at = length;
     int count = this.count;
+    int before = beforePartition;
     long last = lastPrefix;
     while (count < Limits.LABELS) {
       int head = Bytes.getInt(text, position);
@@ -91,8 +101,10 @@ final class KeyWriter {
       starts[count++] = at;
       at = Words.copyPairs(text, position + 3, nameLength + 1, key, at);
       at = Words.copyPairs(text, value - 1, labelEnd - value + 1, key, at);
+      before = prefix < partitionPrefix ? at : before;
       position = labelEnd;
     }
+    beforePartition = before;
     length = at;
     this.count = count;
     lastPrefix = last;
@@ -135,6 +147,7 @@ final class KeyWriter {
     int at = Words.copyPairs(text, name, nameLength, key, length + 1);
     key[at] = (byte) valueLength;
     length = Words.copyPairs(text, value, valueLength, key, at + 1);
+    beforePartition = prefix < partitionPrefix ? length : beforePartition;
     return true;
   }
 
@@ -157,6 +170,11 @@ final class KeyWriter {
   /** Holds the key from its start, once it is finished. */
   byte[] array() {
     return key;
+  }
+
+  /** A length of the finished key's start that is known to hold no partition label. */
+  int bytesBeforePartitionLabels() {
+    return sorted ? beforePartition : 0;
   }
 
   /** Returns the offset after the copy. */

@@ -39,6 +39,9 @@ final class LineParser {
   private long unitNanos;
   private long defaultNanos;
 
+  /** The size of the labels in this line's key that precede every partition label. */
+  private int beforePartition;
+
   private String cause = "";
   private int failedAt;
 
@@ -207,7 +210,7 @@ final class LineParser {
     } else if (output.mayBeUntimely(fields.timestamp)) {
       return addUnexpired(schema, out, body);
     }
-    output.addRow(schema, count);
+    output.addRow(schema, count, beforePartition);
     return null;
   }
 
@@ -281,7 +284,7 @@ final class LineParser {
   private int writeKey(Token last, int tags, byte[] out, int position) {
     KeyPlan plan = last.keyPlan;
     if (plan == null || !plan.requestNames().equals(input.labelNames())) {
-      plan = KeyPlan.of(last.lastNames(tags), input);
+      plan = KeyPlan.of(last.lastNames(tags), input, output.firstPartitionLabel());
       last.keyPlan = plan;
       tokens.charge(plan.heapBytes());
     }
@@ -291,8 +294,10 @@ final class LineParser {
     if (plan.contested().length > 0) {
       dropRepeatedLabels(plan.contested());
     }
-    int at = Rows.keyOffset(output.end());
-    int limit = at + Rows.MAX_KEY_BYTES;
+    int key = Rows.keyOffset(output.end());
+    int at = key;
+    int limit = key + Rows.MAX_KEY_BYTES;
+    int skipTo = key;
     int name = 0;
     for (int index = 0; index < plan.tags().length; index++) {
       int nameEnd = plan.nameEnds()[index];
@@ -305,7 +310,9 @@ final class LineParser {
         at = Words.copySized(text, tagOffsets[tag], tagLengths[tag], out, at);
       }
       name = nameEnd;
+      skipTo = index < plan.beforePartition() ? at : skipTo;
     }
+    beforePartition = skipTo - key;
     return at;
   }
 

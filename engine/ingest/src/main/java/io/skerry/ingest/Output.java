@@ -1,5 +1,6 @@
 package io.skerry.ingest;
 
+import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
@@ -52,8 +53,18 @@ final class Output {
     return rows.end();
   }
 
+  /** The partition label that a key would hold first, or none if whole keys are partitioned. */
+  String firstPartitionLabel() {
+    return partitioner.partitionBy().stream().min(Keys.NAME_ORDER).orElse("");
+  }
+
   void addRow(Schema schema, int values) {
-    rows.add(schema, values);
+    addRow(schema, values, 0);
+  }
+
+  /** See {@link RoutedRows.Builder#add}. */
+  void addRow(Schema schema, int values, int beforePartitionLabels) {
+    rows.add(schema, values, beforePartitionLabels);
     if (rows.batchBytes() > Limits.ROWS_BYTES) {
       throw BodyException.overLimit(
           "the request, with each row's labels and names spelled out,", Limits.ROWS_BYTES, "bytes");

@@ -24,7 +24,7 @@ final class SeriesWriter {
   private final TokenTree tokens = new TokenTree();
   private byte[] text = Slice.EMPTY.array();
 
-  private final KeyWriter key = new KeyWriter();
+  private final KeyWriter key;
   private int metricOffset;
   private int metricLength;
   private @Nullable String flaw;
@@ -34,12 +34,14 @@ final class SeriesWriter {
 
   private byte[] out = Slice.EMPTY.array();
   private int openKeyLength;
+  private int openBeforePartition;
   private long openTimestamp;
   private int openEnd;
 
   SeriesWriter(Input input, Output output) {
     this.input = input;
     this.output = output;
+    key = new KeyWriter(output.firstPartitionLabel());
   }
 
   void beginRequest() {
@@ -115,6 +117,7 @@ final class SeriesWriter {
       out = output.reserveRow();
       openEnd = key.copyTo(out, Rows.keyOffset(output.end()));
       openKeyLength = key.length();
+      openBeforePartition = key.bytesBeforePartitionLabels();
       openTimestamp = timestamp;
     }
     open = name;
@@ -140,7 +143,8 @@ final class SeriesWriter {
       int body = output.end();
       int valuesLength = openEnd - Rows.keyOffset(body) - openKeyLength;
       Rows.putHeader(out, body, openKeyLength, valuesLength, openTimestamp);
-      output.addRow(last.schema == null ? makeSchema(last) : last.schema, last.depth);
+      output.addRow(
+          last.schema == null ? makeSchema(last) : last.schema, last.depth, openBeforePartition);
     }
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -214,6 +215,41 @@ class LineProtocolTest {
           .asString()
           .contains("line 100002");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1234567890123456789",
+        "0000000000000000001",
+        "8999999999999999999",
+        "9223372036854775806",
+        "123456789012345678",
+        "01234567890123456789",
+        "-1234567890123456789"
+      })
+  void readsTimestampsOfAboutNineteenDigits(String digits) {
+    assertThat(points("m f=1 " + digits).getFirst().nanos()).isEqualTo(Long.parseLong(digits));
+    assertThat(parse("m f=1 " + digits + "x").rejected()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "site", "site,b", "db", "zz"})
+  void aRowsPartitionIsThatOfItsWholeKey(String labels) {
+    Partitioner partitioner = new Partitioner(7, List.of(labels.split(",", -1)));
+    String body = "m,z=1,site=x,b=2,a=3 f=1\nm,b=2,db=d,sit=y f=1\nm,site=x,db=e f=1\nm f=1";
+    Parsed parsed =
+        new WriteParser(partitioner)
+            .lineProtocol(
+                Slice.of(body.getBytes(UTF_8)),
+                false,
+                Precision.NANOSECONDS,
+                RequestLabels.of(Map.of("db", "d")),
+                NOW);
+    assertThat(
+            Point.all(parsed).stream().map(p -> partitioner.partitionOf(Keys.encode(p.labels()))))
+        .hasSize(4)
+        .containsExactlyElementsOf(IntStream.of(parsed.rows().partitions()).boxed().toList());
   }
 
   @Test
