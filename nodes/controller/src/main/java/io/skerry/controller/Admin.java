@@ -142,7 +142,10 @@ final class Admin {
       case AdminRequest.Purge() -> deletes.purge(id, reply -> answer(id, reply));
       case AdminRequest.ListDeletes() -> answer(id, deletes.list());
       case AdminRequest.FlushAll() -> {
-        if (flushes.size() >= MAX_FLUSHES) {
+        if (!settings.loaded()) {
+          // Until then this controller may not know every region. The gateway will ask again.
+          waiting.remove(id);
+        } else if (flushes.size() >= MAX_FLUSHES) {
           answer(id, busy(MAX_FLUSHES + " flushes"));
         } else {
           flushes.put(id, new FlushAll(around, regions, () -> answer(id, new AdminReply.Done())));

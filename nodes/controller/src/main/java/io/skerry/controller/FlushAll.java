@@ -27,7 +27,7 @@ final class FlushAll {
 
   private final Map<Integer, Log.Call> outstanding = new TreeMap<>();
   private final Deque<Integer> toAsk = new ArrayDeque<>();
-  private final Log.Call confirmation;
+  private Log.Call confirmation = () -> {};
   private boolean confirmed;
   private boolean requested;
 
@@ -36,6 +36,11 @@ final class FlushAll {
     this.regions = regions;
     this.onDone = onDone;
     regions.all().forEach(region -> targets.put(region.id, -1L));
+    confirm();
+  }
+
+  private void confirm() {
+    confirmation.cancel();
     // A confirmation finds each topic's true leader, so that no deposed one reports an early end.
     confirmation =
         around
@@ -49,6 +54,14 @@ final class FlushAll {
   }
 
   void tick() {
+    // A region is retired only once it is wholly flushed, and its topic may then be gone.
+    List<Integer> retired =
+        around.ticks().every(Ticks.PER_SECOND)
+            ? targets.keySet().stream().filter(id -> regions.get(id).retired).toList()
+            : List.of();
+    if (!retired.isEmpty()) {
+      replace(retired);
+    }
     if (confirmed && toAsk.isEmpty() && (!requested || around.ticks().every(2))) {
       targets.keySet().stream().filter(id -> !outstanding.containsKey(id)).forEach(toAsk::add);
       ask();
@@ -66,6 +79,22 @@ final class FlushAll {
   void cancel() {
     confirmation.cancel();
     outstanding.values().forEach(Log.Call::cancel);
+  }
+
+  /**
+   * Their children take their place, since they may have had acknowledged writes before this
+   * controller knew of them.
+   */
+  private void replace(List<Integer> retired) {
+    for (int id : retired) {
+      targets.remove(id);
+      regions.layout().leavesUnder(id).forEach(leaf -> targets.putIfAbsent(leaf, -1L));
+    }
+    cancel();
+    outstanding.clear();
+    toAsk.clear();
+    confirmed = false;
+    confirm();
   }
 
   private void ask() {

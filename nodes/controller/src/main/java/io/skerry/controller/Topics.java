@@ -6,12 +6,10 @@ import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply.TopicView;
 import io.skerry.control.wire.TopicStatus;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,8 +52,13 @@ final class Topics {
     }
   }
 
+  /** One more than the highest id. A topic that is dropped has no voters and no leader. */
   int count() {
     return newest.length;
+  }
+
+  IntStream ids() {
+    return layout.liveTopics();
   }
 
   @Nullable Member leader(int topic) {
@@ -74,16 +77,18 @@ final class Topics {
   }
 
   boolean anyBlocked() {
-    return IntStream.range(0, count()).anyMatch(this::blocked);
+    return ids().anyMatch(this::blocked);
   }
 
   boolean allLed() {
-    return Arrays.stream(leaders).allMatch(Objects::nonNull);
+    return ids().allMatch(topic -> leaders[topic] != null);
   }
 
   List<String> voters(int topic) {
     TopicStatus status = newest[topic];
-    return status == null ? layout.founders(topic) : status.voters();
+    return status != null
+        ? status.voters()
+        : layout.hasTopic(topic) ? layout.founders(topic) : List.of();
   }
 
   /** The voters, and a learner that stands in for a missing one, as a demoted voter does. */
@@ -133,7 +138,7 @@ final class Topics {
 
   private void add(Member node, TopicStatus status) {
     int topic = status.topic();
-    if (topic >= count()) {
+    if (!layout.hasTopic(topic)) {
       return;
     }
     if (!status.waiting().isEmpty()) {

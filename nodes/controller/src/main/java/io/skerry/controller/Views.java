@@ -18,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** The cluster as operators see it, in answers and in metrics. */
 final class Views {
@@ -110,7 +109,7 @@ final class Views {
       var outage =
           new ControlMessage.Outage(
               problems.stream().limit(OUTAGES_TOLD).map(Problem::text).collect(joining(" ")),
-              IntStream.range(0, topics.count()).allMatch(topics::blocked));
+              topics.ids().allMatch(topics::blocked));
       roster.withRole(Role.GATEWAY).stream()
           .filter(Member::up)
           .forEach(gateway -> around.link().send(gateway.address(), outage));
@@ -136,7 +135,7 @@ final class Views {
   }
 
   private static List<TopicView> topicViews(Topics topics) {
-    return IntStream.range(0, topics.count()).mapToObj(topics::view).toList();
+    return topics.ids().mapToObj(topics::view).toList();
   }
 
   /** Whether a node holds no region or replica. */
@@ -157,7 +156,7 @@ final class Views {
     }
     int leaderless = 0;
     int thin = 0;
-    for (int topic = 0; topic < topics.count(); topic++) {
+    for (int topic : topics.ids().toArray()) {
       leaderless += topics.leader(topic) == null ? scale : 0;
       thin += topics.inSync(topic).size() < ClusterSpec.REPLICAS ? scale : 0;
     }

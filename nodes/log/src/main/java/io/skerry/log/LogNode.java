@@ -161,7 +161,7 @@ public final class LogNode implements Node {
   }
 
   private boolean exists(int topic) {
-    return topic >= 0 && topic < directory.topics();
+    return directory.layout().hasTopic(topic);
   }
 
   private void onClientMessage(Address from, LogMessage message) {

@@ -1,5 +1,6 @@
 package io.skerry.log;
 
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.log.raft.Host;
 import io.skerry.log.raft.Replica;
 import io.skerry.log.raft.StoredMembership;
@@ -31,16 +32,21 @@ final class Replicas implements LogStore.Listener {
   /** Starts and ends replicas to match a fresh reading of the directory. */
   void reconcile(Host host) {
     String self = host.context().self().id();
+    RegionLayout layout = host.directory().layout();
     for (TopicLog log : List.copyOf(host.store().topics())) {
       StoredMembership stored = host.directory().stored(log.topic());
-      if (stored != null && obsolete(log, stored, self)) {
-        LOG.info("dropping topic {}, which now has {}", log.topic(), stored.membership());
+      boolean retired = log.topic() < layout.topics() && !layout.hasTopic(log.topic());
+      if (retired || (stored != null && obsolete(log, stored, self))) {
+        LOG.info(
+            "dropping topic {}, which now has {}",
+            log.topic(),
+            retired ? "no regions" : host.directory().membership(log.topic()));
         Optional.ofNullable(byTopic.remove(log.topic())).ifPresent(Replica::close);
         host.store().drop(log.topic());
         host.onChange().run();
       }
     }
-    for (int topic = 0; topic < host.directory().topics(); topic++) {
+    for (int topic : layout.liveTopics().toArray()) {
       Replica replica = byTopic.get(topic);
       if (replica != null) {
         replica.onDirectoryRead();

@@ -25,6 +25,7 @@ public final class RegionLayout {
   private final Splits splits;
   private final int[] firstChildren;
   private final BitSet retired = new BitSet();
+  private final BitSet liveTopics = new BitSet();
 
   public RegionLayout(ClusterSpec cluster, Splits splits) {
     this.cluster = cluster;
@@ -37,6 +38,12 @@ public final class RegionLayout {
       retired.set(parent);
     }
     splits.unfinished().forEach(retired::clear);
+    // The id after the last stands for the regions that are yet to come.
+    for (int region = 0; region <= idLimit(); region++) {
+      if (!retired.get(region)) {
+        liveTopics.set(cluster.topicOf(region));
+      }
+    }
   }
 
   public static RegionLayout of(ClusterSpec cluster, ClusterSettings settings) {
@@ -133,8 +140,19 @@ public final class RegionLayout {
     return region;
   }
 
+  /** One more than the highest topic. */
   public int topics() {
     return cluster.topics() + splits.founders().size();
+  }
+
+  /** Whether the topic is known and still needed. One whose regions are all retired is dropped. */
+  public boolean hasTopic(int topic) {
+    return topic >= 0 && topic < topics() && liveTopics.get(topic);
+  }
+
+  /** Ascending. */
+  public IntStream liveTopics() {
+    return IntStream.range(0, topics()).filter(this::hasTopic);
   }
 
   /** A topic's first log nodes; none if the topic is newer than this layout. */

@@ -12,6 +12,7 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.state.Membership;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -86,15 +87,15 @@ public final class Directory {
     return Membership.founding(layout, topic);
   }
 
-  /** How many topics there are, as far as this node knows. */
-  public int topics() {
-    return layout.topics();
+  /** Says which topics there are, as far as this node knows. */
+  public RegionLayout layout() {
+    return layout;
   }
 
   /** Takes in the cluster's settings, which name the founders of added topics. */
   public void adopt(ClusterSettings settings) {
     RegionLayout next = RegionLayout.of(context.cluster(), settings);
-    if (next.topics() > topics()) {
+    if (!Arrays.equals(next.liveTopics().toArray(), wantedLayout.liveTopics().toArray())) {
       // Only a reading that began after this can show that a new topic is yet to be born.
       wantedLayout = next;
       urgent = true;

@@ -16,8 +16,10 @@ import io.skerry.logclient.RegionState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +56,9 @@ final class Requests implements TopicLog.Listener {
   /** The appends of this turn. They become one entry, since each record is judged alone anyway. */
   private final List<Asked> gathered = new ArrayList<>();
 
+  /** The clients whose appends were dropped because too much was uncommitted. */
+  private final Set<Address> overflowed = new LinkedHashSet<>();
+
   private int gatheredBytes;
   private boolean roundScheduled;
   private boolean abandoned;
@@ -72,8 +77,9 @@ final class Requests implements TopicLog.Listener {
   void onRequest(Address client, LogMessage.Request request) {
     switch (request) {
       case LogMessage.Append append -> {
-        if (uncommitted() < host.settings().tailBytes()
-            && !host.store().overcommitted()
+        if (uncommitted() >= host.settings().tailBytes()) {
+          overflowed.add(client);
+        } else if (!host.store().overcommitted()
             && disksCanTake(append.records().length())
             && wellFormed(client, append.records())) {
           gather(client, append);
@@ -195,6 +201,13 @@ final class Requests implements TopicLog.Listener {
       } else {
         answer(asked.client, replyTo(asked.request.id(), entry, verdict));
       }
+    }
+    if (!overflowed.isEmpty() && uncommitted() == 0) {
+      // This has them send again now. They expect no prompt answer, so would notice only in a
+      // second.
+      overflowed.forEach(
+          client -> host.clients().send(client, new LogMessage.Leading(log.topic())));
+      overflowed.clear();
     }
   }
 

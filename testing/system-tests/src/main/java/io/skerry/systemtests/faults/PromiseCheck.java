@@ -238,6 +238,10 @@ public final class PromiseCheck implements Callable<Integer> {
       scenarios.addAll(new OutageScenarios(cluster).all());
     }
     scenarios.addAll(privileged.apply(recorder, random));
+    if (!files && !spares && !fullDisks) {
+      // Last, since they change the regions and topics that the others choose from.
+      scenarios.addAll(new SplitScenarios(cluster, recorder, random).all());
+    }
     scenarios.removeIf(scenario -> !scenario.name().matches(only));
     if (scenarios.isEmpty()) {
       throw new IllegalArgumentException("no scenario matches " + only);
