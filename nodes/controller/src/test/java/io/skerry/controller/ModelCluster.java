@@ -41,6 +41,11 @@ final class ModelCluster {
 
   final List<String> crashed = new ArrayList<>();
 
+  /** By formatted region: the size of its files, and the key that most of its writes have. */
+  final Map<Integer, Long> fileBytes = new HashMap<>();
+
+  final Map<Integer, String> hotKeys = new HashMap<>();
+
   private final ControllerSettings settings;
   private final double[] rates;
   private final double[] offsets;

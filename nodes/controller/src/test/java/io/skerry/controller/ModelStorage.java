@@ -2,6 +2,7 @@ package io.skerry.controller;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.control.StorageLink;
 import io.skerry.control.StoreMonitor;
 import io.skerry.control.wire.RegionOrder;
@@ -176,7 +177,37 @@ final class ModelStorage implements StorageLink.Listener {
   @Override
   public StorageLink.RegionUsage usage(int region) {
     cluster.regionsMeasured++;
-    return new StorageLink.RegionUsage(cluster.written(region), cluster.buffers[region]);
+    // A child has its share of all that its formatted region would have.
+    int[] lineage =
+        region < cluster.regions() ? new int[] {region} : layout().lineage(region).toArray();
+    int halvings = lineage.length - 1;
+    int formatted = lineage[halvings];
+    return new StorageLink.RegionUsage(
+        cluster.written(formatted) >> halvings,
+        cluster.buffers[formatted] >> halvings,
+        cluster.fileBytes.getOrDefault(formatted, 0L) >> halvings,
+        cluster.hotKeys.getOrDefault(formatted, ""));
+  }
+
+  @Override
+  public void onSealWanted(int region) {
+    int first = layout().firstChild(region);
+    for (ModelStorage node : cluster.storage.values()) {
+      for (int child = first; child <= first + 1; child++) {
+        int id = child;
+        cluster.world.host(node.context.self().id()).post(() -> node.inherit(id));
+      }
+    }
+  }
+
+  private void inherit(int child) {
+    if (held.containsKey(child) && held.get(child).checkpoint.version() == 0) {
+      onFlushWanted(child, 1);
+    }
+  }
+
+  private RegionLayout layout() {
+    return RegionLayout.of(context.cluster(), link.settings());
   }
 
   @Override

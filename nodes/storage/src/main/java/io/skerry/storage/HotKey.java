@@ -32,7 +32,10 @@ final class HotKey {
 
   void sample(HashedRows rows, int row) {
     int body = rows.body(row);
-    Slice key = new Slice(rows.array(), Rows.keyOffset(body), Rows.keyLength(rows.array(), body));
+    sample(new Slice(rows.array(), Rows.keyOffset(body), Rows.keyLength(rows.array(), body)));
+  }
+
+  void sample(Slice key) {
     int partition = lineage.partitioner().partitionOf(key);
     latest[(int) (samples++ % SAMPLES)] = partition;
     if (votes == 0) {

@@ -2,6 +2,7 @@ package io.skerry.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,25 @@ final class RunTest {
   @Test
   void writesResumeWhenANodeDiesMidMove() {
     assertThat(run(Scenario.DEATH_MID_MOVE, 30).acknowledged()).isPositive();
+  }
+
+  @Test
+  void writesResumeWhenANodeDiesMidSplit() {
+    assertThat(run(Scenario.DEATH_MID_SPLIT, 12).splits()).isGreaterThan(12);
+  }
+
+  @Test
+  void splitsMeetEveryOtherKindOfTrouble() {
+    for (Scenario scenario :
+        List.of(Scenario.MOVES, Scenario.REMOVALS, Scenario.ROLLED_BACK_LOG, Scenario.RESTORE)) {
+      assertThat(
+              LongStream.range(40, 44)
+                  .parallel()
+                  .map(seed -> Run.of(seed, scenario).splits())
+                  .sum())
+          .as(scenario.name())
+          .isPositive();
+    }
   }
 
   @Test

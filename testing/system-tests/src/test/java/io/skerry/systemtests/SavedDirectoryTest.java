@@ -61,6 +61,13 @@ class SavedDirectoryTest {
           .hasSize(POINTS.size() + 1)
           .containsAll(POINTS)
           .contains("feeder_hertz b 1 50.5");
+
+      List<String> before = points(cluster);
+      for (String region : cluster.client().get("/admin/regions").findValuesAsString("id")) {
+        assertThat(cluster.client().post("/admin/regions/" + region + "/split").path("regions"))
+            .hasSize(2);
+      }
+      assertThat(points(cluster)).containsExactlyInAnyOrderElementsOf(before);
     }
   }
 

@@ -1,0 +1,108 @@
+package io.skerry.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.cluster.Splits;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SplitPolicyTest {
+  private static final long MIB = 1 << 20;
+
+  private static ModelCluster loaded(int regions, int nodes, ControllerSettings settings) {
+    ModelCluster cluster = ModelCluster.running(1, regions, nodes, settings);
+    // The model log has no nodes that could found a topic, but serves any.
+    Splits withTopic = Splits.NONE.beginning(List.of(), List.of(List.of("l1", "l2", "l3")));
+    try {
+      SettingsStore.update(cluster.world.store(), stored -> stored.with(Splits.SETTING, withTopic));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    IntStream.range(0, regions).forEach(region -> cluster.setRate(region, 100_000));
+    return cluster;
+  }
+
+  private static List<Integer> ids(ModelCluster cluster) {
+    return cluster.listRegions().stream().map(AdminReply.RegionView::id).toList();
+  }
+
+  @Test
+  void theNumberOfRegionsFollowsTheNodes() {
+    assertThat(IntStream.of(1, 3, 4, 6, 24, 150, 1_000).map(SplitPolicy::regionsFor))
+        .containsExactly(1, 3, 8, 36, 1_008, 12_000, 80_000);
+  }
+
+  @Test
+  void addedNodesGetNewRegionsAndAnEvenShare() {
+    ModelCluster cluster = loaded(24, 3, ControllerSettings.defaults());
+    cluster.run(30_000);
+    assertThat(ids(cluster)).hasSize(24);
+
+    cluster.addStorage(5);
+    cluster.run(120_000);
+    assertThat(ids(cluster)).hasSize(80);
+    assertThat(cluster.storage.values()).allMatch(node -> node.orders.size() >= 6);
+  }
+
+  @Test
+  void nothingSplitsUnaskedWhenSwitchedOff() {
+    for (ControllerSettings settings :
+        List.of(
+            ControllerSettings.defaults().withAutoSplit(false),
+            ControllerSettings.defaults().withBalance(false))) {
+      ModelCluster cluster = loaded(8, 6, settings);
+      cluster.setRate(0, 8 * MIB);
+      cluster.run(40_000);
+      assertThat(ids(cluster)).hasSize(8);
+      assertThat(cluster.call(new AdminRequest.Split(0)))
+          .isEqualTo(new AdminReply.Split(List.of(9, 10)));
+    }
+  }
+
+  @Test
+  void aHotRegionIsSplitUntilItsPiecesAreNot() {
+    ModelCluster cluster = loaded(24, 3, ControllerSettings.defaults());
+    cluster.setRate(5, 3 * MIB);
+    cluster.run(180_000);
+    assertThat(ids(cluster)).doesNotContain(5).hasSize(27);
+  }
+
+  @Test
+  void aLargeRegionIsSplit() {
+    ModelCluster cluster = loaded(24, 3, ControllerSettings.defaults());
+    cluster.fileBytes.put(7, 20L << 30);
+    cluster.run(30_000);
+    assertThat(ids(cluster)).doesNotContain(7).hasSize(25);
+  }
+
+  @Test
+  void aHotKeyIsNamedAndNotSplit() {
+    ModelCluster cluster = loaded(24, 3, ControllerSettings.defaults());
+    cluster.hotKeys.put(5, "{site=\"a\"}");
+    cluster.setRate(5, 3 * MIB);
+    cluster.run(90_000);
+    assertThat(ids(cluster)).hasSize(24);
+    assertThat(cluster.call(new AdminRequest.Split(5)).toString())
+        .contains("CONFLICT", "partition key {site=\"a\"}");
+    assertThat(cluster.call(new AdminRequest.ListProblems()).toString())
+        .contains("Region 5 is too hot", "{site=\"a\"}");
+  }
+
+  @Test
+  void theNextControllerFinishesASplitAndAnswersItsCaller() {
+    for (int millis = 5; millis < 400; millis += 45) {
+      ModelCluster cluster = loaded(4, 3, ControllerSettings.defaults());
+      ModelCluster.Pending split = cluster.send(new AdminRequest.Split(1));
+      cluster.run(millis);
+      cluster.activeController().kill();
+      assertThat(cluster.finish(split)).isEqualTo(new AdminReply.Split(List.of(5, 6)));
+      assertThat(ids(cluster)).containsExactly(0, 2, 3, 5, 6);
+    }
+  }
+}
