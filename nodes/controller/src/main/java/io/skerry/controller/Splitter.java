@@ -63,6 +63,7 @@ final class Splitter {
 
   private long settingsVersion = -1;
   private int storing;
+  private boolean stopped;
 
   Splitter(
       Surroundings around,
@@ -160,6 +161,7 @@ final class Splitter {
   }
 
   void stop() {
+    stopped = true;
     asking.values().forEach(Log.Call::cancel);
   }
 
@@ -193,9 +195,22 @@ final class Splitter {
     List<String> founders = chooseFounders();
     ClusterSpec cluster = around.cluster();
     LOG.info("splitting regions {}, since {}", ids, reason);
-    store(
-        splits -> note.apply(beginning(new RegionLayout(cluster, splits), ids, founders)),
-        onStored);
+    // Not while the log is held: a topic that was born on disks which are then put right would be
+    // lost.
+    storing++;
+    around
+        .log()
+        .confirm(
+            new int[] {cluster.controlRegion()},
+            _ -> {
+              storing--;
+              if (!stopped) {
+                store(
+                    splits ->
+                        note.apply(beginning(new RegionLayout(cluster, splits), ids, founders)),
+                    onStored);
+              }
+            });
   }
 
   /** Runs on the stored layout, which may show some of these splits already. */
