@@ -5,9 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,13 +27,13 @@ public final class StatusCommand extends AdminCommand {
     }
     JsonNode regions = status.path("regions");
     String text =
-        table("node", status.path("nodes"), "role state zone leads follows buffer_bytes")
-            + table(
+        Table.of("node", status.path("nodes"), "id role state zone leads follows buffer_bytes")
+            + Table.of(
                 "topic",
                 status.path("topics"),
-                "leader replicas in_sync retained_bytes pinned_by waiting")
+                "id leader replicas in_sync retained_bytes pinned_by waiting")
             + (allRegions
-                ? table("region", regions, "leader followers epoch topic state buffer_bytes")
+                ? Table.of("region", regions, "id leader followers epoch topic state buffer_bytes")
                 : "")
             + regions.size()
             + " regions: "
@@ -57,48 +55,10 @@ public final class StatusCommand extends AdminCommand {
   private static String countsByState(JsonNode regions) {
     return regions
         .valueStream()
-        .collect(groupingBy(region -> cell("state", region), TreeMap::new, counting()))
+        .collect(groupingBy(region -> Table.cell("state", region), TreeMap::new, counting()))
         .entrySet()
         .stream()
         .map(count -> count.getValue() + " " + count.getKey())
         .collect(joining(", "));
-  }
-
-  private static String table(String subject, JsonNode items, String fieldNames) {
-    List<String> fields = List.of(("id " + fieldNames).split(" "));
-    List<List<String>> rows = new ArrayList<>();
-    rows.add(
-        fields.stream()
-            .map(field -> field.equals("id") ? subject : field.replace("_bytes", ""))
-            .map(title -> title.toUpperCase(Locale.ROOT))
-            .toList());
-    items.forEach(item -> rows.add(fields.stream().map(field -> cell(field, item)).toList()));
-    int[] widths = new int[fields.size()];
-    for (List<String> row : rows) {
-      for (int column = 0; column < widths.length; column++) {
-        widths[column] = Math.max(widths[column], row.get(column).length());
-      }
-    }
-    StringBuilder text = new StringBuilder();
-    for (List<String> row : rows) {
-      StringBuilder line = new StringBuilder();
-      for (int column = 0; column < widths.length; column++) {
-        line.append(row.get(column)).repeat(' ', widths[column] - row.get(column).length() + 2);
-      }
-      text.append(line.toString().stripTrailing()).append('\n');
-    }
-    return text.append('\n').toString();
-  }
-
-  private static String cell(String field, JsonNode item) {
-    JsonNode value = item.path(field);
-    if (field.endsWith("_bytes")) {
-      return value.asLong(0) == 0 ? "-" : "%.1f MiB".formatted(value.asLong(0) / 1048576.0);
-    }
-    String text =
-        value.isArray()
-            ? value.valueStream().map(each -> each.asString("")).collect(joining(","))
-            : value.isNull() ? "" : value.asString("");
-    return text.isEmpty() ? "-" : text;
   }
 }

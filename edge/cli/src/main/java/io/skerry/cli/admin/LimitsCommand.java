@@ -1,0 +1,70 @@
+package io.skerry.cli.admin;
+
+import io.skerry.cli.options.TimeSpan;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** {@code skerry limits}. */
+@Command(name = "limits", description = "Show what each token writes and what grows; set limits.")
+public final class LimitsCommand extends AdminCommand {
+  @Parameters(paramLabel = "NAME", arity = "0..1", description = "The name of the token to limit.")
+  @Nullable String name;
+
+  @Option(names = "--points-per-second", paramLabel = "N", description = "As in 50k, or none.")
+  @Nullable String points;
+
+  @Option(names = "--new-series-per-hour", paramLabel = "N", description = "As in 10k, or none.")
+  @Nullable String newSeries;
+
+  @Option(
+      names = "--max-future",
+      paramLabel = "TIME",
+      description = "For all tokens: how far ahead a timestamp may be, as in 1h, or none.")
+  @Nullable String maxFuture;
+
+  @Override
+  Result run(ClusterClient client, String admin) throws IOException {
+    StringJoiner query = new StringJoiner("&");
+    ClusterClient.addParameter(query, "name", name);
+    ClusterClient.addParameter(query, "points_per_second", points);
+    ClusterClient.addParameter(query, "new_series_per_hour", newSeries);
+    ClusterClient.addParameter(query, "max_future", maxFuture);
+    String url = admin + "/limits";
+    JsonNode limits = query.length() == 0 ? client.get(url) : client.post(url + "?" + query);
+    JsonNode future = limits.path("max_future_ms");
+    return new Result(
+        limits,
+        Table.of(
+                "token",
+                limits.path("tokens"),
+                "name db points_last_minute points_per_second new_series_last_hour"
+                    + " new_series_per_hour refused_writes_last_hour")
+            + growth(limits.path("tokens"))
+            + "timestamps may be "
+            + (future.isNumber() ? new TimeSpan(Duration.ofMillis(future.asLong())) : "any time")
+            + " ahead");
+  }
+
+  private static String growth(JsonNode tokens) {
+    ArrayNode rows = JsonNodeFactory.instance.arrayNode();
+    for (JsonNode token : tokens) {
+      for (JsonNode metric : token.path("growing")) {
+        // Labels are a sender's text, and must not steer the terminal.
+        rows.addObject()
+            .put("name", token.path("name").asString(""))
+            .put("new_series", metric.path("new_series").asLong())
+            .put("host", metric.path("host").asString(""))
+            .put("example", metric.path("example").asString("").replaceAll("\\p{Cc}", "?"));
+      }
+    }
+    return rows.isEmpty() ? "" : Table.of("growing", rows, "name new_series host example");
+  }
+}

@@ -1,0 +1,282 @@
+package io.skerry.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.influxdb.client.InfluxDBClient;
+import com.influxdb.client.InfluxDBClientFactory;
+import com.influxdb.client.domain.WritePrecision;
+import com.influxdb.exceptions.InfluxException;
+import io.skerry.bench.store.StoreClient;
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.NodeProcess;
+import io.skerry.systemtests.harness.Programs;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Senders share a cluster with two gateways, each within its token's db and limits. */
+class LimitsTest {
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  @TempDir private static Path dir;
+
+  private static LocalCluster cluster;
+  private static StoreClient admin;
+
+  @BeforeAll
+  static void start() throws Exception {
+    Path tokens = dir.resolve("tokens");
+    Files.writeString(
+        tokens,
+        Stream.of("admin root", "admin north db=north", "write south db=south", "write meters")
+                .map(line -> line.replaceFirst(" (\\w+)", " " + secret("$1") + " name=$1"))
+                .collect(joining("\n", "", "\n"))
+            + Stream.of("fast", "leaky", "steady")
+                .map(name -> "write " + secret(name) + " name=" + name + "\n")
+                .collect(joining()));
+    cluster =
+        LocalCluster.start(
+            dir,
+            "--small --storage 2 --gateways 2 --controllers 1 --regions 4 --tokens-file %s --token %s"
+                .formatted(tokens, secret("root")));
+    admin = new StoreClient(cluster.client().urls(), secret("root"));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aTokenWritesReadsAndDeletesOnlyInItsDb() throws Exception {
+    try (InfluxDBClient influx =
+        InfluxDBClientFactory.create(cluster.url().toString(), secret("south").toCharArray())) {
+      var api = influx.getWriteApiBlocking();
+      api.writeRecord("south", "org", WritePrecision.S, "scope_s v=1 5");
+      assertThatThrownBy(() -> api.writeRecord("north", "org", WritePrecision.S, "scope_s v=1 5"))
+          .isInstanceOf(InfluxException.class)
+          .hasMessageContaining("only for the db south");
+    }
+    assertThat(write(0, "south", "scope_t,db=north v=1 5").statusCode()).isEqualTo(204);
+    assertThat(write(0, "north", "scope_n v=1 5").statusCode()).isEqualTo(204);
+    String json = "{\"metric\":{\"__name__\":\"scope_i\"},\"values\":[1],\"timestamps\":[0]}";
+    assertThat(send(0, "south", "/api/v1/import", json).statusCode()).isEqualTo(204);
+    assertThat(send(0, "south", "/api/v1/import?extra_label=db=north", json).statusCode())
+        .isEqualTo(400);
+    String otlp =
+        """
+        {"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"scope_o",
+         "gauge":{"dataPoints":[{"timeUnixNano":"5","asDouble":1}]}}]}]}]}""";
+    assertThat(send(0, "south", "/v1/metrics", otlp).statusCode()).isEqualTo(200);
+
+    String all = StoreClient.escape("{__name__=~'scope_.*'}");
+    for (String read :
+        List.of(
+            "export?match[]=" + all,
+            "export?format=csv&match[]=" + all,
+            "series?match[]=" + all,
+            "query?time=10&query=" + all,
+            "query_range?start=10&end=20&step=10&query=" + all,
+            "label/__name__/values",
+            "status/tsdb?start=0")) {
+      assertThat(send(1, "north", "/api/v1/" + read.replace("[]", ""), "").body())
+          .contains("scope_n_v")
+          .doesNotContain("scope_s", "scope_t", "scope_i", "scope_o", "south");
+    }
+    assertThat(send(1, "south", "/query?q=SHOW+DATABASES", "").body()).contains("[[\"south\"]]");
+    assertThat(send(1, "north", "/api/v1/export?extra_label=db=south&match=" + all, "").body())
+        .isEmpty();
+    for (String path : List.of("/admin/flush", "/admin/limits", "/api/v2/delete?bucket=south")) {
+      assertThat(send(0, "north", path, "").statusCode()).as(path).isEqualTo(403);
+    }
+    StoreClient north = new StoreClient(cluster.client().urls(), secret("north"));
+    for (String path : List.of("/metrics", "/admin/queries", "/admin/store/keys")) {
+      assertThatThrownBy(() -> north.open("GET", path)).hasMessageContaining("only for the db");
+    }
+
+    assertThat(send(0, "north", "/api/v1/admin/tsdb/delete_series?match=" + all, "").statusCode())
+        .isEqualTo(204);
+    assertThat(admin.get("/api/v1/series?match=" + all).path("data").findValuesAsString("db"))
+        .containsExactly("south", "south", "south", "south");
+  }
+
+  @Test
+  void newSeriesAreLimitedAcrossGatewaysWhileKnownOnesGoOn() throws Exception {
+    assertThat(write(0, "meters", meters("kept", 0, 200)).statusCode()).isEqualTo(204);
+    admin.post("/admin/flush");
+    limits("meters", "--new-series-per-hour=100");
+    awaitCounting("kept", 200);
+    long before = usage("meters").path("new_series_last_hour").asLong();
+
+    // Each line is two series, and a series counts once however many points it has.
+    String fresh = meters("kept", 190, 230);
+    assertThat(write(0, "meters", fresh + fresh).statusCode()).isEqualTo(204);
+    Await.until(
+        "both gateways know of 60 new series",
+        () ->
+            usage("meters").path("new_series_last_hour").asLong() == before + 60
+                && usage("meters").path("new_series_last_hour").asLong() == before + 60);
+    HttpResponse<String> over = write(1, "meters", meters("lost", 0, 45));
+    assertThat(over.statusCode()).isEqualTo(503);
+    assertThat(over.body()).contains("90 new series", "lost_", "meters", "100 an hour");
+    assertThat(over.headers().firstValue("retry-after")).hasValue("30");
+    assertThat(write(1, "meters", meters("lost", 0, 51)).statusCode()).isEqualTo(413);
+
+    // Neither a move nor a gateway's restart makes a series new, or renews the allowance.
+    for (JsonNode region : admin.get("/admin/regions")) {
+      String other = region.path("leader").asString().equals("s1") ? "s2" : "s1";
+      admin.post("/admin/regions/" + region.path("id") + "/move?to=" + other);
+    }
+    NodeProcess gateway = cluster.nodes("gateway").get(1);
+    gateway.kill();
+    gateway.start();
+    gateway.awaitReady();
+    awaitCounting("kept", 230);
+    assertThat(write(1, "meters", meters("kept", 0, 230)).statusCode()).isEqualTo(204);
+    assertThat(write(1, "meters", meters("lost", 0, 45)).statusCode()).isEqualTo(503);
+    assertThat(admin.get("/api/v1/series?match=lost_a").path("data")).isEmpty();
+
+    limits("meters", "--new-series-per-hour=none");
+    assertThat(write(1, "meters", meters("lost", 0, 51)).statusCode()).isEqualTo(204);
+  }
+
+  @Test
+  void pointsSentThroughOneGatewayCountAtTheOther() throws Exception {
+    limits("fast", "--points-per-second=1");
+    assertThat(write(0, "fast", meters("burst", 0, 1000)).statusCode()).isEqualTo(204);
+    for (int gateway = 0; gateway < 2; gateway++) {
+      Await.until("it is known", () -> usage("fast").path("points_last_minute").asLong() == 2000);
+    }
+    HttpResponse<String> over = write(1, "fast", "late v=1");
+    assertThat(over.statusCode()).isEqualTo(503);
+    assertThat(over.body()).contains("nothing was stored", "fast", "points a second");
+    assertThat(write(1, "root", "other v=1").statusCode()).isEqualTo(204);
+    assertThat(admin.get("/api/v1/series?match=late_v").path("data")).isEmpty();
+
+    limits("fast", "--points-per-second=1.5M");
+    assertThat(write(1, "fast", "late v=1").statusCode()).isEqualTo(204);
+  }
+
+  @Test
+  void aSenderThatGrowsIsShownWithoutALimit() throws Exception {
+    assertThat(write(0, "root", meters("calm", 0, 100) + "calm s=\"x\"").statusCode())
+        .isEqualTo(204);
+    int[] next = {0};
+    Await.until(
+        "the growth is noticed",
+        () -> {
+          write(0, "steady", meters("calm", 0, 100) + "calm s=\"x\"");
+          write(0, "leaky", meters("leak", next[0], next[0] += 100));
+          return usage("leaky").path("new_series_last_hour").asLong() > 1000;
+        });
+    assertThat(usage("leaky").path("new_series_last_hour").asLong())
+        .isLessThanOrEqualTo(2L * next[0]);
+    assertThat(usage("steady").path("new_series_last_hour").asLong()).isZero();
+    assertThat(limits()).containsPattern("leaky +\\d+ +127.0.0.1 +leak_[ab]\\{device=");
+  }
+
+  @Test
+  void pointsTooFarAheadAreRefused() throws Exception {
+    long now = Instant.now().getEpochSecond();
+    String lines = "ahead v=1 %d\nahead v=2 %d".formatted(now + 60, now + 86_400);
+    assertThat(limits("--max-future=1h")).contains("timestamps may be 1h ahead");
+    HttpResponse<String> partial = write(1, "root", lines);
+    assertThat(partial.statusCode()).isEqualTo(400);
+    assertThat(partial.body()).contains("line 2", "too far ahead", "\"stored\":1");
+    limits("--max-future=none");
+    assertThat(write(1, "root", lines).statusCode()).isEqualTo(204);
+  }
+
+  @Test
+  void aMistakeInALimitIsNamed() {
+    assertThatThrownBy(() -> limits("metres", "--points-per-second=5"))
+        .hasMessageContaining("meters");
+    assertThatThrownBy(() -> limits("meters", "--points-per-second=-5"))
+        .hasMessageContaining("whole number");
+    assertThatThrownBy(() -> limits("--max-future=soon")).hasMessageContaining("such as 1h");
+  }
+
+  /** Writes known series until leaders have read their tables, which a busy machine may delay. */
+  private static void awaitCounting(String measurement, int devices) throws Exception {
+    Await.until(
+        "leaders judge every row",
+        () -> {
+          String before = uncheckedRows();
+          assertThat(write(1, "meters", meters(measurement, 0, devices)).statusCode())
+              .isEqualTo(204);
+          return uncheckedRows().equals(before);
+        });
+  }
+
+  private static String uncheckedRows() throws IOException {
+    var gateway = new StoreClient(List.of(cluster.client().urls().get(1)), secret("root"));
+    try (var body = gateway.open("GET", "/metrics")) {
+      return new String(body.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("skerry_gateway_unchecked_rows_total"))
+          .findAny()
+          .orElseThrow();
+    }
+  }
+
+  private static String secret(String name) {
+    return "a-test-token-for-" + name;
+  }
+
+  private static String meters(String measurement, int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(device -> measurement + ",device=d" + device + " a=1,b=2\n")
+        .collect(joining());
+  }
+
+  /** From the gateways in turn. */
+  private static JsonNode usage(String name) throws IOException {
+    return admin
+        .get("/admin/limits")
+        .path("tokens")
+        .valueStream()
+        .filter(token -> token.path("name").asString().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static String limits(String... arguments) throws Exception {
+    var command =
+        Stream.of(
+            Programs.skerry(), "limits", "--url=" + cluster.url(), "--token=" + secret("root"));
+    return Programs.run(Stream.concat(command, Stream.of(arguments)).toArray(String[]::new));
+  }
+
+  private static HttpResponse<String> write(int gateway, String name, String lines)
+      throws IOException, InterruptedException {
+    return send(gateway, name, "/write?precision=s", lines);
+  }
+
+  private static HttpResponse<String> send(int gateway, String name, String path, String body)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(cluster.client().urls().get(gateway).resolve(path))
+            .header("Authorization", "Bearer " + secret(name))
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return HTTP.send(request, HttpResponse.BodyHandlers.ofString());
+  }
+}
