@@ -8,6 +8,7 @@ import io.skerry.cli.admin.DrainCommand;
 import io.skerry.cli.admin.ExportCommand;
 import io.skerry.cli.admin.ForceRecoveryCommand;
 import io.skerry.cli.admin.ImportCommand;
+import io.skerry.cli.admin.LimitsCommand;
 import io.skerry.cli.admin.LookbackCommand;
 import io.skerry.cli.admin.MoveCommand;
 import io.skerry.cli.admin.RestoreCommand;
@@ -64,6 +65,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ExportCommand.class,
       RetentionCommand.class,
       DeleteCommand.class,
+      LimitsCommand.class,
       LookbackCommand.class,
       UpgradeCommand.class,
       BackupCommand.class,

@@ -209,10 +209,10 @@ final class Admission {
         || destinations.stalled[write.blocker]
         || peer.doubts(write.blocker)) {
       return region + " is not taking writes at " + peer.address;
+    } else if (peer.closes(write.blocker)) {
+      return region + " " + Objects.requireNonNull(peer.limitOf(write.blocker)).closure().text();
     } else if (write.heavy) {
       return region + " is over its share of memory, and this sender is among its heaviest";
-    } else if (peer.closes(write.blocker)) {
-      return region + " is over its share of memory or log space";
     }
     return "the storage node at " + peer.address + " has no room";
   }

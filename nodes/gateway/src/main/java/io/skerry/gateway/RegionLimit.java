@@ -61,6 +61,10 @@ final class RegionLimit {
     flows = earlier == null ? new LinkedHashMap<>(16, 0.75f, true) : earlier.flows;
   }
 
+  Room.Closure closure() {
+    return limit.closure();
+  }
+
   boolean closed() {
     return limit.closed();
   }

@@ -36,20 +36,20 @@ class GatewayNodeTest {
 
   @Test
   void aClosedRegionRefusesTheWholeWriteAndOnlyThatOne() {
-    announceRoom(1 << 20, Room.Limit.closing(0));
+    announceRoom(1 << 20, Room.Limit.closing(0, Room.Closure.UNREADABLE));
     Sent mixed = rig.write(1, 0, 2);
     Sent cold = rig.write(1, 2);
     assertThat(rig.await(cold)).isInstanceOf(Stored.class);
     assertThat(cold.took).isLessThan(ofMillis(20));
-    assertThat(rig.await(mixed)).isInstanceOf(Refused.class).asString().contains("region 0");
+    assertThat(rig.await(mixed)).isInstanceOf(Refused.class).asString().contains("region 0 cannot be read");
     assertThat(mixed.took).isBetween(ofSeconds(4), ofMillis(4200));
     assertThat(rig.rowsStored(mixed, 1) + rig.rowsStored(mixed, 2)).isZero();
   }
 
   @Test
   void aClosedRegionStaysClosedThroughAMoveUntilItsNewLeaderOpensIt() {
-    announceRoom(1 << 20, Room.Limit.closing(0));
-    rig.nodes.getLast().setRoom(1 << 20, Room.Limit.closing(0));
+    announceRoom(1 << 20, Room.Limit.closing(0, Room.Closure.MEMORY));
+    rig.nodes.getLast().setRoom(1 << 20, Room.Limit.closing(0, Room.Closure.MEMORY));
     Sent waiting = rig.write(0);
     rig.world.runFor(ofSeconds(1));
     rig.move(0, 1);
@@ -79,7 +79,7 @@ class GatewayNodeTest {
   void aNewGatewayAdmitsNothingToARegionThatWasClosedBeforeItStarted() {
     Rig late =
         new Rig(
-            1, GatewaySettings.defaults(), node -> node.setRoom(1 << 20, Room.Limit.closing(0)));
+            1, GatewaySettings.defaults(), node -> node.setRoom(1 << 20, Room.Limit.closing(0, Room.Closure.MEMORY)));
     Sent closed = late.write(0);
     Sent open = late.write(2);
     assertThat(late.await(open)).isInstanceOf(Stored.class);
@@ -89,7 +89,7 @@ class GatewayNodeTest {
 
   @Test
   void aSlowedRegionHoldsBackItsHeavySenderAloneAndReopensUnasked() {
-    announceRoom(1 << 20, new Room.Limit(0, false, 1_000, 500, 0));
+    announceRoom(1 << 20, new Room.Limit(0, Room.Closure.NONE, 1_000, 500, 0));
     becomeHeavy();
 
     Sent heavy = rig.write(0);
@@ -105,7 +105,7 @@ class GatewayNodeTest {
 
   @Test
   void aPacedRegionTakesItsHeavySendersBatchesOneAtATime() {
-    announceRoom(1 << 20, new Room.Limit(0, false, 1_000, 500, 500));
+    announceRoom(1 << 20, new Room.Limit(0, Room.Closure.NONE, 1_000, 500, 500));
     becomeHeavy();
     rig.hosts.getFirst().pause();
     List<Sent> heavy = List.of(rig.writeMany(0, 50), rig.writeMany(0, 50));

@@ -39,7 +39,7 @@ final class Rig {
   final List<FakeStorage> nodes = new ArrayList<>();
   final List<FakeStorage.Region> regions = new ArrayList<>();
   private final List<Map<String, String>> labels = new ArrayList<>();
-  private NodeContext context;
+  NodeContext context;
   private long writes;
 
   Rig(long seed, GatewaySettings settings) {

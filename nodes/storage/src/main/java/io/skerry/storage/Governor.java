@@ -117,8 +117,10 @@ final class Governor {
     List<Room.Limit> limits = new ArrayList<>();
     for (Leader leader : leaders) {
       Room.Limit limit = hotRegions.limit(leader);
-      if (leader.data().unreadable() || congested(leader.region())) {
-        limits.add(Room.Limit.closing(leader.region()));
+      if (leader.data().unreadable()) {
+        limits.add(Room.Limit.closing(leader.region(), Room.Closure.UNREADABLE));
+      } else if (congested(leader.region())) {
+        limits.add(Room.Limit.closing(leader.region(), Room.Closure.LOG));
       } else if (limit != null) {
         limits.add(limit);
       }
@@ -126,7 +128,7 @@ final class Governor {
     // A region that is about to be led must be closed in the very reply that announces it.
     for (Region region : followed) {
       if (!(region.role() instanceof Role.Following) && congested(region.id())) {
-        limits.add(Room.Limit.closing(region.id()));
+        limits.add(Room.Limit.closing(region.id(), Room.Closure.LOG));
       }
     }
     return limits;

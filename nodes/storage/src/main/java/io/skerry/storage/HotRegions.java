@@ -98,13 +98,13 @@ final class HotRegions {
       judge(region, intake, bytes);
     }
     if (intake.deferredBytes() > memory.limit() / (boundsBacklogOf(leader) ? 1 : 4)) {
-      return Room.Limit.closing(leader.region());
+      return Room.Limit.closing(leader.region(), Room.Closure.MEMORY);
     }
     return region == null || region.firstBytesPerSecond == 0
         ? null
         : new Room.Limit(
             leader.region(),
-            false,
+            Room.Closure.NONE,
             region.heavyBytesPerSecond,
             memory.slowedGrowthBytes() / 8,
             region.slowed ? 0 : PACED_CREDIT_BYTES);

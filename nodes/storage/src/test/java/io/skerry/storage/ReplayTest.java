@@ -2,6 +2,7 @@ package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.write.Room;
 import io.skerry.base.bytes.Slice;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.LogMessage;
@@ -79,6 +80,7 @@ class ReplayTest {
     rig.runMillis(7_000);
 
     assertThat(rig.sender.offer(0, 0)).isFalse();
+    assertThat(rig.sender.limitsAtLeaderOf(0)).contains(Room.Limit.closing(0, Room.Closure.UNREADABLE));
     rig.write(4, 1, 0);
     rig.assertWhole(4);
 

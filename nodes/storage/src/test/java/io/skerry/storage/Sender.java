@@ -82,6 +82,11 @@ final class Sender {
     send(region, stream, Map.of(part, stream.held.get(part)));
   }
 
+  /** The limits that a region's leader has announced. */
+  List<Room.Limit> limitsAtLeaderOf(int region) {
+    return rooms.getOrDefault(stream(region).leader, Room.INITIAL).limits();
+  }
+
   /** Writes a part if the node's room admits it, and says whether it did. */
   boolean offer(int region, int padding) {
     Address leader = stream(region).leader;

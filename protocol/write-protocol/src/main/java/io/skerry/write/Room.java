@@ -25,16 +25,39 @@ public record Room(long incarnation, long version, long creditBytes, List<Limit>
    * A region over its share of memory holds back its heavy senders, whatever the size of their
    * batches, and goes on taking the writes of the others.
    *
-   * @param closed whether it takes nothing from anyone
+   * @param closure why it takes nothing from anyone, if so
    * @param heavyBytesPerSecond a sender that gives the region more than this is heavy
    * @param burstBytes by how much a sender must pass that rate
    * @param creditBytes a heavy sender is admitted while the gateway holds less than this for the
    *     region, so that stalled requests come in a few at a time when there is room again
    */
   public record Limit(
-      int region, boolean closed, long heavyBytesPerSecond, long burstBytes, int creditBytes) {
-    public static Limit closing(int region) {
-      return new Limit(region, true, 0, 0, 0);
+      int region, Closure closure, long heavyBytesPerSecond, long burstBytes, int creditBytes) {
+    public static Limit closing(int region, Closure cause) {
+      return new Limit(region, cause, 0, 0, 0);
+    }
+
+    public boolean closed() {
+      return closure != Closure.NONE;
+    }
+  }
+
+  /** Why a region is closed. */
+  public enum Closure {
+    NONE("is open"),
+    MEMORY("is over its share of memory"),
+    LOG("has a log topic that is nearly full or does not answer"),
+    UNREADABLE("cannot be read, since the log fails to serve one of its entries");
+
+    private final String text;
+
+    Closure(String text) {
+      this.text = text;
+    }
+
+    /** What a sender is told, after the region's name. */
+    public String text() {
+      return text;
     }
   }
 

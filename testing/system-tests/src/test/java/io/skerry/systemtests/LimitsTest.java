@@ -113,6 +113,8 @@ class LimitsTest {
 
     assertThat(send(0, "north", "/api/v1/admin/tsdb/delete_series?match=" + all, "").statusCode())
         .isEqualTo(204);
+    admin.open("POST", "/api/v1/admin/tsdb/delete_series?match=elsewhere").close();
+    assertThat(north.get("/admin/deletes")).singleElement().asString().contains("scope_");
     assertThat(admin.get("/api/v1/series?match=" + all).path("data").findValuesAsString("db"))
         .containsExactly("south", "south", "south", "south");
   }

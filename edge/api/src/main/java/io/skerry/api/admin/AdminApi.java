@@ -56,10 +56,11 @@ public final class AdminApi {
         action(RetentionApi.PATH, RetentionApi::change),
         Route.get("/admin/lookback", Access.ADMIN, this::showLookback),
         action("/admin/lookback", AdminApi::setLookback),
-        listing("/admin/deletes", new AdminRequest.ListDeletes()),
-        prometheusAction("delete_series", deletes::prometheus),
-        prometheusAction("clean_tombstones", _ -> new AdminRequest.Purge()),
-        action("/api/v2/delete", deletes::influx),
+        Route.get(
+            "/admin/deletes", Access.DELETE, http -> call(new AdminRequest.ListDeletes(), http)),
+        prometheusAction("delete_series", Access.DELETE, deletes::prometheus),
+        prometheusAction("clean_tombstones", Access.ADMIN, _ -> new AdminRequest.Purge()),
+        Route.post("/api/v2/delete", Access.DELETE, http -> call(deletes.influx(http), http)),
         action("/admin/flush", _ -> new AdminRequest.FlushAll()));
   }
 
@@ -67,10 +68,10 @@ public final class AdminApi {
     return Route.get(path, Access.ADMIN, exchange -> call(request, exchange));
   }
 
-  private Route prometheusAction(String name, Function<HttpExchange, AdminRequest> request) {
+  private Route prometheusAction(String name, Access access, Function<HttpExchange, AdminRequest> request) {
     return Route.postOrPutForm(
         "/api/v1/admin/tsdb/" + name,
-        Access.ADMIN,
+        access,
         exchange -> call(request.apply(exchange), exchange));
   }
 
@@ -147,7 +148,7 @@ public final class AdminApi {
       case AdminReply.Done()
           when request instanceof AdminRequest.Delete || request instanceof AdminRequest.Purge ->
           exchange.respond(204);
-      case AdminReply.DeleteList deletes -> respond(exchange, DeleteApi.views(deletes));
+      case AdminReply.DeleteList deletes -> respond(exchange, DeleteApi.views(deletes, exchange.caller().db()));
       case AdminReply.Done() -> respond(exchange, Map.of("status", "done"));
       case AdminReply.Moved(long epoch, long pauseMicros) ->
           respond(exchange, new MoveResult(epoch, (double) pauseMicros / 1000));

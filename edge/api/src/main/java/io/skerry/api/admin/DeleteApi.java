@@ -1,5 +1,6 @@
 package io.skerry.api.admin;
 
+import io.skerry.series.Matcher;
 import io.skerry.api.read.PointSelection;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.control.admin.AdminReply;
@@ -67,12 +68,18 @@ record DeleteApi(ClusterSpec cluster) {
             : new Deletes.Reach(Arrays.stream(regions).boxed().toList(), cluster.regions()));
   }
 
-  /** Newest first. */
-  static List<View> views(AdminReply.DeleteList listing) {
+  /** Newest first. Given a db, only those that are confined to it. */
+  static List<View> views(AdminReply.DeleteList listing, @Nullable String db) {
     return IntStream.range(0, listing.deletes().list().size())
+        .filter(index -> db == null || isWithin(db, listing.deletes().list().get(index).deletion()))
         .mapToObj(index -> view(listing, index))
         .toList()
         .reversed();
+  }
+
+  private static boolean isWithin(String db, Deletion deletion) {
+    var term = new Selector.Term(Matcher.Type.EQUAL, "db", db);
+    return deletion.selectors().stream().allMatch(selector -> selector.terms().contains(term));
   }
 
   private static View view(AdminReply.DeleteList listing, int index) {

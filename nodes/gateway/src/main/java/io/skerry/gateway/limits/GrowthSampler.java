@@ -161,7 +161,7 @@ final class GrowthSampler {
 
   private void ask(Account account, Sample sample, int index) {
     Point point = sample.points[index];
-    int region = gateway.partitioner().regionOf(point.partition);
+    int region = gateway.routes().tree().regionOf(point.partition);
     Address leader = gateway.routes().leader(region);
     if (leader != null) {
       long id = nextId++;

@@ -86,7 +86,7 @@ final class SeriesChecks {
       long[][] names =
           Arrays.stream(rows.schemas()).map(SeriesHashes::ofNames).toArray(long[][]::new);
       for (int row = 0; row < rows.count(); row++) {
-        int region = gateway.partitioner().regionOf(rows.partitions()[row]);
+        int region = routes.tree().regionOf(rows.partitions()[row]);
         Address leader = routes.leader(region);
         if (leader == null) {
           uncheckedRows.increment();

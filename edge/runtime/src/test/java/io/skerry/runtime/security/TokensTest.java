@@ -1,0 +1,44 @@
+package io.skerry.runtime.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TokensTest {
+  private static final String ONE = "0123456789abcdef";
+  private static final String TWO = "fedcba9876543210";
+
+  @Test
+  void aTokenHasItsNameItsDbAndEveryKindThatListsIt() {
+    Tokens tokens =
+        parse("write ONE\tname=sør db=\"grid\" # x\r\nREAD ONE db=grid name=sør\nwrite TWO");
+    Tokens.Grant grant = tokens.find("Token user:" + ONE).orElseThrow();
+    assertThat(grant.caller()).isEqualTo(new Caller("sør", "grid"));
+    assertThat(grant.kinds()).containsExactlyInAnyOrder("read", "write");
+    assertThat(tokens.writers().getLast().name()).matches("token-[0-9a-f]{8}");
+  }
+
+  @Test
+  void aMistakeThatCouldWidenAScopeIsRefusedWithoutQuotingTheToken() {
+    for (String text :
+        List.of(
+            "write ONE database=grid",
+            "write ONE db=",
+            "write ONE db=a db=b",
+            "write ONE db = grid",
+            "write ONE name=a/b",
+            "write name=a-long-enough-name ONE",
+            "write ONE db=a\nread ONE",
+            "write ONE name=n db=a\nwrite TWO name=n db=b")) {
+      assertThatThrownBy(() -> parse(text), text)
+          .hasMessageContaining("tokens, line")
+          .hasMessageNotContaining(ONE);
+    }
+  }
+
+  private static Tokens parse(String text) {
+    return Tokens.parse("tokens", text.replace("ONE", ONE).replace("TWO", TWO));
+  }
+}

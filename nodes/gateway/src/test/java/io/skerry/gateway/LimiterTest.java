@@ -1,0 +1,106 @@
+package io.skerry.gateway;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.gateway.limits.Limit;
+import io.skerry.gateway.limits.Limiter;
+import io.skerry.gateway.limits.Sender;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.RoutedRows;
+import io.skerry.write.Room;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Limits over simulated time, and under faults. These storage nodes never count series. */
+class LimiterTest implements Sender {
+  private static final int POINTS = 100;
+
+  private final Rig rig = new Rig(1, GatewaySettings.defaults());
+  private final List<String> endings = new ArrayList<>();
+  private Limiter limiter;
+
+  @Test
+  void aFloodGetsItsRateAndOneSecondsBurst() {
+    limit(Limit.POINTS_PER_SECOND, 1000);
+    for (int write = 0; write < 1000; write++) {
+      writeAndRun(ofMillis(10));
+    }
+    int stored = Collections.frequency(endings, "Stored");
+    assertThat(stored * POINTS).isBetween(10_900, 11_100);
+    assertThat(rig.regions.stream().mapToInt(region -> region.timestamps.size()).sum())
+        .isEqualTo(stored * POINTS);
+    assertThat(Collections.frequency(endings, "over")).isEqualTo(1000 - stored);
+  }
+
+  @Test
+  void aWriteThatAdmissionRefusesIsNotCharged() {
+    limit(Limit.POINTS_PER_SECOND, 1);
+    rig.nodes.getFirst().setRoom(1 << 20, Room.Limit.closing(0, Room.Closure.LOG));
+    rig.await(rig.write(2));
+    writeAndRun(ofSeconds(5));
+    rig.nodes.getFirst().setRoom(1 << 20);
+    writeAndRun(ofSeconds(1));
+    writeAndRun(ofSeconds(1));
+    assertThat(endings).containsExactly("Refused", "Stored", "over");
+  }
+
+  @Test
+  void leadersThatDoNotCountSeriesDelayAWriteButDoNotStopIt() {
+    limit(Limit.NEW_SERIES_PER_HOUR, 0);
+    writeAndRun(ofSeconds(1));
+    assertThat(endings).isEmpty();
+    rig.world.runFor(ofSeconds(1));
+    assertThat(endings).containsExactly("Stored");
+  }
+
+  private void limit(Limit limit, long value) {
+    var values = ClusterSettings.NONE.with(limit.of(token()), value).values();
+    rig.host.post(
+        () -> {
+          limiter = new Limiter(rig.context, rig.gateway);
+          rig.gateway.controlLink().adopt(new ClusterSettings(1, values));
+        });
+  }
+
+  private void writeAndRun(Duration time) {
+    BatchBuilder batch = new BatchBuilder();
+    for (int device = 0; device < POINTS; device++) {
+      batch.point("m", Map.of("id", "d" + device), 1, 1.5);
+    }
+    RoutedRows rows = RoutedRows.of(batch.build(), rig.gateway.partitioner());
+    rig.host.post(() -> limiter.write(rows, rig.context.loop().nowNanos(), this));
+    rig.world.runFor(time);
+  }
+
+  @Override
+  public String token() {
+    return "meters";
+  }
+
+  @Override
+  public String host() {
+    return "10.0.0.1";
+  }
+
+  @Override
+  public void onOverLimit(String cause, Duration wait) {
+    endings.add("over");
+  }
+
+  @Override
+  public void onTooLarge(String cause) {
+    endings.add("too large");
+  }
+
+  @Override
+  public void onResult(WriteResult result) {
+    endings.add(result.getClass().getSimpleName());
+  }
+}
