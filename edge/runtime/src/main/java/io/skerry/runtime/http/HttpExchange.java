@@ -159,6 +159,10 @@ public final class HttpExchange {
   public void fail(int status, String message) {
     StringBuilder json = new StringBuilder("{\"status\":\"error\",\"error\":\"");
     JsonStringEncoder.getInstance().quoteAsString(message, json);
+    if (status == 401 || status == 403) {
+      // InfluxDB 2's clients show only this member.
+      JsonStringEncoder.getInstance().quoteAsString(message, json.append("\",\"message\":\""));
+    }
     respond(status, JSON, json.append("\"}\n").toString());
   }
 
