@@ -52,7 +52,13 @@ class GatewayFaultsTest {
           rig.nodes
               .get(node)
               .setRoom(
-                  random.nextInt(2000), new Room.Limit(region, random.nextBoolean() ? Room.Closure.MEMORY : Room.Closure.NONE, 40, 40, 0));
+                  random.nextInt(2000),
+                  new Room.Limit(
+                      region,
+                      random.nextBoolean() ? Room.Closure.MEMORY : Room.Closure.NONE,
+                      40,
+                      40,
+                      0));
       case 6, 7 -> rig.nodes.get(node).setRoom(1 << 20);
       case 8 -> rig.world.network().cut("s" + node, "g1");
       case 9, 10 -> rig.world.network().heal();

@@ -41,7 +41,10 @@ class GatewayNodeTest {
     Sent cold = rig.write(1, 2);
     assertThat(rig.await(cold)).isInstanceOf(Stored.class);
     assertThat(cold.took).isLessThan(ofMillis(20));
-    assertThat(rig.await(mixed)).isInstanceOf(Refused.class).asString().contains("region 0 cannot be read");
+    assertThat(rig.await(mixed))
+        .isInstanceOf(Refused.class)
+        .asString()
+        .contains("region 0 cannot be read");
     assertThat(mixed.took).isBetween(ofSeconds(4), ofMillis(4200));
     assertThat(rig.rowsStored(mixed, 1) + rig.rowsStored(mixed, 2)).isZero();
   }
@@ -79,7 +82,9 @@ class GatewayNodeTest {
   void aNewGatewayAdmitsNothingToARegionThatWasClosedBeforeItStarted() {
     Rig late =
         new Rig(
-            1, GatewaySettings.defaults(), node -> node.setRoom(1 << 20, Room.Limit.closing(0, Room.Closure.MEMORY)));
+            1,
+            GatewaySettings.defaults(),
+            node -> node.setRoom(1 << 20, Room.Limit.closing(0, Room.Closure.MEMORY)));
     Sent closed = late.write(0);
     Sent open = late.write(2);
     assertThat(late.await(open)).isInstanceOf(Stored.class);

@@ -5,9 +5,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.Role;
+import io.skerry.gateway.limits.Growth;
 import io.skerry.gateway.limits.Limit;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.limits.Sender;
+import io.skerry.gateway.limits.UsageMessage;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.RoutedRows;
 import io.skerry.write.Room;
@@ -58,6 +61,30 @@ class LimiterTest implements Sender {
     assertThat(endings).isEmpty();
     rig.world.runFor(ofSeconds(1));
     assertThat(endings).containsExactly("Stored");
+  }
+
+  @Test
+  void aTokenThatGrewPastItsLimitElsewhereIsNotFreedBySilentLeaders() {
+    limit(Limit.NEW_SERIES_PER_HOUR, 10);
+    var use = new UsageMessage.Use(token(), 11, 0, List.of(new Growth(11, "m", "m{}", host())));
+    rig.world
+        .addHost(Role.GATEWAY, "g2")
+        .start(
+            other ->
+                other
+                    .loop()
+                    .after(
+                        ofMillis(10),
+                        () ->
+                            other
+                                .network()
+                                .open(UsageMessage.PROTOCOL, (_, _) -> {})
+                                .send(
+                                    rig.host.info().address(),
+                                    new UsageMessage.Report(List.of(use)))));
+    writeAndRun(ofSeconds(2));
+    assertThat(endings).containsExactly("Refused");
+    assertThat(rig.regions).allMatch(region -> region.timestamps.isEmpty());
   }
 
   private void limit(Limit limit, long value) {

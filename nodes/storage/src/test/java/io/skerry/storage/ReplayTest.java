@@ -2,11 +2,11 @@ package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.write.Room;
 import io.skerry.base.bytes.Slice;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.LogMessage;
 import io.skerry.testkit.SimNetwork;
+import io.skerry.write.Room;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -80,7 +80,8 @@ class ReplayTest {
     rig.runMillis(7_000);
 
     assertThat(rig.sender.offer(0, 0)).isFalse();
-    assertThat(rig.sender.limitsAtLeaderOf(0)).contains(Room.Limit.closing(0, Room.Closure.UNREADABLE));
+    assertThat(rig.sender.limitsAtLeaderOf(0))
+        .contains(Room.Limit.closing(0, Room.Closure.UNREADABLE));
     rig.write(4, 1, 0);
     rig.assertWhole(4);
 

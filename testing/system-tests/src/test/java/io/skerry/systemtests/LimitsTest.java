@@ -83,7 +83,8 @@ class LimitsTest {
     String otlp =
         """
         {"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"scope_o",
-         "gauge":{"dataPoints":[{"timeUnixNano":"5","asDouble":1}]}}]}]}]}""";
+         "gauge":{"dataPoints":[{"timeUnixNano":"5","asDouble":1}]}}]}]}]}\
+        """;
     assertThat(send(0, "south", "/v1/metrics", otlp).statusCode()).isEqualTo(200);
 
     String all = StoreClient.escape("{__name__=~'scope_.*'}");
@@ -130,11 +131,7 @@ class LimitsTest {
     // Each line is two series, and a series counts once however many points it has.
     String fresh = meters("kept", 190, 230);
     assertThat(write(0, "meters", fresh + fresh).statusCode()).isEqualTo(204);
-    Await.until(
-        "both gateways know of 60 new series",
-        () ->
-            usage("meters").path("new_series_last_hour").asLong() == before + 60
-                && usage("meters").path("new_series_last_hour").asLong() == before + 60);
+    awaitAtBothGateways("meters", "new_series_last_hour", before + 60);
     HttpResponse<String> over = write(1, "meters", meters("lost", 0, 45));
     assertThat(over.statusCode()).isEqualTo(503);
     assertThat(over.body()).contains("90 new series", "lost_", "meters", "100 an hour");
@@ -163,9 +160,7 @@ class LimitsTest {
   void pointsSentThroughOneGatewayCountAtTheOther() throws Exception {
     limits("fast", "--points-per-second=1");
     assertThat(write(0, "fast", meters("burst", 0, 1000)).statusCode()).isEqualTo(204);
-    for (int gateway = 0; gateway < 2; gateway++) {
-      Await.until("it is known", () -> usage("fast").path("points_last_minute").asLong() == 2000);
-    }
+    awaitAtBothGateways("fast", "points_last_minute", 2000);
     HttpResponse<String> over = write(1, "fast", "late v=1");
     assertThat(over.statusCode()).isEqualTo(503);
     assertThat(over.body()).contains("nothing was stored", "fast", "points a second");
@@ -221,9 +216,10 @@ class LimitsTest {
         "leaders judge every row",
         () -> {
           String before = uncheckedRows();
-          assertThat(write(1, "meters", meters(measurement, 0, devices)).statusCode())
-              .isEqualTo(204);
-          return uncheckedRows().equals(before);
+          int status = write(1, "meters", meters(measurement, 0, devices)).statusCode();
+          boolean judged = uncheckedRows().equals(before);
+          assertThat(status == 204 || (status == 503 && !judged)).as("status " + status).isTrue();
+          return judged;
         });
   }
 
@@ -246,6 +242,13 @@ class LimitsTest {
     return IntStream.range(from, to)
         .mapToObj(device -> measurement + ",device=d" + device + " a=1,b=2\n")
         .collect(joining());
+  }
+
+  private static void awaitAtBothGateways(String name, String figure, long value) throws Exception {
+    Await.until(
+        figure + " is " + value,
+        () ->
+            Stream.of(usage(name), usage(name)).allMatch(at -> at.path(figure).asLong() == value));
   }
 
   /** From the gateways in turn. */

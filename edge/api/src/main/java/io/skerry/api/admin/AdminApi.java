@@ -68,11 +68,10 @@ public final class AdminApi {
     return Route.get(path, Access.ADMIN, exchange -> call(request, exchange));
   }
 
-  private Route prometheusAction(String name, Access access, Function<HttpExchange, AdminRequest> request) {
+  private Route prometheusAction(
+      String name, Access access, Function<HttpExchange, AdminRequest> request) {
     return Route.postOrPutForm(
-        "/api/v1/admin/tsdb/" + name,
-        access,
-        exchange -> call(request.apply(exchange), exchange));
+        "/api/v1/admin/tsdb/" + name, access, exchange -> call(request.apply(exchange), exchange));
   }
 
   private Route action(String path, Function<HttpExchange, AdminRequest> request) {
@@ -148,7 +147,8 @@ public final class AdminApi {
       case AdminReply.Done()
           when request instanceof AdminRequest.Delete || request instanceof AdminRequest.Purge ->
           exchange.respond(204);
-      case AdminReply.DeleteList deletes -> respond(exchange, DeleteApi.views(deletes, exchange.caller().db()));
+      case AdminReply.DeleteList deletes ->
+          respond(exchange, DeleteApi.views(deletes, exchange.caller().db()));
       case AdminReply.Done() -> respond(exchange, Map.of("status", "done"));
       case AdminReply.Moved(long epoch, long pauseMicros) ->
           respond(exchange, new MoveResult(epoch, (double) pauseMicros / 1000));

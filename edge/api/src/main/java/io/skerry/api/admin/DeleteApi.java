@@ -1,6 +1,5 @@
 package io.skerry.api.admin;
 
-import io.skerry.series.Matcher;
 import io.skerry.api.read.PointSelection;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.control.admin.AdminReply;
@@ -10,6 +9,7 @@ import io.skerry.query.fanout.ReadRequest;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
+import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;

@@ -25,6 +25,7 @@ final class Account {
   private final RecentCount pointsLastMinute;
   private final RecentCount newSeriesLastHour;
   private final RecentCount refusedLastHour;
+  private final RecentCount refusedSeriesLastMinute;
   private final Map<String, Growing> growing = new LinkedHashMap<>();
 
   // What the other gateways have not been told yet.
@@ -38,6 +39,7 @@ final class Account {
     newSeries = new Allowance(Limit.NEW_SERIES_PER_HOUR, nowNanos);
     pointsLastMinute = new RecentCount(Duration.ofMinutes(1), nowNanos);
     newSeriesLastHour = new RecentCount(HOUR, nowNanos);
+    refusedSeriesLastMinute = new RecentCount(Duration.ofMinutes(1), nowNanos);
     refusedLastHour = new RecentCount(HOUR, nowNanos);
     pointsStoredHere =
         metrics.counter(
@@ -70,6 +72,16 @@ final class Account {
   void refuse(long nowNanos) {
     untoldRefusals++;
     refusedLastHour.add(1, nowNanos);
+  }
+
+  void refuseSeries(long count, long nowNanos) {
+    refusedSeriesLastMinute.add(count, nowNanos);
+  }
+
+  /** Whether it has lately begun more series than its limit allows, or tried to through here. */
+  boolean isGrowingTooFast(long nowNanos) {
+    return newSeriesLastHour.sum(nowNanos) > newSeries.limit()
+        || refusedSeriesLastMinute.sum(nowNanos) > 0;
   }
 
   UsageMessage.Use takeUntold() {

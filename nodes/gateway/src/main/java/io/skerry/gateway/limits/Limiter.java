@@ -78,10 +78,20 @@ public final class Limiter {
   /** Either charges the write's new series or refuses it. */
   private boolean allows(SeriesChecks.Check check, Charged write) {
     Growth growth = check.growth();
-    if (growth == null) {
+    Account account = write.account;
+    // A fault must not stop a token that keeps to its limit, nor free one that does not.
+    if (!check.isWhole()
+        && account.newSeries.isSet()
+        && account.isGrowingTooFast(loop.nowNanos())) {
+      countRefusal(account, Limit.NEW_SERIES_PER_HOUR);
+      write.onResult(
+          new WriteResult.Refused(
+              "the token %s is at its limit of new series, and some regions cannot yet tell which are new"
+                  .formatted(account.token)));
+      return false;
+    } else if (growth == null) {
       return true;
     }
-    Account account = write.account;
     long waitNanos = account.newSeries.nanosUntilRoom(growth.newSeries(), loop.nowNanos());
     if (waitNanos == 0) {
       check.learn();
@@ -89,6 +99,7 @@ public final class Limiter {
       return true;
     }
     usePoints(account, -write.rows.points());
+    account.refuseSeries(growth.newSeries(), loop.nowNanos());
     countRefusal(account, Limit.NEW_SERIES_PER_HOUR);
     String cause =
         "%d new series, such as %s, would take the token %s over its limit of %d an hour"

@@ -22,10 +22,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Asks leaders how many of a write's series are new, before any of it is sent. Rows that no leader
- * answers for count as known: a fault must not turn a limit into an outage.
- */
+/** Asks leaders how many of a write's series are new, before any of it is sent. */
 final class SeriesChecks {
   private static final Duration DEADLINE = SeriesMessage.PATIENCE.plusMillis(500);
 
@@ -56,12 +53,18 @@ final class SeriesChecks {
     private final long bytes;
     private SeriesMessage.@Nullable Counted example;
     private long newSeries;
+    private int unchecked;
 
     private Check(RoutedRows rows, String host, Consumer<Check> onDone) {
       this.rows = rows;
       this.host = host;
       this.onDone = onDone;
       bytes = OVERHEAD_BYTES + rows.heapBytes() + (long) BYTES_PER_ROW * rows.count();
+    }
+
+    /** Whether leaders judged every row. */
+    boolean isWhole() {
+      return unchecked == 0;
     }
 
     /** Null if no series is new. */
@@ -89,7 +92,7 @@ final class SeriesChecks {
         int region = routes.tree().regionOf(rows.partitions()[row]);
         Address leader = routes.leader(region);
         if (leader == null) {
-          uncheckedRows.increment();
+          unchecked++;
           continue;
         }
         Question question = unanswered.get(leader);
@@ -113,7 +116,7 @@ final class SeriesChecks {
       if (question == null) {
         return;
       }
-      uncheckedRows.add(counted.uncheckedRows());
+      unchecked += counted.uncheckedRows();
       if (counted.newSeries() > 0) {
         withNewSeries.add(Map.entry(from, question));
         newSeries += counted.newSeries();
@@ -132,7 +135,8 @@ final class SeriesChecks {
       deadline.cancel();
       open.remove(id);
       heldBytes -= bytes;
-      unanswered.values().forEach(question -> uncheckedRows.add(question.rows));
+      unanswered.values().forEach(question -> unchecked += question.rows);
+      uncheckedRows.add(unchecked);
       onDone.accept(this);
     }
   }

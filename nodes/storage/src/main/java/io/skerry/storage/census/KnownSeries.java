@@ -12,35 +12,34 @@ import io.skerry.series.SeriesSnapshot;
 import io.skerry.write.SeriesHashes;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The hashes of the series in the regions that gateways have asked about. A table is read from the
  * region's buffers and files, so a flush, a move or a restart makes no series new.
  */
 final class KnownSeries {
-  private static final Logger LOG = LoggerFactory.getLogger(KnownSeries.class);
-
   /** A table is read again after this or up to twice this, and so forgets what has ended. */
   private static final Duration LIFETIME = Duration.ofMinutes(30);
 
   private static final Duration RETRY_UNREADABLE = Duration.ofSeconds(1);
-  private static final Duration RETRY_TOO_LARGE = Duration.ofMinutes(5);
 
   /** A set that has just grown has about three slots for each hash. */
   private static final int BYTES_PER_HASH = 3 * Long.BYTES;
+
+  /** Growing or halving a table holds up the loop, for some milliseconds at this size. */
+  private static final int TABLE_HASHES_MAX = 1 << 19;
 
   /** One region's series, within one epoch. */
   final class Table {
     private final int region;
     private final long epoch;
-    private @Nullable LongHashSet hashes;
+    private @Nullable HashSample hashes;
     private boolean awaited = true;
     private Loop.Timer timer = loop.after(SeriesMessage.PATIENCE, this::stopWaiting);
 
@@ -49,8 +48,9 @@ final class KnownSeries {
       this.epoch = epoch;
     }
 
-    boolean isLoaded() {
-      return hashes != null;
+    /** Null until it has been read. */
+    @Nullable HashSample hashes() {
+      return hashes;
     }
 
     /** Whether it is being read, and has not been for long. */
@@ -58,13 +58,12 @@ final class KnownSeries {
       return awaited;
     }
 
-    boolean has(long hash) {
-      return hashes != null && hashes.contains(hash);
-    }
-
     void add(long hash) {
-      if (hashes != null && hashes.add(hash) && --room < 0) {
-        giveUp();
+      if (hashes != null && hashes.add(hash)) {
+        take(1);
+        if (hashes.size() > tableCapacity) {
+          halve(hashes);
+        }
       }
     }
 
@@ -74,7 +73,7 @@ final class KnownSeries {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void onRead(Optional<LongHashSet> read) {
+    private void onRead(Optional<HashSample> read) {
       if (tables.get(region) != this) {
         return;
       }
@@ -82,22 +81,10 @@ final class KnownSeries {
         dropAfter(RETRY_UNREADABLE);
       } else {
         hashes = read.get();
-        room -= hashes.size();
+        take(hashes.size());
         dropAfter(LIFETIME.plusMillis(loop.random().nextLong(LIFETIME.toMillis())));
-        if (room < 0) {
-          giveUp();
-        }
       }
       stopWaiting();
-    }
-
-    private void giveUp() {
-      LOG.warn(
-          "new series go uncounted in region {}, as the tables of series are full;"
-              + " a larger --write-buffer gives them more room",
-          region);
-      free();
-      dropAfter(RETRY_TOO_LARGE);
     }
 
     private void dropAfter(Duration delay) {
@@ -107,20 +94,15 @@ final class KnownSeries {
 
     private void drop() {
       timer.cancel();
-      free();
-      tables.remove(region);
-    }
-
-    private void free() {
       room += hashes == null ? 0 : hashes.size();
-      hashes = null;
+      tables.remove(region);
     }
   }
 
   private final Loop loop;
   private final RegionScans scans;
   private final Runnable onChange;
-  private final long capacity;
+  private final long tableCapacity;
   private final Int2ObjectHashMap<Table> tables = new Int2ObjectHashMap<>();
 
   /** How many more hashes the tables may hold. */
@@ -131,8 +113,8 @@ final class KnownSeries {
     loop = context.loop();
     scans = new RegionScans(loop, regions);
     this.onChange = onChange;
-    capacity = memoryBytes / BYTES_PER_HASH;
-    room = capacity;
+    room = memoryBytes / BYTES_PER_HASH;
+    tableCapacity = Math.min(room / RegionScans.RUNNING_MAX, TABLE_HASHES_MAX);
   }
 
   /** Begins to read the table if there is none, or if the region has since had another leader. */
@@ -150,15 +132,37 @@ final class KnownSeries {
     return next;
   }
 
-  /** Runs off the loop. It stops at a size that cannot fit. */
-  private LongHashSet read(SeriesSnapshot snapshot, long sinceNanos) {
-    LongHashSet hashes = new LongHashSet();
+  /** Once memory is full, the largest table gives up precision. */
+  private void take(int hashes) {
+    for (room -= hashes; room < 0; ) {
+      HashSample largest =
+          tables.values().stream()
+              .map(Table::hashes)
+              .filter(Objects::nonNull)
+              .max(Comparator.comparingInt(HashSample::size))
+              .orElseThrow();
+      halve(largest);
+    }
+  }
+
+  private void halve(HashSample hashes) {
+    room += hashes.size();
+    hashes.halve();
+    room -= hashes.size();
+  }
+
+  /** Runs off the loop. */
+  private HashSample read(SeriesSnapshot snapshot, long sinceNanos) {
+    HashSample hashes = new HashSample();
     var recent = new Selection(List.of(), sinceNanos, Long.MAX_VALUE, Selection.Need.LABELS);
     try (SeriesCursor series = snapshot.open(recent, ScanGuard.NONE)) {
-      while (hashes.size() <= capacity && series.next()) {
+      while (series.next()) {
         SeriesKey key = series.key();
         long keyHash = Partitioner.hash(key.bytes(), key.offset(), key.length());
         hashes.add(SeriesHashes.ofSeries(keyHash, SeriesHashes.ofName(key.metric())));
+        if (hashes.size() > tableCapacity) {
+          hashes.halve();
+        }
       }
     }
     return hashes;

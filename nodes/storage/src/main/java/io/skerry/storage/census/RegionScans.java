@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /** Runs jobs on regions' snapshots, off the loop and a few at a time. The caller bounds them. */
 final class RegionScans {
   private static final Logger LOG = LoggerFactory.getLogger(RegionScans.class);
-  private static final int RUNNING_MAX = 4;
+  static final int RUNNING_MAX = 4;
 
   private final Loop loop;
   private final RegionSource regions;

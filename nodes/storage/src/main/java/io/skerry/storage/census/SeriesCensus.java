@@ -67,27 +67,28 @@ public final class SeriesCensus {
   /** Returns false, and sends nothing, if it may wait and a region's table is on its way. */
   private boolean answer(Address from, SeriesMessage.Count count, boolean mayWait) {
     LongHashSet fresh = new LongHashSet();
+    int newSeries = 0;
     int exampleRow = 0;
     int exampleField = 0;
     int unchecked = 0;
     boolean waits = false;
     for (var rows = new SeriesHashes.Reader(count.rows()); rows.next(); ) {
       KnownSeries.Table table = known.of(rows.region(), rows.epoch());
-      if (!table.isLoaded()) {
+      HashSample hashes = table.hashes();
+      if (hashes == null) {
         waits |= mayWait && table.isAwaited();
         unchecked++;
-      } else if (!waits && !table.has(rows.allSeries())) {
+      } else if (!waits && mayHaveNewSeries(rows, hashes)) {
         boolean allKnown = true;
         for (int field = 0; field < rows.fields(); field++) {
-          if (!table.has(rows.series(field))) {
+          if (hashes.isNew(rows.series(field))) {
             allKnown = false;
-            fresh.add(rows.series(field));
+            newSeries += fresh.add(rows.series(field)) ? hashes.weight() : 0;
             exampleRow = rows.row();
             exampleField = field;
           }
         }
-        if (allKnown) {
-          // The next such row takes one look-up, however many fields it has.
+        if (allKnown && hashes.weight() == 1) {
           table.add(rows.allSeries());
         }
       }
@@ -95,15 +96,21 @@ public final class SeriesCensus {
     if (!waits) {
       channel.send(
           from,
-          new SeriesMessage.Counted(count.id(), fresh.size(), exampleRow, exampleField, unchecked));
+          new SeriesMessage.Counted(count.id(), newSeries, exampleRow, exampleField, unchecked));
     }
     return !waits;
+  }
+
+  /** A whole table also remembers rows, so a known one takes one look-up for all its fields. */
+  private static boolean mayHaveNewSeries(SeriesHashes.Reader row, HashSample hashes) {
+    return hashes.weight() > 1 || hashes.isNew(row.allSeries());
   }
 
   private void learn(Slice packed) {
     for (var rows = new SeriesHashes.Reader(packed); rows.next(); ) {
       KnownSeries.Table table = known.of(rows.region(), rows.epoch());
-      if (!table.has(rows.allSeries())) {
+      HashSample hashes = table.hashes();
+      if (hashes != null && mayHaveNewSeries(rows, hashes)) {
         for (int field = 0; field < rows.fields(); field++) {
           table.add(rows.series(field));
         }
