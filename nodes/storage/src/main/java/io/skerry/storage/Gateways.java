@@ -150,6 +150,11 @@ final class Gateways {
     return active > 0;
   }
 
+  /** Whether gateways have been told to hold anything back. */
+  boolean restricted() {
+    return !creditOpen || !limits.isEmpty();
+  }
+
   /** How many gateways have written lately, as of the last {@link #update}. */
   int active() {
     return active;

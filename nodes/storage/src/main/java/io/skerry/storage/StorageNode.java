@@ -23,6 +23,7 @@ import java.util.TreeMap;
 /** A storage node's whole logic: it puts the parts together and keeps their few timers. */
 public final class StorageNode implements Node {
   private static final Duration BUSY_TICK = Duration.ofMillis(100);
+  private static final Duration CALM_TICK = Duration.ofMillis(400);
   private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
   /** Each region is checked for expired files, and swept, once in so many deletion delays. */
@@ -154,8 +155,18 @@ public final class StorageNode implements Node {
       ready = true;
       link.setReady(true);
     }
-    boolean busy = !ready || workers.writes().gateways().anyActive();
-    tick = loop.after(busy ? BUSY_TICK : IDLE_TICK, this::tick);
+    tick = loop.after(tickPeriod(), this::tick);
+  }
+
+  private Duration tickPeriod() {
+    if (ready && !workers.writes().gateways().anyActive()) {
+      return IDLE_TICK;
+    }
+    boolean calm =
+        ready
+            && !workers.writes().gateways().restricted()
+            && services.memory().used() < services.memory().flushLevel() / 2;
+    return calm ? CALM_TICK : BUSY_TICK;
   }
 
   private void lookOverFiles() {

@@ -25,6 +25,7 @@ import io.skerry.sim.promises.WritesEndInTime;
 import io.skerry.sim.promises.WritesPauseBriefly;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
+import io.skerry.write.WriteMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -104,6 +105,7 @@ public final class Run {
         case STORE_OUTAGE -> storeOutage();
         case CUT_FROM_GATEWAYS -> cutFromGateways();
         case TWIN_LOG_NODE -> twinLogNode();
+        case LATE_FRAMES -> lateFrames();
         case SICK_NODE -> ail(Ailments::spoilOneLinkToTheStore, Duration.ofSeconds(15));
         case PAUSE_IN_OUTAGE ->
             ail(Ailments::pauseALeaderWhileTheStoreIsDown, Duration.ofSeconds(4));
@@ -281,6 +283,16 @@ public final class Run {
       }
     }
     world.runFor(Duration.ofSeconds(25));
+    world.network().heal();
+  }
+
+  private void lateFrames() {
+    warmUp();
+    Duration delay = Duration.ofMillis(world.random().nextInt(19_000, 28_000));
+    world
+        .network()
+        .delay(world.pick(world.hosts(Role.GATEWAY)).id(), WriteMessage.Frame.class, delay);
+    world.runFor(delay.plusSeconds(4));
     world.network().heal();
   }
 

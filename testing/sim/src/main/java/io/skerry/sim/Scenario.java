@@ -37,6 +37,8 @@ public enum Scenario {
   /** A region kills whichever node loads it: it is held after a few deaths. */
   POISONED_REGION,
 
+  /** A gateway's frames arrive after it has given their writes up, and must overwrite nothing. */
+  LATE_FRAMES,
   /** Any node dies at a random step of a split: writes pause for 10 s at most. */
   DEATH_MID_SPLIT;
 
@@ -45,14 +47,13 @@ public enum Scenario {
     return switch (this) {
       case DEATH_MID_SPLIT -> true;
       case CHAOS, MOVES, REMOVALS, ROLLED_BACK_LOG, RESTORE, VOTER_CHURN ->
-          Math.floorMod(seed / 20, 3) == 2;
+          Math.floorMod(seed / (2L * values().length), 3) == 2;
       default -> false;
     };
   }
 
-  /** Each other scenario gets one seed in twenty, and the rest are chaos. */
+  /** Odd seeds are chaos, and even ones take the scenarios in turn. */
   static Scenario of(long seed) {
-    int slot = Math.floorMod(seed, 20);
-    return slot < values().length ? values()[slot] : CHAOS;
+    return seed % 2 != 0 ? CHAOS : values()[Math.floorMod(seed / 2, values().length)];
   }
 }

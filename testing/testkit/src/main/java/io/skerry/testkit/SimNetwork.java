@@ -8,6 +8,7 @@ import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.base.env.Protocol;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,6 +46,9 @@ public final class SimNetwork {
 
   private record Link(String from, String to) {}
 
+  private record Detour(String from, Class<?> kind, Duration delay) {}
+
+  private final List<Detour> detours = new ArrayList<>();
   private final SimWorld world;
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
   private final Set<Link> cut = new HashSet<>();
@@ -82,10 +86,16 @@ public final class SimNetwork {
     }
   }
 
-  /** Undoes every cut. */
+  /** Delays the messages of one kind that a host sends, until the next {@link #heal}. */
+  public void delay(String from, Class<?> kind, Duration delay) {
+    detours.add(new Detour(from, kind, delay));
+  }
+
+  /** Undoes every cut and delay. */
   public void heal() {
     LOG.info("HEAL");
     cut.clear();
+    detours.clear();
   }
 
   public long messagesSent() {
@@ -178,6 +188,12 @@ public final class SimNetwork {
           hintDisconnect(to);
         }
         return;
+      }
+      for (Detour detour : detours) {
+        if (detour.from.equals(id) && detour.kind.isInstance(message)) {
+          world.schedule(detour.delay.toNanos(), () -> arrive(to, packet));
+          return;
+        }
       }
       long arrival =
           Math.max(world.nowNanos() + latencyNanos(), lastArrivalNanos.getOrDefault(to, 0L));
