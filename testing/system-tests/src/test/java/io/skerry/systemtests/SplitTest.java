@@ -34,7 +34,7 @@ class SplitTest {
     String options =
         "--small --controllers 1 --deletion-delay 1s --storage "
             + firstNodes
-            + Scale.pick(" --regions 2", "");
+            + Scale.pick(" --regions 2 --auto-split on", "");
     List<Programs.Running> added = new ArrayList<>();
     try (LocalCluster cluster = LocalCluster.start(dir, options)) {
       SteadyLoad load =

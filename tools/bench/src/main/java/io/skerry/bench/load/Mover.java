@@ -99,7 +99,9 @@ public final class Mover {
   }
 
   private void readPlacement() throws IOException {
-    for (JsonNode region : client.get("/admin/regions")) {
+    JsonNode regions = client.get("/admin/regions");
+    leaders.clear();
+    for (JsonNode region : regions) {
       leaders.put(region.path("id").asString(), region.path("leader").asString(""));
     }
     nodes.clear();
