@@ -3,12 +3,14 @@ package io.skerry.systemtests.faults;
 import io.skerry.bench.Bench;
 import io.skerry.bench.Report;
 import io.skerry.bench.check.Verdict;
+import io.skerry.bench.store.StoreClient;
 import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.history.Event;
 import io.skerry.systemtests.history.Expectation;
 import io.skerry.systemtests.history.Findings;
 import io.skerry.systemtests.history.History;
 import io.skerry.systemtests.history.HistoryChecker;
+import io.skerry.systemtests.history.Promise;
 import io.skerry.systemtests.history.Recorder;
 import java.io.IOException;
 import java.net.URI;
@@ -31,6 +33,10 @@ final class Audit {
   private final Future<Report> load;
   private final Recorder recorder;
 
+  interface Epilogue {
+    void run() throws IOException, InterruptedException;
+  }
+
   Audit(List<URI> urls, String loadOptions, long seed) throws IOException, InterruptedException {
     this(urls, loadOptions, seed, WRITERS);
   }
@@ -43,6 +49,16 @@ final class Audit {
     this.bench = bench(options + " --duration 24h --no-retry");
     this.load = Background.call(bench::write);
     this.recorder = new Recorder(urls, System.getenv("SKERRY_TOKEN"), seed, writers);
+  }
+
+  /** Reads all that the stopped clients wrote from a cluster that was restored from the store. */
+  void checkRestored(StoreClient restored) throws IOException, InterruptedException {
+    recorder.readAll(Promise.RESTORABLE, restored);
+    Verdict verdict = bench.check(restored);
+    System.out.println("restored: " + verdict.text());
+    History history = recorder.history();
+    history.add(
+        new Event.Ruling(history.now(), Promise.RESTORABLE, verdict.passed(), verdict.text()));
   }
 
   private static Bench bench(String options) throws IOException {
@@ -60,6 +76,12 @@ final class Audit {
 
   /** Stops the clients, checks everything, prints the findings and returns whether all is well. */
   boolean finish(Path historyFile) throws IOException, InterruptedException, ExecutionException {
+    return finish(historyFile, () -> {});
+  }
+
+  /** The same, with one more step once the clients have stopped and read everything. */
+  boolean finish(Path historyFile, Epilogue epilogue)
+      throws IOException, InterruptedException, ExecutionException {
     bench.stop();
     History history;
     try {
@@ -71,6 +93,11 @@ final class Audit {
     Verdict verdict = bench.check();
     System.out.println(verdict.text());
     boolean archiveIntact = archive.finish();
+    try {
+      epilogue.run();
+    } finally {
+      history.save(historyFile);
+    }
     HistoryChecker checker = new HistoryChecker(history);
     System.out.println(
         checker.describe(new Event.Fault("whole run", 0, history.now(), Expectation.OUTAGE)));

@@ -123,7 +123,7 @@ final class NodeScenarios {
         });
   }
 
-  private NodeProcess victim(String role) throws IOException {
+  NodeProcess victim(String role) throws IOException {
     return switch (role) {
       case "controller" -> cluster.activeController();
       case "log" -> cluster.topicLeader(0);

@@ -60,6 +60,13 @@ public final class PromiseCheck implements Callable<Integer> {
       "--log 6 --storage 6 --gateways 2 --controllers 2 --regions 48 --topics 4"
           + " --write-buffer 64MiB --partition-by device";
 
+  /** The store drains less than one sender can fill, and each recorded writer has one region. */
+  private static final String UP_FOR_NEIGHBOURS =
+      "--storage 3 --gateways 2 --regions 9 --followers 1 --write-buffer 24MiB"
+          + " --store-upload-limit 256KiB --partition-by grid,zone,writer";
+
+  private static final String RESTORE = "restore-from-store";
+
   @Option(names = "--only", description = "Run the scenarios whose names match this expression.")
   private String only = ".*";
 
@@ -89,6 +96,11 @@ public final class PromiseCheck implements Callable<Integer> {
       names = "--spares",
       description = "Lose a zone, and two log nodes for good, instead. This has six log nodes.")
   private boolean spares;
+
+  @Option(
+      names = "--neighbours",
+      description = "Run the scenarios of hot regions, greedy clients and slow machines instead.")
+  private boolean neighbours;
 
   @Option(
       names = "--upgrade-from",
@@ -135,13 +147,16 @@ public final class PromiseCheck implements Callable<Integer> {
 
   private String load() {
     return Objects.requireNonNullElse(
-        load, fullDisks ? LOAD_FOR_FULL_DISKS : files ? LOAD_FOR_FILES : LOAD);
+        load, fullDisks ? LOAD_FOR_FULL_DISKS : files || neighbours ? LOAD_FOR_FILES : LOAD);
   }
 
   private String up() {
     if (fullDisks) {
       String reserve = " --disk-reserve " + (FullDiskScenarios.RESERVE_BYTES >> 20) + "MiB";
       return Objects.requireNonNullElse(up, UP_FOR_FULL_DISKS) + reserve;
+    }
+    if (neighbours) {
+      return Objects.requireNonNullElse(up, UP_FOR_NEIGHBOURS);
     }
     return Objects.requireNonNullElse(up, files ? UP_FOR_FILES : spares ? UP_FOR_SPARES : UP);
   }
@@ -163,7 +178,7 @@ public final class PromiseCheck implements Callable<Integer> {
       if (fullDisks) {
         return fillDisks(cluster, dir);
       }
-      if (!isolated || files || spares) {
+      if (!isolated || files || spares || neighbours) {
         System.out.println("partitions and power loss are left out");
         return audit(cluster, dir, (_, _) -> List.of());
       }
@@ -183,6 +198,7 @@ public final class PromiseCheck implements Callable<Integer> {
               more.add(
                   new Scenario(
                       "storm", Expectation.FROZEN_GATEWAY, new Storm(cluster, network, random)));
+              more.add(new OutageScenarios(cluster).stallOn(network));
               return more;
             });
       } finally {
@@ -231,6 +247,8 @@ public final class PromiseCheck implements Callable<Integer> {
       scenarios.addAll(new MergeScenarios(cluster, recorder, random).all());
     } else if (spares) {
       scenarios.addAll(new LogLossScenarios(cluster, recorder).withSpares());
+    } else if (neighbours) {
+      scenarios.addAll(new NeighbourScenarios(cluster).all());
     } else if (!fullDisks) {
       scenarios.addAll(new MoveScenarios(cluster, recorder, random).all());
       scenarios.addAll(new NodeScenarios(cluster, recorder, random).ofProcesses());
@@ -241,6 +259,12 @@ public final class PromiseCheck implements Callable<Integer> {
     if (!files && !spares && !fullDisks) {
       // Last, since they change the regions and topics that the others choose from.
       scenarios.addAll(new SplitScenarios(cluster, recorder, random).all());
+    }
+    boolean mainSuite = !(files || spares || neighbours || fullDisks);
+    if (mainSuite) {
+      scenarios.addAll(new OutageScenarios(cluster).ofStalls());
+      scenarios.addAll(new RogueScenarios(cluster, recorder, random).all());
+      scenarios.addAll(new ChoreScenarios(cluster, recorder, random).amid(scenarios));
     }
     scenarios.removeIf(scenario -> !scenario.name().matches(only));
     if (scenarios.isEmpty()) {
@@ -258,7 +282,24 @@ public final class PromiseCheck implements Callable<Integer> {
       System.out.println("  THE CLUSTER DID NOT RECOVER: " + stuck + ", " + stuck.getCause());
       completed = false;
     }
-    return audit.finish(dir.resolve("history.jsonl")) && completed;
+    Path historyFile = dir.resolve("history.jsonl");
+    if (mainSuite && RESTORE.matches(only)) {
+      return audit.finish(historyFile, () -> restoreFromStore(cluster, audit, dir)) && completed;
+    }
+    return audit.finish(historyFile) && completed;
+  }
+
+  /** Flushes, kills every node, and makes a new cluster from nothing but the object store. */
+  private void restoreFromStore(LocalCluster cluster, Audit audit, Path dir)
+      throws IOException, InterruptedException {
+    cluster.client().open("POST", "/admin/flush").close();
+    cluster.killAll();
+    String from = "--from=" + cluster.dataDir().resolve("store");
+    String store = "--store=" + dir.resolve("restored-store");
+    Programs.run(Programs.skerry(), "restore", from, store);
+    try (LocalCluster restored = LocalCluster.start(dir.resolve("restored"), store)) {
+      audit.checkRestored(restored.client());
+    }
   }
 
   /** Runs a scenario and waits for recovery. Returns false if the scenario itself failed. */

@@ -120,7 +120,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public NodeProcess regionLeader(int region) throws IOException {
-    return node(client().get("/admin/regions").path(region).path("leader").asString(""));
+    for (JsonNode view : client().get("/admin/regions")) {
+      if (view.path("id").asInt() == region) {
+        return node(view.path("leader").asString(""));
+      }
+    }
+    throw new IOException("there is no region " + region);
   }
 
   public NodeProcess activeController() throws IOException {

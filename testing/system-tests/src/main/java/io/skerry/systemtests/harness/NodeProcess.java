@@ -114,12 +114,19 @@ public final class NodeProcess {
 
   /** Starts the stopped node again, with any further options, and returns at once. */
   public void start(String... options) throws IOException {
-    List<String> command =
-        Stream.of(launcher, program, List.of(options))
-            .flatMap(List::stream)
-            .map(word -> word.equals(node.dir()) ? dir.toString() : word)
-            .toList();
+    startInstead(Stream.concat(command().stream(), Stream.of(options)).toList());
+  }
+
+  /** Starts the stopped node with a variation of its {@link #command}, this once. */
+  public void startInstead(List<String> command) throws IOException {
     process = Programs.start(log, command).process().toHandle();
+  }
+
+  /** The command that {@link #start} runs. */
+  public List<String> command() {
+    return Stream.concat(launcher.stream(), program.stream())
+        .map(word -> word.equals(node.dir()) ? dir.toString() : word)
+        .toList();
   }
 
   public void awaitReady() throws InterruptedException {

@@ -29,6 +29,10 @@ public sealed interface Event {
       return status == 204;
     }
 
+    boolean timedOut() {
+      return status == 504;
+    }
+
     boolean refused() {
       return status == 503 || status == UNREACHABLE;
     }
@@ -55,8 +59,11 @@ public sealed interface Event {
   /** A PromQL count of all a writer's entries, divided by its number of devices. */
   record Count(int writer, long start, long end, double perDevice) implements Event {}
 
-  /** An answer that is wrong whatever else happened. */
-  record Oddity(long start, Promise promise, String what) implements Event {}
+  /** An answer that its client could judge alone, whatever else happened. */
+  record Ruling(long start, Promise promise, boolean kept, String what) implements Event {}
+
+  /** A span in which everything was read, to see whether a certain promise had been kept. */
+  record Inquest(long start, long end, Promise promise) implements Event {}
 
   /** A span in which the cluster was disturbed. */
   record Fault(String name, long start, long end, Expectation expectation) implements Event {

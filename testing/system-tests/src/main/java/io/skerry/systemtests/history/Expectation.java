@@ -4,6 +4,8 @@ package io.skerry.systemtests.history;
 public enum Expectation {
   /** Every write is acknowledged, within 10 s. */
   INVISIBLE(10_000),
+  /** Another client or a machine misbehaves. As above, and reads go on too. */
+  BYSTANDER(10_000),
   RESUMES_IN_2_S(2_000),
   RESUMES_IN_5_S(5_000),
   RESUMES_IN_10_S(10_000),
@@ -27,7 +29,7 @@ public enum Expectation {
 
   boolean allows(Event.Write write) {
     return switch (this) {
-      case INVISIBLE -> write.acknowledged();
+      case INVISIBLE, BYSTANDER -> write.acknowledged();
       case MEMORY_PRESSURE -> write.acknowledged() || write.status() == 503;
       default -> true;
     };

@@ -6,12 +6,14 @@ import static java.util.stream.Collectors.toList;
 
 import io.skerry.systemtests.history.Event.Count;
 import io.skerry.systemtests.history.Event.Fault;
-import io.skerry.systemtests.history.Event.Oddity;
+import io.skerry.systemtests.history.Event.Inquest;
 import io.skerry.systemtests.history.Event.Read;
+import io.skerry.systemtests.history.Event.Ruling;
 import io.skerry.systemtests.history.Event.Write;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** Holds a finished history against every {@link Promise}. */
 public final class HistoryChecker {
@@ -32,16 +34,20 @@ public final class HistoryChecker {
 
   public Findings check() {
     Findings findings = new Findings(faults);
-    for (Oddity oddity : history.all(Oddity.class)) {
-      findings.test(oddity.promise(), false, oddity.start(), oddity::what);
+    for (Ruling ruling : history.all(Ruling.class)) {
+      findings.test(ruling.promise(), ruling.kept(), ruling.start(), ruling::what);
     }
     List<Read> reads = history.all(Read.class);
+    List<Inquest> inquests = history.all(Inquest.class);
     List<Count> counts = history.all(Count.class);
     writesByWriter.forEach(
         (writer, own) -> {
           List<Read> ownReads = reads.stream().filter(read -> read.writer() == writer).toList();
-          ReadChecker checker = new ReadChecker(own, ownReads, findings);
+          ReadChecker checker = new ReadChecker(own, ownReads, inquests, findings);
           checker.checkReads();
+          faults.stream()
+              .filter(fault -> fault.expectation() == Expectation.BYSTANDER)
+              .forEach(fault -> checkReadsGoOn(fault, ownReads, findings));
           counts.stream().filter(count -> count.writer() == writer).forEach(checker::check);
         });
     writes.forEach(write -> checkAnswer(write, findings));
@@ -50,7 +56,9 @@ public final class HistoryChecker {
       long limit = fault.expectation().pauseLimitMillis();
       if (limit < Long.MAX_VALUE) {
         findings.test(
-            Promise.SHORT_PAUSE,
+            fault.expectation() == Expectation.BYSTANDER
+                ? Promise.OTHERS_GO_ON
+                : Promise.SHORT_PAUSE,
             pause <= limit,
             fault.start(),
             () -> "writes paused for %d ms, over %d".formatted(pause, limit));
@@ -72,7 +80,33 @@ public final class HistoryChecker {
     boolean allowed =
         write.acknowledged()
             || during.stream().anyMatch(fault -> fault.expectation().allows(write));
-    findings.test(Promise.RIGHT_STATUS, allowed, write.start(), write::toString);
+    boolean bystander = during.stream().anyMatch(f -> f.expectation() == Expectation.BYSTANDER);
+    findings.test(
+        bystander ? Promise.OTHERS_GO_ON : Promise.RIGHT_STATUS,
+        allowed,
+        write.start(),
+        write::toString);
+  }
+
+  /** A failed read leaves no event, so this looks at the gaps between one writer's whole reads. */
+  private static void checkReadsGoOn(Fault fault, List<Read> reads, Findings findings) {
+    long[] ends =
+        LongStream.concat(
+                LongStream.of(fault.start(), fault.end()),
+                reads.stream()
+                    .filter(read -> !read.follower() && read.devices().size() == Probe.DEVICES)
+                    .mapToLong(Read::end)
+                    .filter(end -> fault.overlaps(end, end)))
+            .sorted()
+            .toArray();
+    for (int index = 1; index < ends.length; index++) {
+      long gapMillis = (ends[index] - ends[index - 1]) / 1000;
+      findings.test(
+          Promise.OTHERS_GO_ON,
+          gapMillis <= fault.expectation().pauseLimitMillis(),
+          ends[index - 1],
+          () -> "a client's leader reads paused for " + gapMillis + " ms");
+    }
   }
 
   /** Returns the longest that a writer tried without an acknowledgement, during a fault. */

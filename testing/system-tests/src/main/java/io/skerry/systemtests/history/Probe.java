@@ -126,6 +126,11 @@ final class Probe {
     read(client, selector(), follower, from, IntStream.range(0, DEVICES));
   }
 
+  /** Exports everything from the leaders of any cluster that should hold it. */
+  void readAll(StoreClient reader) throws IOException {
+    read(reader, selector(), false, 1, IntStream.range(0, DEVICES));
+  }
+
   /**
    * Exports one device from its leader, or gives up soon. With regions partitioned by device this
    * needs only one storage node, so it reaches a deposed leader on the small side of a partition.
@@ -227,6 +232,6 @@ final class Probe {
   }
 
   private void odd(Promise promise, String what) {
-    history.add(new Event.Oddity(history.now(), promise, "writer " + writer + ": " + what));
+    history.add(new Event.Ruling(history.now(), promise, false, "writer " + writer + ": " + what));
   }
 }

@@ -3,6 +3,7 @@ package io.skerry.systemtests.history;
 import static java.util.Objects.requireNonNull;
 
 import io.skerry.systemtests.history.Event.Count;
+import io.skerry.systemtests.history.Event.Inquest;
 import io.skerry.systemtests.history.Event.Read;
 import io.skerry.systemtests.history.Event.View;
 import io.skerry.systemtests.history.Event.Write;
@@ -16,22 +17,26 @@ import java.util.TreeMap;
  * Holds every read of one writer's devices against that writer's requests.
  *
  * <p>A request in doubt may take effect at any later time, separately on each device. But it does
- * so only once, so after any read has shown it, it must behave like an acknowledged one.
+ * so only once, so after any read has shown it, it must behave like an acknowledged one. And if it
+ * was answered 504, it must have done so by then.
  */
 final class ReadChecker {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final List<Write> writes;
   private final List<Read> reads;
+  private final List<Inquest> inquests;
   private final Findings findings;
   private final BitSet acknowledged = new BitSet();
   private final BitSet refused = new BitSet();
   private final BitSet doubted = new BitSet();
+  private final BitSet timedOut = new BitSet();
   private final NavigableMap<Long, Integer> byStart = new TreeMap<>();
   private final NavigableMap<Long, Integer> byEnd = new TreeMap<>();
 
   /** Takes the requests in order of number, and the reads in order of start. */
-  ReadChecker(List<Write> writes, List<Read> reads, Findings findings) {
+  ReadChecker(List<Write> writes, List<Read> reads, List<Inquest> inquests, Findings findings) {
+    this.inquests = inquests;
     this.writes = writes;
     this.reads = reads;
     this.findings = findings;
@@ -40,6 +45,7 @@ final class ReadChecker {
     for (Write write : writes) {
       (write.acknowledged() ? acknowledged : write.refused() ? refused : doubted)
           .set(write.number());
+      timedOut.set(write.number(), write.timedOut());
       byStart.put(write.start(), write.number());
       byEnd.put(write.end(), write.number());
     }
@@ -120,13 +126,19 @@ final class ReadChecker {
         expectNone(Promise.NO_GAP, absent(upTo(acknowledged, newest)), "skips the acknowledged");
       } else {
         checkFreshness();
+        checkTimedOut();
       }
       checkRegister();
       checkLinks();
     }
 
     private void checkFreshness() {
-      Promise promise = read.equals(reads.getLast()) ? Promise.DURABLE : Promise.FRESH_READS;
+      Promise promise =
+          inquests.stream()
+              .filter(inquest -> inquest.start() <= read.start() && read.end() <= inquest.end())
+              .map(Inquest::promise)
+              .findFirst()
+              .orElse(Promise.FRESH_READS);
       BitSet due = upTo(acknowledged, lastBefore(byEnd, read.start()));
       expectNone(promise, absent(due), "lacks the acknowledged");
 
@@ -137,6 +149,18 @@ final class ReadChecker {
         }
       }
       expectNone(Promise.NO_PHANTOM, absent(takenBack), "lacks what an earlier read showed of");
+    }
+
+    private void checkTimedOut() {
+      BitSet settled = upTo(timedOut, lastBefore(byEnd, read.start()));
+      if (!settled.isEmpty()) {
+        BitSet late = new BitSet();
+        absent(settled).stream()
+            .filter(bit -> firstShown[read.from() + bit] != NEVER)
+            .filter(bit -> firstShown[read.from() + bit] >= read.start())
+            .forEach(late::set);
+        expectNone(Promise.DOUBT_ENDS, late, "came after the 504 but before the landing of");
+      }
     }
 
     private void checkRegister() {
@@ -165,7 +189,9 @@ final class ReadChecker {
 
     /** Returns whether a request can rightly have taken effect after a later one. */
     private boolean mayFollow(int earlier, int later) {
-      return doubted.get(earlier) && firstShown[earlier] > writes.get(later - 1).start();
+      return doubted.get(earlier)
+          && !timedOut.get(earlier)
+          && firstShown[earlier] > writes.get(later - 1).start();
     }
 
     private BitSet upTo(BitSet numbers, int last) {

@@ -1,5 +1,6 @@
 package io.skerry.systemtests.history;
 
+import io.skerry.bench.store.StoreClient;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.Background;
 import java.io.IOException;
@@ -29,6 +30,7 @@ public final class Recorder {
 
   private final History history = new History();
   private final List<URI> urls;
+  private final StoreClient client;
   private final List<Probe> probes = new ArrayList<>();
   private final List<Future<Void>> clients = new ArrayList<>();
   private final AtomicLongArray lastAcknowledgedStart;
@@ -42,6 +44,7 @@ public final class Recorder {
   /** Starts so many writers, and three readers for each. */
   public Recorder(List<URI> urls, @Nullable String token, long seed, int writers) {
     this.urls = List.copyOf(urls);
+    this.client = new StoreClient(urls, token);
     lastAcknowledgedStart = new AtomicLongArray(writers);
     lastAnsweredStart = new AtomicLongArray(writers);
     String run = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
@@ -145,14 +148,21 @@ public final class Recorder {
     for (Future<Void> client : clients) {
       client.get();
     }
+    readAll(Promise.DURABLE, client);
+    return history;
+  }
+
+  /** Reads all that was ever written. Whatever is missing then counts against this promise. */
+  public void readAll(Promise promise, StoreClient reader) throws InterruptedException {
+    long start = history.now();
     for (Probe probe : probes) {
       Await.until(
-          "the last read succeeds",
+          "everything is read",
           () -> {
-            probe.read(false, 1);
+            probe.readAll(reader);
             return true;
           });
     }
-    return history;
+    history.add(new Event.Inquest(start, history.now(), promise));
   }
 }

@@ -17,7 +17,7 @@ class HistoryCheckerTest {
 
   @Test
   void allowsALaggingFollowerAndADoubtThatLandsLate() {
-    write(204, 504, 503, 204);
+    write(204, Event.Write.NO_ANSWER, 503, 204);
     follower(1, 1);
     leader(4, 1, 4);
     leader(2, 1, 2, 4);
@@ -29,7 +29,25 @@ class HistoryCheckerTest {
   void catchesALostWrite() {
     write(204, 204);
     leader(2, 2);
+    history.add(new Event.Inquest(0, clock, Promise.DURABLE));
     assertThat(broken()).containsExactly(Promise.DURABLE);
+  }
+
+  @Test
+  void catchesAWriteThatLandsAfterIts504() {
+    write(204, 504);
+    leader(1, 1);
+    leader(2, 1, 2);
+    assertThat(broken()).containsExactly(Promise.DOUBT_ENDS);
+  }
+
+  @Test
+  void catchesReadsThatANeighbourHoldsUp() {
+    write(204);
+    clock += 11 * SECOND;
+    leader(1, 1);
+    history.add(new Event.Fault("neighbour", 0, clock, Expectation.BYSTANDER));
+    assertThat(broken()).containsExactly(Promise.OTHERS_GO_ON);
   }
 
   @Test
@@ -49,7 +67,7 @@ class HistoryCheckerTest {
 
   @Test
   void catchesADoubtThatLandsTwice() {
-    write(504);
+    write(Event.Write.NO_ANSWER);
     leader(1, 1);
     write(204);
     leader(1, 1, 2);
