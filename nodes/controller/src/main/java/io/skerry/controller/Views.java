@@ -183,7 +183,9 @@ final class Views {
       state = "blocked";
     } else if (region.placement.leader().isEmpty()) {
       state = "unassigned";
-    } else if (regions.layout().firstChild(region.id) != RegionLayout.UNSPLIT) {
+    } else if (region.served()
+        && !region.held
+        && regions.layout().firstChild(region.id) != RegionLayout.UNSPLIT) {
       state = "splitting";
     } else if (region.moving()) {
       state = "moving";

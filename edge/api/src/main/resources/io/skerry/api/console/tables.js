@@ -28,7 +28,7 @@ export function showSummary({ nodes, regions, topics, moves }) {
   };
   const tiles = [
     share("Nodes running", nodes, (node) => node.state !== "down"),
-    share("Regions served", regions, (region) => region.state === "active" || region.state === "moving"),
+    share("Regions served", regions, (region) => ["active", "moving", "splitting"].includes(region.state)),
     share("Topics in sync", topics, inSync),
     ["Writes", `${bytes(writes)}/s`],
     ["Busiest node to mean", writes ? `${((busiest * serving.length) / writes).toFixed(2)}×` : "idle"],

@@ -246,7 +246,8 @@ final class LocalCluster implements Closeable {
           client
               .get(url() + "/admin/regions")
               .valueStream()
-              .filter(region -> !region.path("state").asString("").matches("active|moving"))
+              .filter(
+                  region -> !region.path("state").asString("").matches("active|moving|splitting"))
               .count();
       return count == 0 ? "" : count + " regions";
     } catch (IOException noController) {
