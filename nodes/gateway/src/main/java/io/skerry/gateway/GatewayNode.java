@@ -50,12 +50,13 @@ public final class GatewayNode implements Node {
   private final Pauses pauses;
   private final WriteMeters meters;
   private final GatewayLink link;
-  private final Network.Channel<WriteMessage> channel;
+  private final Relay relay;
   private final List<Runnable> beforeTick = new ArrayList<>();
   private @Nullable Sender sender;
   private boolean superseded;
   private boolean sweeping;
   private boolean gathering;
+  private int nodesReached;
   private long writesBegun;
   private long writesOpen;
 
@@ -83,7 +84,7 @@ public final class GatewayNode implements Node {
             (write, why) -> end(write, new WriteResult.Refused(why)));
     pauses = new Pauses(loop);
     ticks = new TickTimer(loop, settings.coalesce(), this::tick);
-    channel = context.network().open(WriteMessage.PROTOCOL, new Replies());
+    relay = new Relay(context, context.network().open(WriteMessage.PROTOCOL, new Replies()));
     context.network().open(Receipts.PROTOCOL, (_, receipts) -> onReceipts(receipts));
     link.routes().onChange(this::rerouted);
     link.routes().onSplit(this::onSplit);
@@ -180,11 +181,15 @@ public final class GatewayNode implements Node {
     Sender current = sender;
     List<Write> admitted = admission.admit(nowNanos, current != null && !superseded);
     if (current != null && !admitted.isEmpty()) {
-      for (Cut cut : cutter.cut(admitted, nowNanos)) {
-        current.retransmitter.send(cut, ticks.aligned());
+      List<Cut> cuts = cutter.cut(admitted, nowNanos);
+      Runnable send = () -> cuts.forEach(cut -> current.retransmitter.send(cut, ticks.aligned()));
+      if (ticks.aligned() && nodesReached > settings.relayPastNodes()) {
+        relay.tick(routes().leader(routes().tree().regionOf(0)), send);
+      } else {
+        send.run();
       }
-      ticks.ticked(
-          nowNanos, writesOpen, destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS));
+      nodesReached = destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS);
+      ticks.ticked(nowNanos, writesOpen, nodesReached);
     }
   }
 
@@ -239,7 +244,7 @@ public final class GatewayNode implements Node {
   }
 
   private void identified(GatewayIdentity identity) {
-    Frames frames = new Frames(context, channel, identity, settings.partLifetime());
+    Frames frames = new Frames(context, relay, identity, settings.partLifetime());
     sender =
         new Sender(
             identity,

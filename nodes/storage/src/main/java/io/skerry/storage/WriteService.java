@@ -48,6 +48,7 @@ final class WriteService {
             context,
             services.memory(),
             context.network().open(WriteMessage.PROTOCOL, this::receive));
+    RelayedFrames.listen(context, this::receive);
   }
 
   Gateways gateways() {

@@ -33,6 +33,7 @@ public final class SimCluster {
   private final History history;
   private final StorageSettings storageSettings;
   private final ControllerSettings controllerSettings;
+  private final GatewaySettings gatewaySettings;
   private final Map<String, Node> nodes = new HashMap<>();
   private final Map<String, Gateway> gateways = new HashMap<>();
 
@@ -53,6 +54,10 @@ public final class SimCluster {
             .withReplaceLogAfter(Duration.ofSeconds(world.random().nextInt(1, 5)))
             .withMoveCooldown(Duration.ofSeconds(2))
             .withSnapshotEvery(world.random().nextInt(3, 50));
+    // Real gateways relay for each other only in clusters far larger than these.
+    boolean relaying = shape.gateways() > 1 && seed % 2 == 1;
+    gatewaySettings =
+        relaying ? GatewaySettings.defaults().withRelayPastNodes(0) : GatewaySettings.defaults();
     addHosts(Role.LOG, "l", shape.log());
     addHosts(Role.CONTROLLER, "c", shape.controllers());
     addHosts(Role.STORAGE, "s", shape.storage());
@@ -96,7 +101,7 @@ public final class SimCluster {
       case STORAGE -> new StorageNode(context, storageSettings);
       case CONTROLLER -> new ControllerNode(context, controllerSettings);
       case GATEWAY -> {
-        GatewayNode node = new GatewayNode(context, GatewaySettings.defaults());
+        GatewayNode node = new GatewayNode(context, gatewaySettings);
         gateways.put(
             host.id(),
             new Gateway(
