@@ -101,6 +101,19 @@ groups:
         annotations:
           summary: "The p99 wait for an acknowledgement is {{ $value | humanizeDuration }}"
 
+      - alert: SkerrySeriesGrowing
+        expr: sum by (token) (increase(skerry_gateway_new_series_total[15m])) > 1e6
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.token }} began {{ $value | humanize }} series in 15 minutes; see skerry limits"
+
+      - alert: SkerryTokenAtLimit
+        expr: sum by (token, limit) (rate(skerry_gateway_limited_writes_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.token }} is refused for its {{ $labels.limit }}"
+
       - alert: SkerryWriteBufferFull
         expr: sum without (use) (skerry_storage_memory_bytes) / skerry_storage_memory_limit_bytes > 0.9
         for: 5m

@@ -91,7 +91,7 @@ class LimiterTest implements Sender {
     var values = ClusterSettings.NONE.with(limit.of(token()), value).values();
     rig.host.post(
         () -> {
-          limiter = new Limiter(rig.context, rig.gateway);
+          limiter = new Limiter(rig.context, rig.gateway, List.of());
           rig.gateway.controlLink().adopt(new ClusterSettings(1, values));
         });
   }

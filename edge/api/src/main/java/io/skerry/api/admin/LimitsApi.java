@@ -47,11 +47,13 @@ public final class LimitsApi {
   private final Loop loop;
   private final GatewayLink link;
   private final Limiter limiter;
+  private final List<Caller> writers;
 
-  public LimitsApi(Loop loop, GatewayLink link, Limiter limiter) {
+  public LimitsApi(Loop loop, GatewayLink link, Limiter limiter, List<Caller> writers) {
     this.loop = loop;
     this.link = link;
     this.limiter = limiter;
+    this.writers = writers;
   }
 
   public List<Route> routes() {
@@ -66,7 +68,7 @@ public final class LimitsApi {
             }));
   }
 
-  private static List<AdminRequest> changes(HttpExchange exchange) {
+  private List<AdminRequest> changes(HttpExchange exchange) {
     List<AdminRequest> changes = new ArrayList<>();
     for (Limit limit : Limit.values()) {
       String text = exchange.parameter(limit.label());
@@ -87,8 +89,8 @@ public final class LimitsApi {
   }
 
   /** The error does not repeat the name, which may be a token given by mistake. */
-  private static String token(HttpExchange exchange) {
-    List<String> names = exchange.tokens().writers().stream().map(Caller::name).toList();
+  private String token(HttpExchange exchange) {
+    List<String> names = writers.stream().map(Caller::name).toList();
     String name = exchange.parameter("name");
     if (name == null || !names.contains(name)) {
       throw new HttpException(
@@ -138,7 +140,7 @@ public final class LimitsApi {
 
   private void show(HttpExchange exchange) {
     List<TokenView> tokens =
-        exchange.tokens().writers().stream()
+        writers.stream()
             .map(this::view)
             .sorted(
                 Comparator.comparingLong(TokenView::newSeriesLastHour)

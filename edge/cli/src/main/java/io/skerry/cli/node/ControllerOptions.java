@@ -7,6 +7,7 @@ import io.skerry.cli.options.TimeSpan;
 import io.skerry.controller.ControllerNode;
 import io.skerry.controller.ControllerSettings;
 import io.skerry.runtime.StartupException;
+import io.skerry.runtime.security.Tokens;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -74,7 +75,7 @@ public final class ControllerOptions implements RoleOptions {
   }
 
   @Override
-  public Built build(NodeContext context) {
+  public Built build(NodeContext context, Tokens tokens) {
     ControllerSettings settings =
         DEFAULTS
             .withFollowers(followers)

@@ -17,6 +17,8 @@ import io.skerry.gateway.limits.Limiter;
 import io.skerry.query.ReadSettings;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.http.Route;
+import io.skerry.runtime.security.Caller;
+import io.skerry.runtime.security.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -77,14 +79,16 @@ public final class GatewayOptions implements RoleOptions {
   }
 
   @Override
-  public Built build(NodeContext context) {
+  public Built build(NodeContext context, Tokens tokens) {
     GatewayNode gateway =
         new GatewayNode(
             context, DEFAULTS.withMemoryBytes(buffer.bytes()).withCoalesce(coalesce.duration()));
     List<Route> routes = new ArrayList<>();
-    Limiter limiter = new Limiter(context, gateway);
+    Limiter limiter =
+        new Limiter(context, gateway, tokens.writers().stream().map(Caller::name).toList());
     routes.addAll(new WriteApi(context, gateway, limiter).routes());
-    routes.addAll(new LimitsApi(context.loop(), gateway.controlLink(), limiter).routes());
+    routes.addAll(
+        new LimitsApi(context.loop(), gateway.controlLink(), limiter, tokens.writers()).routes());
     routes.addAll(new StoreApi(context.store()).routes());
     routes.addAll(new AdminApi(context, gateway.controlLink()).routes());
     ReadSettings reads =

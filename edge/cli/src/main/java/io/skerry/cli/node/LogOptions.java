@@ -7,6 +7,7 @@ import io.skerry.cli.options.TimeSpan;
 import io.skerry.log.LogNode;
 import io.skerry.log.LogSettings;
 import io.skerry.runtime.StartupException;
+import io.skerry.runtime.security.Tokens;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -51,7 +52,7 @@ public final class LogOptions implements RoleOptions {
   }
 
   @Override
-  public Built build(NodeContext context) {
+  public Built build(NodeContext context, Tokens tokens) {
     LogSettings settings =
         DEFAULTS
             .withTopicBudgetBytes(topicBudget.bytes())

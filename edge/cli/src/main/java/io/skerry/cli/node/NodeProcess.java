@@ -12,6 +12,7 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpServer;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
+import io.skerry.runtime.security.Tokens;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -40,6 +41,7 @@ public final class NodeProcess {
   private final NettyLoop loop;
   private final PrometheusMetrics metrics;
   private final HttpServer http;
+  private final Tokens tokens;
   private final CompletableFuture<Boolean> mayExit = new CompletableFuture<>();
   private volatile boolean stopping;
 
@@ -47,6 +49,7 @@ public final class NodeProcess {
     this.loop = loop;
     this.metrics = metrics;
     this.http = new HttpServer(serving);
+    tokens = serving.tokens();
     metrics.sample("skerry_http_connections", "Open client connections", http::openConnections);
     metrics.sample(
         "skerry_http_body_bytes",
@@ -67,7 +70,7 @@ public final class NodeProcess {
   void start(RoleOptions role, NodeContext context) {
     RoleOptions.Built built;
     try {
-      built = CompletableFuture.supplyAsync(() -> role.build(context), loop::post).join();
+      built = CompletableFuture.supplyAsync(() -> role.build(context, tokens), loop::post).join();
     } catch (CompletionException failure) {
       throw failure.getCause() instanceof StartupException mistake ? mistake : failure;
     }

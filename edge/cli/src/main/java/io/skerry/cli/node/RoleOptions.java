@@ -4,6 +4,7 @@ import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
 import io.skerry.runtime.http.Route;
+import io.skerry.runtime.security.Tokens;
 import java.util.List;
 
 /** The options that belong to one role, and how they build its node. */
@@ -24,5 +25,5 @@ public interface RoleOptions {
   }
 
   /** Called on the node's loop. */
-  Built build(NodeContext context);
+  Built build(NodeContext context, Tokens tokens);
 }

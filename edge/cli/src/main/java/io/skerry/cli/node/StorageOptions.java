@@ -5,6 +5,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.ByteSize;
 import io.skerry.cli.options.TimeSpan;
 import io.skerry.runtime.StartupException;
+import io.skerry.runtime.security.Tokens;
 import io.skerry.storage.StorageNode;
 import io.skerry.storage.StorageSettings;
 import io.skerry.storage.census.SeriesCensus;
@@ -88,7 +89,7 @@ public final class StorageOptions implements RoleOptions {
   }
 
   @Override
-  public Built build(NodeContext context) {
+  public Built build(NodeContext context, Tokens tokens) {
     StorageSettings settings = settings(Runtime.getRuntime().maxMemory());
     StorageNode node = new StorageNode(context, settings);
     new SeriesCensus(context, node.regionSource(), settings.writeBufferBytes() / 4);

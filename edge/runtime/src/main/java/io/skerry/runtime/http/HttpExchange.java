@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.skerry.runtime.security.Caller;
-import io.skerry.runtime.security.Tokens;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,7 +52,6 @@ public final class HttpExchange {
   private String path = "";
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
-  private Tokens tokens = Tokens.NONE;
   private Caller caller = Caller.ANONYMOUS;
 
   HttpExchange(HttpConnection connection, HttpRequest request) {
@@ -78,11 +76,6 @@ public final class HttpExchange {
   /** Whom the request's token stands for. */
   public Caller caller() {
     return caller;
-  }
-
-  /** All the tokens that the server takes. */
-  public Tokens tokens() {
-    return tokens;
   }
 
   /** The address that the request came from. */
@@ -254,10 +247,6 @@ public final class HttpExchange {
     }
     decoded.forEach(
         (name, values) -> parameters.computeIfAbsent(name, _ -> new ArrayList<>()).addAll(values));
-  }
-
-  void setTokens(Tokens all) {
-    tokens = all;
   }
 
   void setCaller(Caller authorized) {

@@ -163,7 +163,6 @@ public final class HttpServer implements AutoCloseable {
   /** Finds the route and checks the token, or throws the refusal. */
   Route admit(HttpExchange exchange) {
     exchange.parseTarget();
-    exchange.setTokens(options.tokens());
     List<Router.Match> matches;
     try {
       matches = router.find(exchange.path());

@@ -5,9 +5,11 @@ import io.skerry.base.env.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** What one token has written through all gateways, and what it may still write. */
 final class Account {
@@ -22,6 +24,7 @@ final class Account {
   final Allowance newSeries;
   final Metrics.Counter pointsStoredHere;
   private final Metrics.Counter newSeriesHere;
+  private final Map<Limit, Metrics.Counter> refusedHere = new EnumMap<>(Limit.class);
   private final RecentCount pointsLastMinute;
   private final RecentCount newSeriesLastHour;
   private final RecentCount refusedLastHour;
@@ -50,6 +53,17 @@ final class Account {
             "Series begun: counted for a token with a limit on them, and otherwise estimated",
             "token",
             token);
+    for (Limit limit : Limit.values()) {
+      refusedHere.put(
+          limit,
+          metrics.counter(
+              "skerry_gateway_limited_writes_total",
+              "Writes refused for a token's limit",
+              "token",
+              token,
+              "limit",
+              limit.label()));
+    }
   }
 
   void configure(ClusterSettings settings, long nowNanos) {
@@ -69,7 +83,8 @@ final class Account {
     addGrowth(growth, nowNanos);
   }
 
-  void refuse(long nowNanos) {
+  void refuse(Limit limit, long nowNanos) {
+    Objects.requireNonNull(refusedHere.get(limit)).increment();
     untoldRefusals++;
     refusedLastHour.add(1, nowNanos);
   }

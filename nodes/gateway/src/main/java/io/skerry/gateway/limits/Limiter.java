@@ -3,7 +3,6 @@ package io.skerry.gateway.limits;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
-import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.WriteListener;
@@ -11,6 +10,7 @@ import io.skerry.gateway.WriteResult;
 import io.skerry.rows.RoutedRows;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Stands in front of a gateway's admission, and refuses whole the writes that are over their
@@ -23,17 +23,17 @@ public final class Limiter {
   private static final Duration TELL_OTHERWISE = Duration.ofSeconds(1);
 
   private final Loop loop;
-  private final Metrics metrics;
   private final GatewayNode gateway;
   private final Ledger ledger;
   private final SeriesChecks checks;
   private final GrowthSampler sampler;
 
-  public Limiter(NodeContext context, GatewayNode gateway) {
+  /** The named tokens' metrics show 0 from the start, so that a monitor sees their first rise. */
+  public Limiter(NodeContext context, GatewayNode gateway, List<String> tokens) {
     this.gateway = gateway;
     loop = context.loop();
-    metrics = context.metrics();
     ledger = new Ledger(context, gateway.controlLink());
+    tokens.forEach(ledger::account);
     Network.Channel<SeriesMessage> channel =
         context.network().open(SeriesMessage.PROTOCOL, this::receive);
     checks = new SeriesChecks(context, gateway, channel);
@@ -124,17 +124,8 @@ public final class Limiter {
   }
 
   private void countRefusal(Account account, Limit limit) {
-    account.refuse(loop.nowNanos());
+    account.refuse(limit, loop.nowNanos());
     ledger.tell(account, TELL_OTHERWISE);
-    metrics
-        .counter(
-            "skerry_gateway_limited_writes_total",
-            "Writes refused for a token's limit",
-            "token",
-            account.token,
-            "limit",
-            limit.label())
-        .increment();
   }
 
   private void receive(Address from, SeriesMessage message) {
