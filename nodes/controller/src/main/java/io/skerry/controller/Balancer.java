@@ -187,6 +187,7 @@ final class Balancer {
       Region region = regions.get(id);
       if (region.atRest()
           && !region.held
+          && !Quarantine.onTrial(region)
           && region.restUntil <= now
           && region.retryAt <= now
           && 2 * region.bufferBytes <= node.storage.bufferLimit()) {

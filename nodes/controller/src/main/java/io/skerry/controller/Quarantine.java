@@ -181,6 +181,11 @@ final class Quarantine {
     return known == null || (known.deaths.size() == 1 && !known.inherited && region.replayed());
   }
 
+  /** A move would end the trial before it has proved anything. */
+  static boolean onTrial(Region region) {
+    return region.crashes != null && region.crashes.trialNode != null;
+  }
+
   /** Why a region is held; empty if it is not. */
   static String cause(Region region) {
     Case known = region.crashes;

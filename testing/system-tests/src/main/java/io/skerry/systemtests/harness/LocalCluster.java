@@ -52,10 +52,14 @@ public final class LocalCluster implements AutoCloseable {
     this.launch = launch();
   }
 
-  /** Starts a cluster under {@code dir}, with options of {@code skerry up} split at spaces. */
+  /**
+   * Starts a cluster under {@code dir}, with options of {@code skerry up} split at spaces. One that
+   * is given its number of regions keeps it, unless it asks for {@code --auto-split}.
+   */
   public static LocalCluster start(Path dir, String options)
       throws IOException, InterruptedException {
-    return startWith(Programs.skerry(), dir, options);
+    boolean pinned = options.contains("--regions") && !options.contains("--auto-split");
+    return startWith(Programs.skerry(), dir, pinned ? options + " --auto-split off" : options);
   }
 
   /** Like {@link #start}, with the {@code bin/skerry} of any release. */
