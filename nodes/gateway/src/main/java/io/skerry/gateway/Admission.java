@@ -58,6 +58,12 @@ final class Admission {
     return waitingBytes;
   }
 
+  /** Whether memory keeps every large write waiting, and enough wait to fill what is freed next. */
+  boolean isSaturated() {
+    return !hasRoom(admittedBytes, settings.memoryBytes() / 2, false)
+        && waitingBytes >= settings.memoryBytes() / 8;
+  }
+
   long admittedBytes() {
     return admittedBytes;
   }

@@ -148,6 +148,11 @@ public final class GatewayNode implements Node {
     ticks.request();
   }
 
+  /** Whether another large write would only wait or be refused, whatever its regions. */
+  public boolean isSaturated() {
+    return admission.isSaturated();
+  }
+
   /** When a tick that is asked for now will run. */
   public long nextTickNanos() {
     return ticks.nextNanos();

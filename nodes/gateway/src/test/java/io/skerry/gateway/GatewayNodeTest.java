@@ -134,9 +134,21 @@ class GatewayNodeTest {
     List<Sent> large = Stream.generate(() -> rig.writeMany(0, 1650)).limit(10).toList();
     rig.world.runFor(ofMillis(200));
     assertThat(large).filteredOn(sent -> sent.result instanceof Refused).hasSizeBetween(4, 7);
+    assertThat(rig.gateway.isSaturated()).as("one full node leaves room for others").isFalse();
     assertThat(rig.await(rig.write(1))).isInstanceOf(Stored.class);
     rig.nodes.getFirst().setRoom(1 << 20);
     assertThat(rig.await(small)).isInstanceOf(Stored.class);
+  }
+
+  @Test
+  void isSaturatedWhileUnansweredWritesFillItsMemory() {
+    rig.hosts.getFirst().pause();
+    Stream.generate(() -> rig.writeMany(0, 1650)).limit(20).forEach(_ -> {});
+    rig.world.runFor(ofMillis(200));
+    assertThat(rig.gateway.isSaturated()).isTrue();
+    rig.hosts.getFirst().resume();
+    rig.world.runFor(ofSeconds(3));
+    assertThat(rig.gateway.isSaturated()).isFalse();
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.limits.Sender;
 import io.skerry.rows.RoutedRows;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,19 +14,21 @@ import java.util.List;
 final class Mailbox {
   record Letter(RoutedRows rows, long arrivedNanos, Sender listener) {}
 
+  private static final Duration SATURATION_POLL = Duration.ofMillis(5);
+
   private final Loop loop;
   private final GatewayNode gateway;
   private final Limiter limiter;
-  private final long maxBytes;
+  private final Backlog backlog;
   private List<Letter> letters = new ArrayList<>();
-  private long bytes;
+  private boolean watching;
   private volatile long nextTickNanos = System.nanoTime();
 
-  Mailbox(Loop loop, GatewayNode gateway, Limiter limiter) {
+  Mailbox(Loop loop, GatewayNode gateway, Limiter limiter, Backlog backlog) {
     this.limiter = limiter;
     this.loop = loop;
     this.gateway = gateway;
-    maxBytes = gateway.settings().memoryBytes() / 4;
+    this.backlog = backlog;
   }
 
   void post(Letter letter) {
@@ -42,16 +45,11 @@ final class Mailbox {
     return nextTickNanos;
   }
 
-  synchronized boolean isFull() {
-    return bytes >= maxBytes;
-  }
-
   /** Returns how many letters are ahead of this one, or -1 if there is no room. */
   private synchronized int add(Letter letter) {
-    if (isFull()) {
+    if (!backlog.add(letter.rows.heapBytes())) {
       return -1;
     }
-    bytes += letter.rows.heapBytes();
     letters.add(letter);
     return letters.size() - 1;
   }
@@ -59,12 +57,24 @@ final class Mailbox {
   private synchronized List<Letter> takeAll() {
     List<Letter> taken = letters;
     letters = new ArrayList<>();
-    bytes = 0;
+    backlog.clear();
     return taken;
   }
 
   private void deliver() {
     nextTickNanos = gateway.nextTickNanos();
     takeAll().forEach(letter -> limiter.write(letter.rows, letter.arrivedNanos, letter.listener));
+    if (!watching) {
+      watchSaturation();
+    }
+  }
+
+  /** No letters may come while parsers wait, so the end of saturation is polled for. */
+  private void watchSaturation() {
+    watching = gateway.isSaturated();
+    backlog.setSaturated(watching);
+    if (watching) {
+      loop.after(SATURATION_POLL, this::watchSaturation);
+    }
   }
 }

@@ -12,7 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Chooses the thread that parses a request. An HTTP thread parses what is quick, since a hand-over
  * would cost more. The rest queues for a pool, so that small requests never wait behind it. Under
- * overload requests are refused from that queue, before any work is spent on them.
+ * overload the pool waits for the loop, and requests are refused from its queue, before any work is
+ * spent on them.
  */
 final class Parsers {
   /** One request. Exactly one of its two calls runs to the end, on any thread. */
@@ -28,6 +29,9 @@ final class Parsers {
 
   /** Parsing this much takes a few milliseconds. */
   private static final int QUICK_BYTES = 1 << 20;
+
+  /** The gateway keeps room for requests of about this size, so they do not wait for the loop. */
+  private static final int SMALL_BYTES = 64 << 10;
 
   /** A hand-over costs about as much as parsing this. */
   private static final int TINY_BYTES = 16 << 10;
@@ -93,6 +97,7 @@ final class Parsers {
       Slice copy = Slice.of(body.toArray());
       threads.execute(
           () -> {
+            backlog.awaitShort(arrivedNanos + QUEUE_NANOS);
             queuedBytes.addAndGet(-copy.length());
             parse(workers.get(), job, copy, arrivedNanos);
           });
@@ -103,13 +108,15 @@ final class Parsers {
 
   private final Partitioner partitioner;
   private final long queueBytes;
+  private final Backlog backlog;
   private final Pool ordinary;
 
   /** A large request may need 250 MB for a fraction of a second, so they go one at a time. */
   private final Pool large;
 
   /** Each of the two pools queues up to {@code queueBytes} of bodies. */
-  Parsers(Partitioner partitioner, long queueBytes) {
+  Parsers(Partitioner partitioner, long queueBytes, Backlog backlog) {
+    this.backlog = backlog;
     this.partitioner = partitioner;
     this.queueBytes = queueBytes;
     ordinary =
@@ -130,7 +137,9 @@ final class Parsers {
   void submit(Job job, Slice body, long expectedBytes, long arrivedNanos) {
     long startNanos = System.nanoTime();
     Worker self = ordinary.workers.get();
-    if (expectedBytes <= (self.hasTime(startNanos) ? QUICK_BYTES : TINY_BYTES)) {
+    int quickBytes = backlog.isLong() ? SMALL_BYTES : QUICK_BYTES;
+    if (expectedBytes <= (self.hasTime(startNanos) ? quickBytes : TINY_BYTES)
+        && !backlog.isFull()) {
       parse(self, job, body, arrivedNanos);
       self.spentNanos += System.nanoTime() - startNanos;
     } else {

@@ -49,10 +49,11 @@ public final class WriteApi {
 
   public WriteApi(NodeContext context, GatewayNode gateway, Limiter limiter) {
     link = gateway.controlLink();
-    mailbox = new Mailbox(context.loop(), gateway, limiter);
+    Backlog backlog = new Backlog(gateway.settings().memoryBytes() / 4);
+    mailbox = new Mailbox(context.loop(), gateway, limiter, backlog);
     expiry = new ClusterExpiry(gateway.controlLink());
     pauses = gateway.pauses();
-    parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4);
+    parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4, backlog);
     partitionWatch = new PartitionWatch(context);
     Metrics metrics = context.metrics();
     rejectedLines =
@@ -122,11 +123,7 @@ public final class WriteApi {
   private void write(HttpExchange exchange, Decoder decoder, Style style) {
     Request request = new Request(exchange, decoder, style);
     Slice body = body(exchange);
-    if (mailbox.isFull()) {
-      request.refuse(Parsers.OVERLOADED);
-    } else {
-      parsers.submit(request, body, expectedBytes(exchange, body), request.arrivedNanos);
-    }
+    parsers.submit(request, body, expectedBytes(exchange, body), request.arrivedNanos);
   }
 
   /** What a body says of its size once decompressed. It may be wrong. */

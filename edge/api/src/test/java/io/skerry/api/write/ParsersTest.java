@@ -1,0 +1,66 @@
+package io.skerry.api.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.WriteParser;
+import io.skerry.rows.Partitioner;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ParsersTest {
+  private static final int ORDINARY_BYTES = 100_000;
+
+  private final Backlog backlog = new Backlog(1000);
+  private final Parsers parsers = new Parsers(new Partitioner(1, List.of()), 1 << 20, backlog);
+
+  /** Completes with the backlog's state when the request was parsed, or with "refused". */
+  private CompletableFuture<String> submit(int bytes, Duration age) {
+    var outcome = new CompletableFuture<String>();
+    Parsers.Job job =
+        new Parsers.Job() {
+          @Override
+          public void parse(WriteParser parser, Slice body) {
+            outcome.complete(backlog.isLong() ? "long" : "short");
+          }
+
+          @Override
+          public void refuse(String cause) {
+            outcome.complete("refused");
+          }
+        };
+    parsers.submit(job, Slice.of(new byte[bytes]), bytes, System.nanoTime() - age.toNanos());
+    return outcome;
+  }
+
+  @Test
+  void whileTheLoopIsBehindOnlySmallRequestsAreParsed() throws Exception {
+    backlog.add(800);
+    // One that arrives in the future cannot run out of time on a slow machine.
+    var waiting = submit(ORDINARY_BYTES, Duration.ofHours(-1));
+    assertThat(submit(10, Duration.ofHours(-1))).isCompletedWithValue("long");
+    backlog.clear();
+    assertThat(waiting.get()).isEqualTo("short");
+  }
+
+  @Test
+  void parsingResumesWhenTheGatewayIsNoLongerSaturated() throws Exception {
+    backlog.setSaturated(true);
+    var waiting = submit(ORDINARY_BYTES, Duration.ofHours(-1));
+    backlog.clear();
+    assertThat(backlog.isLong()).isTrue();
+    backlog.setSaturated(false);
+    assertThat(waiting.get()).isEqualTo("short");
+  }
+
+  @Test
+  void aRequestThatOutwaitsTheLoopIsRefusedUnparsed() throws Exception {
+    backlog.add(1000);
+    assertThat(submit(ORDINARY_BYTES, Duration.ofMillis(1900)).get()).isEqualTo("refused");
+    assertThat(submit(10, Duration.ofMillis(1900)).get()).isEqualTo("refused");
+  }
+}
