@@ -110,7 +110,9 @@ final class WriteBufferTest {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     ByteWriter defined = new ByteWriter();
     ByteWriter rows = new ByteWriter();
-    new Numbering().write(HashedRows.of(rows(0, 5, 0)), 0, 5, defined, rows);
+    Numbering numbering = new Numbering();
+    HashedRows batch = HashedRows.of(rows(0, 5, 0));
+    numbering.write(batch, 0, 5, defined, rows);
     Definitions definitions = new Definitions();
     definitions.add(defined.slice());
     Slice part = rows.slice();
@@ -119,6 +121,9 @@ final class WriteBufferTest {
     buffer.snapshot().contents();
     long before = threads.getCurrentThreadAllocatedBytes();
     for (int round = 0; round < 100_000; round++) {
+      // The look-up of each key counts too. It writes the same bytes each time.
+      rows.reset();
+      numbering.write(batch, 0, 5, defined, rows);
       buffer.append(definitions, part);
     }
     long garbage = threads.getCurrentThreadAllocatedBytes() - before - buffer.memoryBytes();

@@ -85,13 +85,19 @@ class TopicKeeperTest {
   }
 
   @Test
-  void gathersLeadersOnFewNodes() {
+  void gathersLeadersOnFewNodesAndThenRests() {
+    for (int topic = 0; topic < TOPICS; topic++) {
+      topics.get(topic).leader = topics.get(topic).voters.get(topic % 3);
+    }
     cluster.run(30_000);
     assertThat(
             topics.stream()
                 .collect(Collectors.groupingBy(t -> t.leader, Collectors.counting()))
                 .values())
         .containsExactly(6L);
+    int settled = steps;
+    cluster.run(60_000);
+    assertThat(steps).isEqualTo(settled);
   }
 
   @Test

@@ -74,6 +74,9 @@ public final class Ailments {
       }
       world.runFor(STEP);
     }
+    if (dead.isEmpty()) {
+      throw world.failure("the poisoned region killed nobody, so nothing was tested");
+    }
     // Its followers die too, and are replaced once.
     if (dead.size() > MOST_LEADERS + 2 * cluster.shape().followers()) {
       throw world.failure("PassedRound: one region killed " + dead.size() + " processes");

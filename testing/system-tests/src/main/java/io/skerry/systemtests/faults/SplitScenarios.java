@@ -72,7 +72,7 @@ final class SplitScenarios {
   }
 
   private NodeProcess anyLeader() throws IOException {
-    return cluster.regionLeader(random.nextInt(cluster.client().get("/admin/regions").size()));
+    return new NodeScenarios(cluster, recorder, random).victim("storage");
   }
 
   private NodeProcess leaderOfNewestTopic() throws IOException {

@@ -59,6 +59,9 @@ public sealed interface Event {
   /** A PromQL count of all a writer's entries, divided by its number of devices. */
   record Count(int writer, long start, long end, double perDevice) implements Event {}
 
+  /** Why a request was not acknowledged. No rule uses it: it is for whoever studies a failure. */
+  record Excuse(int writer, long start, String body) implements Event {}
+
   /** An answer that its client could judge alone, whatever else happened. */
   record Ruling(long start, Promise promise, boolean kept, String what) implements Event {}
 

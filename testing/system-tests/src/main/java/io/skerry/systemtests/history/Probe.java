@@ -82,6 +82,9 @@ final class Probe {
     try {
       var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
       status = response.statusCode();
+      if (status != 204) {
+        history.add(new Event.Excuse(writer, start, response.body()));
+      }
       boolean retryAfter = response.headers().firstValue("Retry-After").isPresent();
       if (status != 204 && status != 504 && !(status == 503 && retryAfter)) {
         odd(Promise.RIGHT_STATUS, "got " + status + " " + response.body());
