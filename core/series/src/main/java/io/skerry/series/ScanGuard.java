@@ -47,6 +47,11 @@ public interface ScanGuard {
     return 2 << 20;
   }
 
+  /** Whether a buffer should index the labels that the scan matches on, for scans like it. */
+  default boolean indexesLabels() {
+    return true;
+  }
+
   /** Hears that a file or buffer adds this many keys to the scan, before they are read. */
   default void admitKeys(int count) {}
 

@@ -15,17 +15,21 @@ import java.util.List;
 
 /** Answers a {@link SeriesMessage.Probe} by looking for an earlier point of the series. */
 final class FirstPoint {
-  /** One point is enough, so a long series of strings need not be read whole. */
-  private static final ScanGuard SMALL_PARTS =
-      new ScanGuard() {
-        @Override
-        public void check() {}
+  private record Guard(int partPoints) implements ScanGuard {
+    @Override
+    public void check() {}
 
-        @Override
-        public int partPoints() {
-          return 64;
-        }
-      };
+    /** A probe names every label, and would take the index's memory and its few places. */
+    @Override
+    public boolean indexesLabels() {
+      return false;
+    }
+  }
+
+  private static final Guard NUMBERS = new Guard(Integer.MAX_VALUE);
+
+  /** One point is enough, so a long series of strings need not be read whole. */
+  private static final Guard STRINGS = new Guard(64);
 
   private FirstPoint() {}
 
@@ -42,7 +46,7 @@ final class FirstPoint {
             nanos - 1,
             probe.string() ? Selection.Need.ALL_POINTS : Selection.Need.LATEST_NUMBER);
     try (SeriesCursor series =
-        region.open(earlier, probe.string() ? SMALL_PARTS : ScanGuard.NONE)) {
+        region.open(earlier, probe.string() ? STRINGS : NUMBERS)) {
       while (series.next()) {
         // Series with further labels match too.
         SeriesKey key = series.key();
