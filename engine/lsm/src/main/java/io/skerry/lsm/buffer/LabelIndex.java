@@ -41,7 +41,9 @@ final class LabelIndex {
   int[] select(BufferContents contents, Selection selection, IntPredicate wanted, ScanGuard guard) {
     Reservation memory = new Reservation(guard);
     IntList candidates =
-        contents.keyCount <= UNINDEXED_KEYS_MAX || !guard.indexesLabels() ? null : candidates(contents, selection, guard);
+        contents.keyCount <= UNINDEXED_KEYS_MAX || !guard.indexesLabels()
+            ? null
+            : candidates(contents, selection, guard);
     int count = candidates == null ? contents.keyCount : candidates.size();
     IntList selected = new IntList();
     for (int index = 0; index < count; index++) {

@@ -45,8 +45,7 @@ final class FirstPoint {
             nanos - window,
             nanos - 1,
             probe.string() ? Selection.Need.ALL_POINTS : Selection.Need.LATEST_NUMBER);
-    try (SeriesCursor series =
-        region.open(earlier, probe.string() ? STRINGS : NUMBERS)) {
+    try (SeriesCursor series = region.open(earlier, probe.string() ? STRINGS : NUMBERS)) {
       while (series.next()) {
         // Series with further labels match too.
         SeriesKey key = series.key();
