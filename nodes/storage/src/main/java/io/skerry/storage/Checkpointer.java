@@ -112,9 +112,6 @@ final class Checkpointer {
     countFiles();
     workers.flusher().offer(this);
     workers.compactor().offer(this);
-    if (epoch() > 1) {
-      workers.janitor().sweepLater(this);
-    }
   }
 
   void close() {

@@ -3,6 +3,7 @@ package io.skerry.storage;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,11 @@ final class Janitor {
   private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
   private static final int MAX_QUEUED = 200_000;
   private static final int DELETES_PER_JOB = 64;
+
+  /** Deletions fall due only this often, so that they share their requests. */
+  private static final int ROUNDS_PER_DELAY = 5;
+
+  private static final Duration LONGEST_ROUND = Duration.ofMinutes(1);
 
   private record Sweep(Checkpointer region, long dueNanos) {}
 
@@ -70,7 +76,7 @@ final class Janitor {
     return dueNanos.containsKey(key);
   }
 
-  /** Gives readers on other nodes no more time with these objects. They go in this order. */
+  /** Gives readers on other nodes no more time with these objects. Manifests must lead. */
   void hasten(List<String> keys) {
     long now = services.loop().nowNanos();
     keys.reversed().stream().filter(this::willDelete).forEach(key -> dueNanos.putFirst(key, now));
@@ -129,10 +135,8 @@ final class Janitor {
         .offload(
             Loop.Pool.IO,
             () -> {
-              for (String key : keys) {
-                services.files().forget(key);
-                services.context().store().delete(key);
-              }
+              keys.forEach(services.files()::forget);
+              ObjectKeys.delete(services.context().store(), keys);
               return keys;
             },
             _ -> {
@@ -189,6 +193,8 @@ final class Janitor {
   }
 
   private long afterDelay() {
-    return services.loop().nowNanos() + services.settings().deletionDelay().toNanos();
+    long delay = services.settings().deletionDelay().toNanos();
+    long round = Math.clamp(delay / ROUNDS_PER_DELAY, 1, LONGEST_ROUND.toNanos());
+    return Math.ceilDiv(services.loop().nowNanos() + delay, round) * round;
   }
 }

@@ -107,6 +107,10 @@ final class Leader implements Role {
     open = true;
     pauseNanos = nowNanos - claim.sinceNanos();
     checkpointer.start();
+    // After a move the old leader deletes its own leftovers, and the node's round finds the rest.
+    if (epoch() > 1 && claim.from().isEmpty()) {
+      workers.janitor().sweepLater(checkpointer);
+    }
     if (data.awaitsParent()) {
       inheritance =
           new Inheritance(

@@ -20,6 +20,8 @@ final class ObjectKeys {
   private static final Pattern KEY =
       Pattern.compile("regions/[0-9]+/([0-9]{1,18})-[0-9]+\\.(?:data|manifest)");
 
+  private static final String DATA = ".data";
+
   private final ClusterSpec cluster;
   private final int region;
   private final long epoch;
@@ -45,6 +47,16 @@ final class ObjectKeys {
     return keys;
   }
 
+  /** Deletes objects, and no file before all the manifests among them are gone. Blocks. */
+  static void delete(ObjectStore store, List<String> keys) throws IOException {
+    for (boolean files : new boolean[] {false, true}) {
+      List<String> batch = keys.stream().filter(key -> key.endsWith(DATA) == files).toList();
+      if (!batch.isEmpty()) {
+        store.deleteAll(batch);
+      }
+    }
+  }
+
   /** The epoch that wrote an object; empty if the key is not one of ours. */
   static OptionalLong epochOf(String key) {
     Matcher matcher = KEY.matcher(key);
@@ -54,7 +66,7 @@ final class ObjectKeys {
   }
 
   String nextData() {
-    return prefix(region) + epoch + "-" + ++counter + ".data";
+    return prefix(region) + epoch + "-" + ++counter + DATA;
   }
 
   /** Names the manifest that is to follow a checkpoint. */

@@ -3,6 +3,7 @@ package io.skerry.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.logclient.LogMessage;
 import io.skerry.lsm.FileInfo;
@@ -10,7 +11,12 @@ import io.skerry.lsm.LsmSettings;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
+import io.skerry.testkit.WatchedStore;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -120,6 +126,58 @@ class FilesTest {
     rig.runMillis(8_000);
     awaitClean(rig);
     rig.assertWhole(0);
+  }
+
+  @Test
+  void aFailoverIsFollowedByASweepAndAMoveLeavesThatToTheRound() {
+    String stray = ObjectKeys.prefix(0) + "1-999.data";
+    for (boolean failover : new boolean[] {false, true}) {
+      Rig rig = aboutToCompact(1, 1);
+      rig.world.store().put(stray, Slice.EMPTY);
+      if (failover) {
+        rig.lead("s2", 0);
+      } else {
+        rig.move(0, "s2");
+      }
+      rig.runMillis(6_000);
+      assertThat(rig.storedObjects(0).contains(stray)).isEqualTo(!failover);
+      awaitClean(rig);
+    }
+  }
+
+  @Test
+  void replacedObjectsWaitOutTheDelayAndGoInFewRounds() {
+    Duration delay = Duration.ofSeconds(50);
+    Rig rig = new Rig(1, 1, StorageSettings.tiny().withDeletionDelay(delay));
+    long startNanos = rig.world.nowNanos();
+    for (int flush = 0; flush < 20; flush++) {
+      rig.write(0, 2, 0);
+      rig.flush(0);
+      rig.runMillis(400);
+    }
+    Set<Double> totals = new HashSet<>();
+    while (rig.storedObjects(0).size() > rig.listedObjects(0).size()) {
+      long passedNanos = rig.world.nowNanos() - startNanos;
+      assertThat(passedNanos).isLessThan(2 * delay.toNanos());
+      if (passedNanos < delay.toNanos()) {
+        assertThat(rig.metric("s1", "objects_deleted_total")).isZero();
+      }
+      rig.runMillis(200);
+      totals.add(rig.metric("s1", "objects_deleted_total"));
+    }
+    assertThat(totals).as("none, and at most two rounds").hasSizeBetween(2, 3);
+  }
+
+  @Test
+  void manifestsAreDeletedBeforeAnyFile() throws IOException {
+    Rig rig = aboutToCompact(1, 2);
+    List<String> deleted = new ArrayList<>();
+    List<String> filesFirst =
+        rig.storedObjects(0).stream().sorted(Comparator.reverseOrder()).toList();
+    ObjectKeys.delete(new WatchedStore(rig.world.store(), deleted::add), filesFirst);
+    assertThat(deleted)
+        .map(key -> key.substring(key.lastIndexOf('.')))
+        .containsExactly(".manifest", ".manifest", ".data", ".data");
   }
 
   @Test

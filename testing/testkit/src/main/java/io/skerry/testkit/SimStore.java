@@ -168,6 +168,12 @@ public final class SimStore implements ObjectStore {
       change(false, () -> objects.remove(key) != null);
     }
 
+    /** Last first, since a caller may count on no order. */
+    @Override
+    public void deleteAll(List<String> keys) throws IOException {
+      ObjectStore.super.deleteAll(keys.reversed());
+    }
+
     @Override
     public Optional<byte[]> get(String key) throws IOException {
       beforeRead();
