@@ -288,9 +288,10 @@ final class Intake {
   void applyRecent() {
     if (backlog != null && !leavesInLog && !data.awaitsParent()) {
       backlog.applyTo(data);
-      if (!behind()) {
-        backlog = null;
-      }
+    }
+    if (backlog != null && !behind()) {
+      backlog.clear();
+      backlog = null;
     }
   }
 
