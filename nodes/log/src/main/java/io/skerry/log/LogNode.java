@@ -167,6 +167,8 @@ public final class LogNode implements Node {
   private void onClientMessage(Address from, LogMessage message) {
     if (message instanceof LogMessage.Hurry) {
       clients.hurry(from);
+    } else if (message instanceof LogMessage.Appends appends) {
+      appends.forEach(append -> onClientMessage(from, append));
     }
     if (!(message instanceof LogMessage.Request request) || !exists(request.topic())) {
       return;

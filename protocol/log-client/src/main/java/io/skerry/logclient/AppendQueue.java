@@ -148,7 +148,7 @@ final class AppendQueue {
       sent.add(append);
       sentBytes += append.bytes();
       if (!append.answered) {
-        nodes.send(leader, asDue(append));
+        nodes.sendAppend(leader, asDue(append));
       }
     }
   }

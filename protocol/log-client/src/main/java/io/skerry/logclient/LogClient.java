@@ -295,7 +295,7 @@ public final class LogClient implements Log {
             }
           }
         }
-        case LogMessage.Request _, LogMessage.Hurry _ -> {}
+        case LogMessage.Request _, LogMessage.Appends _, LogMessage.Hurry _ -> {}
       }
     }
 

@@ -1,5 +1,7 @@
 package io.skerry.logclient;
 
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Address;
@@ -7,6 +9,7 @@ import io.skerry.base.env.Protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Messages between a log node and its clients.
@@ -40,6 +43,26 @@ public sealed interface LogMessage {
    */
   @Tag(1)
   record Append(int topic, long id, Slice records, Slice receipts) implements Request {}
+
+  /**
+   * Small appends for the topics that one node leads, as if each had been sent alone. A storage
+   * node has one for most topics at every tick.
+   */
+  @Tag(7)
+  record Appends(Slice packed) implements LogMessage {
+    static void write(ByteWriter out, Append append) {
+      out.writeVarInt(append.topic());
+      out.writeLong(append.id());
+      out.writeSized(append.records());
+      out.writeSized(append.receipts());
+    }
+
+    public void forEach(Consumer<Append> action) {
+      for (ByteReader in = new ByteReader(packed); in.hasRemaining(); ) {
+        action.accept(new Append(in.readVarInt(), in.readLong(), in.readSized(), in.readSized()));
+      }
+    }
+  }
 
   /**
    * Raises the epoch by one and sets the owner, if the epoch is as expected. Gets a {@link State}.

@@ -18,6 +18,7 @@ final class LogNodes {
 
   private final NodeContext context;
   private final Network.Channel<LogMessage> channel;
+  private final AppendPacker appends;
   private List<NodeInfo> known = List.of();
   private long nextRefreshNanos;
   private boolean refreshing;
@@ -26,6 +27,7 @@ final class LogNodes {
   LogNodes(NodeContext context, Network.Channel<LogMessage> channel) {
     this.context = context;
     this.channel = channel;
+    appends = new AppendPacker(context.loop(), channel);
     // An earlier process at this address may still get replies, which must match nothing here.
     nextRequestId = context.loop().random().nextLong(1L << 62);
     nextRefreshNanos = context.loop().nowNanos();
@@ -38,6 +40,10 @@ final class LogNodes {
 
   void send(Address to, LogMessage message) {
     channel.send(to, message);
+  }
+
+  void sendAppend(Address to, LogMessage.Append append) {
+    appends.send(to, append);
   }
 
   List<Address> all() {

@@ -79,6 +79,7 @@ public final class FakeLog {
   private void onMessage(Address from, LogMessage message) {
     switch (message) {
       case LogMessage.Append append -> channel.send(from, append(append));
+      case LogMessage.Appends appends -> appends.forEach(append -> onMessage(from, append));
       case LogMessage.Claim claim -> {
         RegionState state = state(claim.region());
         if (state.epoch() == claim.expectedEpoch()) {

@@ -151,7 +151,8 @@ final class Requests implements TopicLog.Listener {
       return;
     }
     Slice records = recordsOf(gathered.getFirst());
-    if (gathered.size() > 1) {
+    // An entry must not keep alive a message that is much larger than its own weight.
+    if (gathered.size() > 1 || 2 * gatheredBytes < records.array().length) {
       ByteWriter all = new ByteWriter(gatheredBytes);
       gathered.forEach(asked -> all.write(recordsOf(asked)));
       records = all.slice();

@@ -41,6 +41,7 @@ public final class OneLeaderAtATime implements SimNetwork.Filter {
       case LogMessage.Append(int topic, long id, Slice records, Slice _) ->
           requests.computeIfAbsent(
               id, _ -> new LogMessage.Append(topic, id, Slice.of(records.toArray()), Slice.EMPTY));
+      case LogMessage.Appends appends -> appends.forEach(append -> allow(from, to, append));
       case LogMessage.Confirm(int _, long id, int[] asked) ->
           epochsWhenAsked.putIfAbsent(
               id, Arrays.stream(asked).mapToLong(this::latestEpoch).toArray());
