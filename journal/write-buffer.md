@@ -79,6 +79,25 @@ buffer. Filing a key's first series under the key's own hash removed that table 
 The last row got 12% worse, and I did not find why. The real cluster, with 3M series and
 small files, is nearer the second row.
 
+## A stream's first row
+
+With 3M series in a cluster of 24 regions, a stream's first row in each buffer was 26% of a storage node's CPU under remote
+write. It waited for a chain of misses (the key's text, a slot, a record, the stored key), and each further metric of a key
+hashed and compared the whole key again. Now an array by the key's number gives its first stream, further streams are
+found from that one without reading the key, and the misses of 64 rows' new streams overlap. The three went in together.
+
+`LsmBenchmark --regions 8`, both versions at once on a busy machine, nanoseconds a point to apply:
+
+| Traffic | Before | After |
+| --- | --: | --: |
+| Remote write | 165 | 125 |
+| One field a line | 130 | 115 |
+| Ten fields a line | 10.2 | 8.2 |
+
+A key's text is still held twice, by the region's numbers and by its buffer. With one field a line that is about 70 of 270 bytes
+for each key, by my count. Sharing it was not built: the budget counts numbers only up to a quarter of its limit, so shared keys
+must still be charged to the buffer, and flushes would come nearly as often.
+
 ## No index outlives its buffer
 
 A series index that lasts across flushes would save inserting and sorting each key again. It would
