@@ -112,7 +112,7 @@ final class Relay implements Network.Channel<WriteMessage> {
         return;
       }
     }
-    direct.send(node, message);
+    direct.sendNow(node, message);
   }
 
   /** Addresses differ little, so their hashes are spread by a multiplication. */
