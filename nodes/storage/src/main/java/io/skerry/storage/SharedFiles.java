@@ -1,5 +1,6 @@
 package io.skerry.storage;
 
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
@@ -21,6 +22,9 @@ import java.util.Optional;
 final class SharedFiles {
   /** The objects in ancestors' folders, and those of them that are garbage. */
   record Listing(List<String> stored, List<String> garbage) {}
+
+  /** That of a retired region's empty last manifest, which no leader's counter reaches. */
+  private static final long MARKER_COUNTER = 999_999_999_999L;
 
   private SharedFiles() {}
 
@@ -60,13 +64,39 @@ final class SharedFiles {
       List<String> keys =
           ObjectKeys.list(store, layout.cluster(), ancestor).stream()
               .filter(key -> ObjectKeys.epochOf(key).isPresent())
+              .filter(
+                  key ->
+                      ManifestKey.parse(key)
+                          .filter(manifest -> manifest.counter() == MARKER_COUNTER)
+                          .isEmpty())
               .toList();
       listing.stored.addAll(keys);
       if (!keys.isEmpty() && layout.isRetired(ancestor) && isUnused(store, layout, ancestor)) {
+        leaveMarker(store, layout.cluster(), ancestor);
         listing.garbage.addAll(keys);
       }
     }
     return listing;
+  }
+
+  /**
+   * Stores an empty manifest that stays for good. Its name shows how far the region got, so that a
+   * log that was rolled back is found out, and lets go of the region's entries once it is forced
+   * on.
+   */
+  private static void leaveMarker(ObjectStore store, ClusterSpec cluster, int region)
+      throws IOException {
+    Optional<ManifestKey> newest =
+        ManifestKey.among(store.list(ManifestKey.regionPrefix(cluster, region))).stream()
+            .max(ManifestKey.OLDEST_FIRST);
+    if (newest.isPresent() && newest.get().counter() != MARKER_COUNTER) {
+      ManifestKey last = newest.get();
+      ManifestKey marker =
+          ManifestKey.of(
+              cluster, region, last.epoch(), MARKER_COUNTER, last.version(), last.sequence());
+      new Manifest(region, last.sequence(), List.of(), List.of())
+          .save(store, marker.sealed().key());
+    }
   }
 
   /**

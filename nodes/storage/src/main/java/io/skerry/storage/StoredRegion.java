@@ -81,9 +81,9 @@ public final class StoredRegion {
     RegionLayout layout = RegionLayout.load(cluster, store);
     for (StoredRegion region : ofTopic(store, cluster, topic)) {
       epoch = Math.max(epoch, region.newest(store).map(ManifestKey::epoch).orElse(0L));
-      if (!layout.isRetired(region.id)) {
-        region.best(store).ifPresent(chosen::add);
-      }
+      // A retired region is never read again, so its files need not be there.
+      (layout.isRetired(region.id) ? region.newest(store) : region.best(store))
+          .ifPresent(chosen::add);
     }
     return new Baseline(epoch + EPOCH_JUMP, chosen);
   }
