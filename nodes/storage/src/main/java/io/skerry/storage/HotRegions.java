@@ -96,6 +96,9 @@ final class HotRegions {
     Intake intake = leader.intake();
     if (region != null) {
       judge(region, intake, bytes);
+    } else {
+      // A node that was paused for long has forgotten that the region was hot.
+      intake.leaveInLog(false);
     }
     if (intake.deferredBytes() > memory.limit() / (boundsBacklogOf(leader) ? 1 : 4)) {
       return Room.Limit.closing(leader.region(), Room.Closure.MEMORY);
