@@ -83,7 +83,8 @@ class PinnedLogTest {
     int rounds = Scale.pick(50, 1000);
     int firstProbe = 0;
     try (LocalCluster cluster =
-        LocalCluster.start(dir, CLUSTER + " --topic-budget 64GiB --write-buffer 1GiB")) {
+        LocalCluster.start(
+            dir, CLUSTER + " --topic-budget 64GiB --write-buffer " + Scale.pick("1GiB", "16GiB"))) {
       RegionWriter writer = new RegionWriter(cluster, REGIONS);
       int firstFiller = 2 * probes;
       for (long filler :

@@ -13,21 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
 
 /**
  * Writes numbered rows of a known size to chosen regions of a cluster that is partitioned by the
- * label {@code shard}, and checks them. A long label makes a row large in the log alone.
+ * label {@code shard}, and checks them. A string field makes a row large, since the log holds each
+ * label set only once.
  */
 final class RegionWriter {
   /** A row takes a little more than this in the log. */
   static final int ROW_BYTES = 1000;
 
-  /** Rows take these in turn, since what repeats the row before is left out of the log. */
-  private static final List<String> PADDINGS =
-      IntStream.rangeClosed('a', 'z')
-          .mapToObj(letter -> Character.toString(letter).repeat(ROW_BYTES))
-          .toList();
+  private static final String PADDING = " pad=\"" + "x".repeat(ROW_BYTES) + "\"";
 
   private static final long START_MILLIS = 1_700_000_000_000L;
 
@@ -53,12 +49,8 @@ final class RegionWriter {
     for (int region = firstRegion; region < endRegion; region++) {
       long first = rows.getAndAdd(region, rowsEach);
       for (long row = first; row < first + rowsEach; row++) {
-        lines
-            .append("load,pad=")
-            .append(PADDINGS.get((int) (row % PADDINGS.size())))
-            .append(",shard=")
-            .append(shards.get(region));
-        lines.append(" n=").append(row).append("i ").append(START_MILLIS + row).append("000000\n");
+        lines.append("load,shard=").append(shards.get(region)).append(PADDING);
+        lines.append(",n=").append(row).append("i ").append(START_MILLIS + row).append("000000\n");
       }
     }
     return lines.toString();
@@ -78,7 +70,7 @@ final class RegionWriter {
   void checkAll() throws IOException {
     for (int region = 0; region < shards.size(); region++) {
       BitSet seen = new BitSet();
-      try (ExportReader export = cluster.export("{shard=\"" + shards.get(region) + "\"}")) {
+      try (ExportReader export = cluster.export("load_n{shard=\"" + shards.get(region) + "\"}")) {
         while (export.next()) {
           for (int i = 0; i < export.size(); i++) {
             int row = Math.toIntExact(export.timestamp(i) - START_MILLIS);

@@ -256,14 +256,12 @@ public final class PromiseCheck implements Callable<Integer> {
       scenarios.addAll(new OutageScenarios(cluster).all());
     }
     scenarios.addAll(privileged.apply(recorder, random));
-    if (!files && !spares && !fullDisks) {
-      // Last, since they change the regions and topics that the others choose from.
-      scenarios.addAll(new SplitScenarios(cluster, recorder, random).all());
-    }
     boolean mainSuite = !(files || spares || neighbours || fullDisks);
     if (mainSuite) {
       scenarios.addAll(new OutageScenarios(cluster).ofStalls());
       scenarios.addAll(new RogueScenarios(cluster, recorder, random).all());
+      // Last, since they change the regions and topics that the others choose from.
+      scenarios.addAll(new SplitScenarios(cluster, recorder, random).all());
       scenarios.addAll(new ChoreScenarios(cluster, recorder, random).amid(scenarios));
     }
     scenarios.removeIf(scenario -> !scenario.name().matches(only));

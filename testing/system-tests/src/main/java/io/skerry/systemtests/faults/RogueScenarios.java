@@ -23,7 +23,7 @@ final class RogueScenarios {
   private static final Duration A_WHILE = Duration.ofSeconds(3);
 
   /** Longer than retention takes to advance its cutoff. */
-  private static final Duration UNTIL_EXPIRY = Duration.ofSeconds(15);
+  private static final Duration UNTIL_EXPIRY = Duration.ofSeconds(20);
 
   /** The loader expands {@code $LIB}. Timers keep the true monotonic clock. */
   private static final List<String> TEN_YEARS_AHEAD =
@@ -102,10 +102,10 @@ final class RogueScenarios {
     restartAndReadAll(node);
   }
 
-  /** Retention is set to an hour more than the recorded points' age, and with no grace. */
+  /** Retention is set to a little more than the age of the load's late data, with no grace. */
   private void wrongClock(String role) throws IOException, InterruptedException {
     NodeProcess node = nodes.victim(role);
-    cluster.client().post("/admin/retention?period=3h&grace=1s&confirm=true");
+    cluster.client().post("/admin/retention?period=5h&grace=1s&confirm=true");
     List<String> command = new ArrayList<>(TEN_YEARS_AHEAD);
     command.addAll(node.command());
     node.kill();
