@@ -30,28 +30,6 @@ public record FileInfo(
   /** An inclusive range of time. */
   public record Span(long minNanos, long maxNanos) {}
 
-  /** A file as manifests of version 1 record it. */
-  public record Version1(
-      String name,
-      long bytes,
-      int indexBytes,
-      int indexChecksum,
-      long points,
-      long mergeHeapBytes,
-      long medianNanos,
-      List<Span> spans) {
-
-    /**
-     * An index has about a byte for eight chunks, and only plans depend on the count of series. The
-     * file is not provisional, so that an upgrade does not rewrite all history.
-     */
-    public FileInfo upgrade() {
-      long series = Math.min(points, 8L * indexBytes);
-      return new FileInfo(
-          name, bytes, indexBytes, indexChecksum, points, series, 0, false, medianNanos, spans);
-    }
-  }
-
   static FileInfo of(String name, FileImage image, int part, boolean provisional) {
     Span[] spans = new Span[image.spans().length / 2];
     Arrays.setAll(spans, index -> new Span(image.spans()[2 * index], image.spans()[2 * index + 1]));

@@ -9,6 +9,7 @@ import io.skerry.lsm.file.FileIndex;
 import io.skerry.lsm.file.FileMerge;
 import io.skerry.lsm.file.PageSource;
 import io.skerry.lsm.migration.OldFileIndexes;
+import io.skerry.lsm.migration.OversizedPage;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.LabelSink;

@@ -6,6 +6,7 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.Compaction.Coding;
 import io.skerry.lsm.FileInfo.Span;
+import io.skerry.lsm.migration.OldFileInfo;
 import io.skerry.series.Selection;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,8 +33,8 @@ final class SavedFilesTest {
     byte[] content = saved(version);
     int indexOffset = Bytes.getInt(content, 0);
     assertThat(content[indexOffset + 1 + "skerry-series-file".length()]).isEqualTo((byte) version);
-    FileInfo.Version1 listed =
-        new FileInfo.Version1(
+    OldFileInfo listed =
+        new OldFileInfo(
             "saved",
             content.length,
             content.length - indexOffset,

@@ -11,8 +11,8 @@ public record Deletion(List<Selector> selectors, long minNanos, long maxNanos) {
   /** About its size, for limits. */
   public long characters() {
     return selectors.stream()
-        .flatMap(selector -> selector.terms().stream())
-        .mapToLong(term -> term.name().length() + term.value().length() + "=\"\",".length())
+        .flatMap(selector -> selector.conditions().stream())
+        .mapToLong(each -> each.label().length() + each.value().length() + "=\"\",".length())
         .sum();
   }
 

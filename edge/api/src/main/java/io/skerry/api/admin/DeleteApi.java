@@ -9,6 +9,7 @@ import io.skerry.query.fanout.ReadRequest;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
+import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
@@ -78,8 +79,8 @@ record DeleteApi(ClusterSpec cluster) {
   }
 
   private static boolean isWithin(String db, Deletion deletion) {
-    var term = new Selector.Term(Matcher.Type.EQUAL, "db", db);
-    return deletion.selectors().stream().allMatch(selector -> selector.terms().contains(term));
+    var inDb = new Condition(Matcher.Type.EQUAL, "db", db);
+    return deletion.selectors().stream().allMatch(selector -> selector.conditions().contains(inDb));
   }
 
   private static View view(AdminReply.DeleteList listing, int index) {

@@ -8,6 +8,7 @@ import io.skerry.promql.syntax.Parser;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.runtime.http.HttpExchange;
+import io.skerry.series.Condition;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
@@ -125,7 +126,7 @@ final class Parameters {
     if (maxNanos < minNanos) {
       throw invalid("end", "end timestamp must not be before start time");
     }
-    List<List<ReadTask.Condition>> selectors = selectors("match");
+    List<List<Condition>> selectors = selectors("match");
     if (selectors.isEmpty() && !optional) {
       throw missing("match[]");
     }
@@ -140,9 +141,9 @@ final class Parameters {
   }
 
   Scope scope() {
-    List<ReadTask.Condition> labels =
+    List<Condition> labels =
         ExtraLabel.of(exchange).stream()
-            .map(label -> new ReadTask.Condition(Matcher.Type.EQUAL, label.name(), label.value()))
+            .map(label -> new Condition(Matcher.Type.EQUAL, label.name(), label.value()))
             .toList();
     if (labels.size() > Limits.REQUEST_LABELS) {
       throw invalid("extra_label", "the limit is " + Limits.REQUEST_LABELS + " labels");
@@ -153,13 +154,12 @@ final class Parameters {
             .toList());
   }
 
-  private static List<List<ReadTask.Condition>> orEverything(
-      List<List<ReadTask.Condition>> selectors) {
+  private static List<List<Condition>> orEverything(List<List<Condition>> selectors) {
     return selectors.isEmpty() ? List.of(List.of()) : selectors;
   }
 
   /** The selectors in a parameter, which may be named with or without brackets. */
-  private List<List<ReadTask.Condition>> selectors(String name) {
+  private List<List<Condition>> selectors(String name) {
     List<String> texts =
         Stream.concat(exchange.parameters(name + "[]").stream(), exchange.parameters(name).stream())
             .toList();

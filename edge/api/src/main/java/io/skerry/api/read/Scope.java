@@ -1,7 +1,7 @@
 package io.skerry.api.read;
 
 import io.skerry.query.protocol.ReadTask;
-import io.skerry.query.protocol.ReadTask.Condition;
+import io.skerry.series.Condition;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import java.util.ArrayList;

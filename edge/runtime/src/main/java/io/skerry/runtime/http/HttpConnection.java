@@ -200,10 +200,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (announced > route.maxBodyBytes()) {
       throw BodyBuffer.tooLarge(route.maxBodyBytes());
     }
-    route.beforeBody().handle(current.exchange);
-    if (current.exchange.answered()) {
-      return;
-    }
     current.keepAlive = keepAlive;
     current.route = route;
     current.body =

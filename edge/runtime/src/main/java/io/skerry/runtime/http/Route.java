@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param path a literal path, in which a segment {@code {name}} matches any one segment
  * @param maxBodyBytes a longer body gets 413. Counts bytes as sent: the server decompresses nothing
  * @param form whether a URL-encoded body adds to the parameters
- * @param beforeBody runs once the head is in. If it answers, the body is discarded as it arrives
  * @param nextBatchNanos if the handler only gathers requests for batches: when, by {@link
  *     System#nanoTime}, the next is made. The server may put off reading requests until shortly
  *     before. A time that has passed means at once. Asked from any thread
@@ -22,7 +21,6 @@ public record Route(
     Access access,
     int maxBodyBytes,
     boolean form,
-    HttpHandler beforeBody,
     HttpHandler handler,
     @Nullable LongSupplier nextBatchNanos) {
   private static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;
@@ -54,18 +52,14 @@ public record Route(
 
   private static Route of(
       List<String> methods, String path, Access access, boolean form, HttpHandler handler) {
-    return new Route(methods, path, access, DEFAULT_MAX_BODY_BYTES, form, _ -> {}, handler, null);
+    return new Route(methods, path, access, DEFAULT_MAX_BODY_BYTES, form, handler, null);
   }
 
   public Route withMaxBodyBytes(int limit) {
-    return new Route(methods, path, access, limit, form, beforeBody, handler, nextBatchNanos);
-  }
-
-  public Route withBeforeBody(HttpHandler check) {
-    return new Route(methods, path, access, maxBodyBytes, form, check, handler, nextBatchNanos);
+    return new Route(methods, path, access, limit, form, handler, nextBatchNanos);
   }
 
   public Route withBatches(LongSupplier nextNanos) {
-    return new Route(methods, path, access, maxBodyBytes, form, beforeBody, handler, nextNanos);
+    return new Route(methods, path, access, maxBodyBytes, form, handler, nextNanos);
   }
 }

@@ -37,8 +37,6 @@ class HttpServerTest {
         new HttpServer.Options(HttpServer.Options.local().address(), 2, limits, tokens, null),
         List.of(
             Route.post("/echo", Access.WRITE, HttpServerTest::echo).withMaxBodyBytes(200_000),
-            Route.post("/busy", Access.WRITE, HttpServerTest::echo)
-                .withBeforeBody(exchange -> exchange.fail(503, "busy")),
             Route.getOrForm(
                 "/label/{name}",
                 Access.READ,
@@ -132,14 +130,12 @@ class HttpServerTest {
     String answer =
         ask(
             server,
-            (post("/busy", 3) + "\r\nabc")
-                + (post("/echo", 200_001) + "\r\n" + "x".repeat(200_001))
+            (post("/echo", 200_001) + "\r\n" + "x".repeat(200_001))
                 + "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
                 + ("30d41\r\n" + "x".repeat(200_001) + "\r\n0\r\n\r\n")
                 + "GET /nothing HTTP/1.1\r\n\r\nGET /echo HTTP/1.1\r\n\r\n"
                 + (post("/echo", 2) + CLOSE + "ok"));
-    assertThat(answer)
-        .containsSubsequence(" 503 ", "retry-after", " 413 ", " 413 ", " 404 ", " 405 ", " 200 ");
+    assertThat(answer).containsSubsequence(" 413 ", " 413 ", " 404 ", " 405 ", " 200 ");
   }
 
   @Test
@@ -195,7 +191,9 @@ class HttpServerTest {
         Socket _ = send(hasty, "GET /stream?kib=1000000000 HTTP/1.1\r\n\r\n")) {
       assertThat(event.get(20, SECONDS)).isEqualTo("stopped");
       assertThat(ask(hasty, "GET /lat")).isEmpty();
-      assertThat(ask(hasty, post("/echo", 5) + "\r\nab")).startsWith("HTTP/1.1 503");
+      assertThat(ask(hasty, post("/echo", 5) + "\r\nab"))
+          .startsWith("HTTP/1.1 503")
+          .contains("retry-after");
     }
   }
 

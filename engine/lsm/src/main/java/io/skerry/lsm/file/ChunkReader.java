@@ -2,6 +2,7 @@ package io.skerry.lsm.file;
 
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.ValueDecoder;
+import io.skerry.lsm.migration.OversizedChunk;
 import io.skerry.series.ScanGuard;
 import org.jspecify.annotations.Nullable;
 

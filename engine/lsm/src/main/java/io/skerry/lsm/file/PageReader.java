@@ -8,7 +8,7 @@ import io.skerry.lsm.coding.BitReader;
  * Finds bit positions of a file in its pages, and holds on to the last page it used. Of an
  * {@linkplain FileIndex#isOversized oversized} page it holds only a range.
  */
-final class PageReader {
+public final class PageReader {
   /** Several times what a block's headers take, or a chunk's values without their text. */
   private static final int LOOKAHEAD_BYTES = 32 << 10;
 
@@ -33,19 +33,19 @@ final class PageReader {
   }
 
   /** Moves this object's one {@link #reader} to a bit of the file. */
-  BitReader at(long bit) {
+  public BitReader at(long bit) {
     return at(bit, 0);
   }
 
   /** The same, for a reader that is to get through this much text. */
-  BitReader at(long bit, int textBytes) {
+  public BitReader at(long bit, int textBytes) {
     turnTo(bit, textBytes);
     reader.reset(page.array(), 8L * page.offset() + bit - pageStartBit);
     return reader;
   }
 
   /** The bit of the file that the {@link #reader} is at. */
-  long position() {
+  public long position() {
     return reader.position() - 8L * page.offset() + pageStartBit;
   }
 

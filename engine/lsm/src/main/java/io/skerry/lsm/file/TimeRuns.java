@@ -13,7 +13,7 @@ import io.skerry.lsm.coding.IntegerCodec;
  * body   = unit:u2 integers                          each time's distance from the first
  * </pre>
  */
-final class TimeRuns {
+public final class TimeRuns {
   static final int UNIT_BITS = 2;
   static final int COUNT_BITS = 8;
 
@@ -63,11 +63,11 @@ final class TimeRuns {
     return maxNanos;
   }
 
-  int count() {
+  public int count() {
     return count;
   }
 
-  void read(long[] times, int from) {
+  public void read(long[] times, int from) {
     long first = minNanos;
     if (bodyDistance == 0) {
       long step = count == 1 ? 0 : Long.divideUnsigned(maxNanos - first, count - 1);

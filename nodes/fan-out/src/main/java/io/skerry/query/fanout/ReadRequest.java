@@ -5,6 +5,7 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
+import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -86,7 +87,7 @@ public record ReadRequest(
 
   private static @Nullable List<String> allowedValues(ReadTask.Filter filter, String label) {
     List<String> allowed = null;
-    for (ReadTask.Condition condition : filter.conditions()) {
+    for (Condition condition : filter.conditions()) {
       if (condition.label().equals(label) && condition.type() == Matcher.Type.EQUAL) {
         return List.of(condition.value());
       } else if (condition.label().equals(label) && allowed == null) {

@@ -3,6 +3,7 @@ package io.skerry.storage.migration;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.migration.OldFileInfo;
 import io.skerry.storage.Mark;
 import java.util.List;
 import java.util.Optional;
@@ -14,13 +15,13 @@ public record EarlierManifest(int region, long sequence, List<FileInfo> files, L
   private static final StoredFormat<Version1> FORMAT_1 =
       StoredFormat.of("skerry-manifest", 1, Version1.class);
 
-  record Version1(int region, long sequence, List<FileInfo.Version1> files, List<Mark> marks) {}
+  record Version1(int region, long sequence, List<OldFileInfo> files, List<Mark> marks) {}
 
   /** Empty unless the bytes are of version 1 or 2. */
   public static Optional<EarlierManifest> decode(Slice bytes) {
     if (FORMAT_1.isNamedBy(bytes)) {
       Version1 first = FORMAT_1.decode(bytes);
-      List<FileInfo> files = first.files.stream().map(FileInfo.Version1::upgrade).toList();
+      List<FileInfo> files = first.files.stream().map(OldFileInfo::upgrade).toList();
       return Optional.of(new EarlierManifest(first.region, first.sequence, files, first.marks));
     }
     return FORMAT_2.isNamedBy(bytes) ? Optional.of(FORMAT_2.decode(bytes)) : Optional.empty();

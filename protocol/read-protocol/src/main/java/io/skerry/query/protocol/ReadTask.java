@@ -4,7 +4,7 @@ import io.skerry.base.codec.Codec;
 import io.skerry.base.codec.Tag;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Pipeline;
-import io.skerry.series.Matcher;
+import io.skerry.series.Condition;
 import io.skerry.series.Selection;
 import java.util.List;
 import java.util.Optional;
@@ -61,22 +61,13 @@ public sealed interface ReadTask {
   /** A {@link Selection} whose regular expressions are not compiled. */
   record Filter(List<Condition> conditions, long minNanos, long maxNanos, Selection.Need need) {
     public static Filter of(Selection selection) {
-      List<Condition> conditions =
-          selection.matchers().stream()
-              .map(m -> new Condition(m.type(), m.name(), m.value()))
-              .toList();
+      List<Condition> conditions = selection.matchers().stream().map(Condition::of).toList();
       return new Filter(conditions, selection.minNanos(), selection.maxNanos(), selection.need());
     }
 
     public Selection compile() {
       return new Selection(
           conditions.stream().map(Condition::compile).toList(), minNanos, maxNanos, need);
-    }
-  }
-
-  record Condition(Matcher.Type type, String label, String value) {
-    public Matcher compile() {
-      return new Matcher(type, label, value);
     }
   }
 }

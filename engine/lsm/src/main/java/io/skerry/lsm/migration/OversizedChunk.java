@@ -1,9 +1,12 @@
-package io.skerry.lsm.file;
+package io.skerry.lsm.migration;
 
 import io.skerry.lsm.coding.BitReader;
 import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.ValueDecoder;
+import io.skerry.lsm.file.FileIndex;
+import io.skerry.lsm.file.PageReader;
+import io.skerry.lsm.file.TimeRuns;
 import io.skerry.rows.Values;
 import io.skerry.series.ScanGuard;
 import java.util.ArrayList;
@@ -15,7 +18,7 @@ import java.util.List;
  * A chunk in an {@linkplain FileIndex#isOversized oversized} page. It is decoded without its text,
  * and each string is fetched when its point is read.
  */
-final class OversizedChunk {
+public final class OversizedChunk {
   private record Text(long bit, int length) {}
 
   private final long valuesBit;
@@ -25,7 +28,7 @@ final class OversizedChunk {
   /** A string's number is its place in {@link #texts}. */
   private final Column points = new Column();
 
-  OversizedChunk(TimeRuns run, long valuesBit, PageReader pages) {
+  public OversizedChunk(TimeRuns run, long valuesBit, PageReader pages) {
     this.valuesBit = valuesBit;
     this.pages = pages;
     points.extend(run.count());
@@ -41,12 +44,12 @@ final class OversizedChunk {
     return texts.size() - 1L;
   }
 
-  long valuesBit() {
+  public long valuesBit() {
     return valuesBit;
   }
 
   /** Where a chunk within the {@link ChunkLimit} would end if it began at a time. */
-  long limitNanos(long fromNanos) {
+  public long limitNanos(long fromNanos) {
     long bytes = 0;
     BitSet counted = new BitSet();
     for (int index = 0; index < points.size(); index++) {
@@ -62,8 +65,8 @@ final class OversizedChunk {
     return Long.MAX_VALUE;
   }
 
-  /** See {@link ChunkReader#read}. */
-  boolean read(long minNanos, long maxNanos, int weightMax, ScanGuard guard, Column into) {
+  /** Appends the points of an inclusive range. False if it stopped early, at {@code weightMax}. */
+  public boolean read(long minNanos, long maxNanos, int weightMax, ScanGuard guard, Column into) {
     long[] spans = new long[texts.size()];
     Arrays.fill(spans, -1);
     for (int index = 0; index < points.size() && points.times()[index] <= maxNanos; index++) {

@@ -1,4 +1,4 @@
-package io.skerry.lsm;
+package io.skerry.lsm.migration;
 
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
@@ -12,13 +12,13 @@ import java.util.zip.CRC32C;
  * Reads ranges of a page that is {@linkplain FileIndex#isOversized too large to hold}. The file has
  * one checksum for all of it, so one pass checks that and notes a checksum for each small part.
  */
-final class OversizedPage {
+public final class OversizedPage {
   private static final int PART_BYTES = 32 << 10;
   private static final int STEP_BYTES = 32 * PART_BYTES;
 
   /** Reads a range of the page, and passes it through a check. */
   @FunctionalInterface
-  interface Reader {
+  public interface Reader {
     Slice read(int offset, int length, UnaryOperator<Slice> check);
   }
 
@@ -31,7 +31,7 @@ final class OversizedPage {
   }
 
   /** Empty if the page is damaged. */
-  static Optional<OversizedPage> open(int length, int checksum, Reader reader) {
+  public static Optional<OversizedPage> open(int length, int checksum, Reader reader) {
     int[] partChecksums = new int[Math.ceilDiv(length, PART_BYTES)];
     CRC32C whole = new CRC32C();
     for (int start = 0; start < length; start += STEP_BYTES) {
@@ -46,7 +46,7 @@ final class OversizedPage {
         : Optional.empty();
   }
 
-  Slice range(int offset, int length, Reader reader) {
+  public Slice range(int offset, int length, Reader reader) {
     int start = offset - offset % PART_BYTES;
     int end = Math.min(pageLength, Math.ceilDiv(offset + length, PART_BYTES) * PART_BYTES);
     return reader
