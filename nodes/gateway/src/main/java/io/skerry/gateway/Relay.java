@@ -139,6 +139,7 @@ final class Relay implements Network.Channel<WriteMessage> {
     }
   }
 
+  /** It arrives with the other gateways' frames, so its node is not to wait for them. */
   private static Frame copy(Frame frame) {
     return new Frame(
         frame.slot(),
@@ -147,6 +148,6 @@ final class Relay implements Network.Channel<WriteMessage> {
         frame.deadline(),
         Slice.of(frame.schemas().toArray()),
         Slice.of(frame.parts().toArray()),
-        frame.aligned());
+        false);
   }
 }

@@ -1,0 +1,102 @@
+# The write path at 12,000 regions
+
+## Problem
+
+0.3.0 did 5M points per CPU-second with 24 regions on 3 nodes, and a tenth to a thirtieth of that at Tidewire's
+shape. The target was three times its full-shape figures, with a p99 of 50 ms.
+
+All runs here are single runs of the full shape on 29 virtual machines with 2 ms round trips: 150 storage nodes, ten to
+a machine, 14 log nodes, 3 gateways, ten moves a second. The host is shared and took up to a fifth of a gateway's
+time, and the phases differ in how far the JIT had come, so read a difference of under 15% as none.
+[The sizing guide](../docs/sizing.md) has the final runs.
+
+## Roofline
+
+| Primitive on those machines | Cost | From |
+| --- | --: | --- |
+| Waking a thread that does next to nothing | 60 to 70 µs | The JVM's own service threads: CPU time over wake-ups |
+| A storage loop's wake-up in 0.3.0 | 140 µs | The same, 175 times a second on each node |
+| A small send, or a receive with its TCP acknowledgement | 20 to 35 µs | Kernel samples over messages |
+| A journal write and sync | 500 µs | Journal threads over syncs |
+| A cache miss in a JVM that shares its machine with nine others | about 175 ns | Samples in the look-ups over the lines that they touch |
+
+A storage node gets 33,333 points a second, which take it 3 ms to store. To stay under 50 ms it must also wake 33
+times a second, with cold caches, to receive from three gateways and send to four log leaders:
+
+| At 33 ticks a second | Cores |
+| --- | --: |
+| 150 nodes × (65 µs to wake + 3 × 25 to receive + 2 to 4 × 35 to send + 100 of cold code) | 1.5 to 1.9 |
+| Log: 10,000 to 20,000 receives, 460 syncs, replication | 0.7 to 0.9 |
+| Gateways: 5,000 to 15,000 sends, 5,000 HTTP requests | 0.6 |
+| 5M points: parse, number, log three times, buffer, flush | 0.8 |
+| **Floor** | **3.6 to 4.2** |
+
+Three times 0.55M is 3.0 cores. So on these machines the target lies beyond the floor of any design that keeps the
+leader on the path and ticks every 30 ms. The lever is messages and wake-ups for each tick, not bytes.
+
+| For each tick and storage node | 0.3.0 | Now |
+| --- | --- | --- |
+| Frames in | 3, at any time | 3, together |
+| Messages to the log | One for each topic and frame, to up to 14 nodes | One to each of 4 nodes |
+| Answers from the log | As many | 4 a second |
+| Answers to gateways | 3 or more | 6 a second |
+
+## What was built
+
+| Change | Commit | Why |
+| --- | --- | --- |
+| A tick is one *cut* in flat arrays, with one number for all its parts | e34570a | The gateway's loop made a queue entry, a sequence and a packed batch for each part |
+| The leader [numbers keys](series-numbers.md) | e34570a | The log carried each key three times for each sample |
+| The log sends [receipts](receipts.md) to gateways | e34570a | Halves a storage node's wake-ups, and lets it apply a second's rows at once |
+| Gateways tick on one storage node's clock | 7acb5db | Three frames share a wake-up, an append and a sync |
+| Leaders are gathered on one zone's log nodes, and topics share their three nodes | 7acb5db, e37720c | A node writes most topics once regions have moved, and pays for each leader |
+| A log leader waits for a tick's burst to end | e37720c | One Raft entry for each topic and tick |
+| No log timer looks over all regions | e37720c | They were 15% of the log's loop |
+| Appends for one log node share a message | b9f1d0b | The codec was 9% of the storage loop |
+
+## Step by step
+
+Cores for remote write sharded by series, at 3M samples/s:
+
+| Build | Gateway loop | Storage loops | Log | Syncs a second | p50 and p99 wait, ms |
+| --- | --: | --: | --: | --: | --- |
+| 0.3.0, which managed 2.67M/s | 2.5, saturated | | | | p99 3,170 |
+| Cuts, numbers and receipts | 1.07 | 5.76 | 6.53 | 2,330 | 124, 304 |
+| Aligned ticks, a 2 ms nap for other gateways, gathered leaders | 1.05 | 5.59¹ | 5.28 | 2,340 | 103, 247 |
+| Waiting for all gateways, shared nodes, fewer timers | 1.05 | 4.92¹ | 4.72 | 3,100 | 95, 258 |
+| The burst really gathered; CUBIC in place of BBR | 1.01 | 5.90² | 3.41 | 1,320 | 72, 124 |
+| The same with 18 ms ticks | 1.15 | 7.13 | 3.20 | | 70, 140 |
+
+¹ Five times the fifth of the nodes that had the default JVM options. ² With 31 ticks a second; the rows above missed some.
+
+Line protocol, 100 lines a request, at 5M points/s:
+
+| Build | Gateways | Storage loops | Log | Syncs a second | p50 and p99 wait, ms |
+| --- | --: | --: | --: | --: | --- |
+| Cuts, numbers and receipts | 1.51 | 3.42 | 4.60 | 2,230 | 50, 73 |
+| Aligned ticks, gathered leaders | 1.66 | 3.32¹ | 3.03 | 1,350 | 43, 66 |
+| Shared nodes, fewer timers | | | 2.46 | 1,970 | 37, 59 |
+| The burst really gathered; HTTP threads sleep until the tick | 0.96 | 2.81 | 1.96 | 882 | 43, 64 |
+
+## Wrong guesses
+
+- **That fewer hops would do it.** The first build removed half of the messages on paper, and was no cheaper for remote
+  write. 0.3.0's saturated gateway had been batching for seconds; a gateway that keeps up sends more, smaller ticks.
+- **That aligned gateways arrive together.** A gateway needs 12 to 15 ms to pack and send a tick of 30,000 rows, so a nap
+  of 2 ms caught one frame, and added a wake-up to each: 160 a second for each node, up from 108.
+- **That the log gathered a burst.** Its timer asked "has anything come?" before the turn's end, which is when appends are
+  proposed, so the answer was always no. Only the count of syncs showed it.
+- **That the p99 of 250 ms was ours.** The machines' kernels used BBR, which paces a bursty connection and now and then
+  holds it to four packets for 200 ms. That change and the one above were not measured apart.
+- **That shorter ticks would shorten remote write's waits.** They cost a fifth more in the storage loops and gained
+  nothing: 71 bytes a sample cross the tunnel from three machines, and that sets the wait.
+
+## Not built
+
+- **Gateways that own the numbers.** It is what would cut those 71 bytes, or 370 with 15 labels, to about 12. Every
+  gateway would hold all 30M series, and a move or a flush would have to renew its table. A cheaper form sends the
+  hash, and the key only when a filter says that the leader may lack it. This is the next thing to try for remote write.
+- **A log that does not look at regions.** Judging and indexing records is 10% of the log's loop, and fencing by
+  bundle would void other regions' writes at each of ten moves a second.
+- **Sleeping until the next tick is due.** One wake-up a tick, but every query and move would wait up to 30 ms at each step.
+- **Ticks of 60 ms.** They would save over a quarter of all CPU by the table above, at a p99 near 100 ms. `--coalesce 20ms` does that.
