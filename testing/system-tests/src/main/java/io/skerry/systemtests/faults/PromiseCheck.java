@@ -321,6 +321,8 @@ public final class PromiseCheck implements Callable<Integer> {
       System.out.printf(
           "%tT %s%n", System.currentTimeMillis(), new HistoryChecker(history).describe(fault));
     }
+    // Or a request that began during this scenario would be held up by the next, and count here.
+    recorder.awaitWrites();
     return completed;
   }
 }
