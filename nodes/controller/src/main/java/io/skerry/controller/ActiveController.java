@@ -4,6 +4,7 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
+import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.ControlMessage.Heartbeat;
 import io.skerry.control.wire.Feed;
@@ -116,7 +117,13 @@ final class ActiveController implements ControllerNode.Duty {
       case Heartbeat heartbeat -> onHeartbeat(heartbeat);
       case ControlMessage.Reports reports -> onReports(reports);
       case ControlMessage.DeleteProgress progress -> deletes.onProgress(progress);
-      case ControlMessage.Call call -> admin.onCall(from, call);
+      case ControlMessage.Call call -> {
+        if (call.request() instanceof AdminRequest.FlushAll) {
+          // After splits, topic 0 may hold nothing else whose flush would expose a rollback.
+          writer.snapshot();
+        }
+        admin.onCall(from, call);
+      }
       case ControlMessage.StoreProbed probed -> storeChecks.onProbed(probed);
       case ControlMessage.Loads loads -> {
         Member node = roster.find(loads.node());

@@ -13,6 +13,7 @@ import io.skerry.sim.faults.Disasters;
 import io.skerry.sim.faults.Doubles;
 import io.skerry.sim.faults.LatentDamage;
 import io.skerry.sim.faults.LogLosses;
+import io.skerry.sim.faults.SealTrigger;
 import io.skerry.sim.faults.VoterChurn;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Write;
@@ -249,7 +250,15 @@ public final class Run {
       operator.splitAnyRegion();
       world.runFor(Duration.ofSeconds(2));
     }
+    if (world.chance(0.5)) {
+      SealTrigger.keepAGatewayInTheDark(world, Duration.ofSeconds(2));
+    }
     operator.splitAnyRegion();
+    if (world.chance(0.5)) {
+      SealTrigger.killTheNextSealer(cluster);
+      world.runFor(Duration.ofSeconds(11));
+      return;
+    }
     world.runFor(Duration.ofNanos(world.random().nextLong(600_000_000)));
     SimHost victim =
         world.pick(
