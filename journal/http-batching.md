@@ -43,9 +43,20 @@ buffer fell from 2.8% of the profile to under 0.8%, and routing with its checks 
 
 The parsers' pool did not look at what lay ahead of it. It parsed requests that the mailbox or the admission then refused,
 and took the cores that the loop needed to catch up. It now waits while the mailbox is three quarters full, or while unanswered
-writes fill the gateway's memory and more are waiting (`44564c9`). Requests are then refused from its queue, unparsed. Requests of
+writes fill the gateway's memory and more are waiting. Requests are then refused from its queue, unparsed. Requests of
 up to 64 KiB do not wait, since the gateway keeps room for them.
 
-My first version watched only the mailbox, and the refusals just moved to the admission. Writes that wait for one
+A cluster on 12 shared cores was offered 8M samples a second with 15 labels, over 1,024 connections. Each pair ran at once.
+The machine was far busier for the second.
+
+| Version | Requests parsed for each stored | Samples a second | Samples per CPU-second |
+| --- | --: | --: | --: |
+| Parsers never wait | 2.05 | 1.32M | 288k |
+| They wait, and memory is judged before a tick's admission (`44564c9`) | 1.50 | 1.38M | 337k |
+| The same, second pair | 1.54 | 0.57M | 253k |
+| Memory is judged after it | 1.00 | 0.63M | 290k |
+
+My first version watched only the mailbox, and the refusals just moved to the admission. The second asked just before a tick
+whether memory was full, which is when answers have freed some. Writes that wait for one
 region or node do not stop the parsers, or one hot region would stop all senders. So when the storage nodes are the
 limit, some parsing is still wasted.

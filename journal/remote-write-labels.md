@@ -54,6 +54,7 @@ None of these was committed.
 | --- | --- |
 | Compare long metric names word by word, not with `Arrays.equals` | Real: 596 against 601. 15 labels: 643 against 630 |
 | The library's Java Snappy in place of its native one | Real: 691 against 596. 15 labels: 693 against 643 |
+| snappy-java 1.1.10.12 | Real, decompression alone: 182 against 149 |
 | G1 regions of 4 MiB, since a request's 700 KB of rows is a humongous object | A profile gave the copy 15%, but most of that was the first touch of the heap. With the heap touched, 614 against 643, in separate runs |
 
 ## What is left

@@ -30,6 +30,7 @@ final class Admission {
 
   private long waitingBytes;
   private long admittedBytes;
+  private boolean saturated;
 
   /** What the write last judged has for each region that has a limit. */
   private final Map<Integer, RegionLimit.Share> shares = new LinkedHashMap<>();
@@ -58,10 +59,9 @@ final class Admission {
     return waitingBytes;
   }
 
-  /** Whether memory keeps every large write waiting, and enough wait to fill what is freed next. */
+  /** Whether the last admission ran out of memory, and enough writes wait to fill what is freed. */
   boolean isSaturated() {
-    return !hasRoom(admittedBytes, settings.memoryBytes() / 2, false)
-        && waitingBytes >= settings.memoryBytes() / 8;
+    return saturated;
   }
 
   long admittedBytes() {
@@ -91,6 +91,9 @@ final class Admission {
           return true;
         });
     List<Write> shed = shedLargest();
+    saturated =
+        !hasRoom(admittedBytes, settings.memoryBytes() / 2, false)
+            && waitingBytes >= settings.memoryBytes() / 8;
     late.forEach(
         write -> refuse.accept(write, open ? cause(write) : "the gateway has no controller yet"));
     shed.forEach(write -> refuse.accept(write, "too many writes are waiting: " + cause(write)));

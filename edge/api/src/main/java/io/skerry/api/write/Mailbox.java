@@ -65,7 +65,9 @@ final class Mailbox {
     nextTickNanos = gateway.nextTickNanos();
     takeAll().forEach(letter -> limiter.write(letter.rows, letter.arrivedNanos, letter.listener));
     if (!watching) {
-      watchSaturation();
+      watching = true;
+      // The answer is known once the tick has admitted what it can.
+      loop.post(this::watchSaturation);
     }
   }
 
