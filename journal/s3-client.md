@@ -25,6 +25,29 @@ each, on a shared machine, with the serial collector, C1 and one processor.
 We expected Netty to be the cheap one, since a node has it already. It is the dearest to start, and the
 SDK's client is built on Netty 4.1 where we run 4.2. Apache 5 costs 2 MB more than before and nothing else.
 
+## Without `S3Client`
+
+With 150 storage nodes, each calls the store about once a second. The SDK's pipeline then stays in the interpreter
+or in C1 for hours, with cold caches, and was half of a flush. It resolves the endpoint and the auth scheme, runs 15
+interceptors and marshals the request anew on every call, and over plain HTTP it hashes a body a second time.
+
+Milliseconds of the calling thread, for calls 501 to 1,500 of a fresh JVM, 8 ms apart, against MinIO over HTTP.
+The four ran side by side on a busy machine. This is one of two runs; the other was within 8% in each call's time.
+
+| | Put, 100 kB | Put, 400 B | Get | List | Delete | Whole process, for a call |
+| --- | --: | --: | --: | --: | --: | --: |
+| `S3Client` | 4.41 | 3.94 | 3.80 | 4.64 | 3.20 | 6.18 |
+| **The SDK's signer, retry rules and Apache client** (`79e70c0`) | 2.17 | 1.86 | 1.61 | 2.36 | 1.54 | 3.40 |
+| Its signer, and Apache's bare `HttpRequester` | 1.39 | 1.17 | 1.03 | 1.83 | 1.01 | 2.20 |
+| The floor: our own signature, on a plain socket | 0.78 | 0.58 | 0.44 | 1.28 | 0.43 | 1.35 |
+
+The last two were probes with no TLS, proxies or aborts, and were not committed. They would save another 1 to 2 ms on
+about 50 calls a second in the whole cluster, and we would have to write and keep those parts ourselves. Opening the store and the
+first four calls fell from 3.1 to 2.1 CPU-seconds. [The cost of flushes](cost-of-flushes.md) has the gain in a cluster.
+
+The SDK still finds credentials and the bucket's address, and decides what to retry. The signature covers `Content-MD5`
+and not the body. None of this has run against Amazon's service.
+
 ## Other choices
 
 These were reasoned, not measured.
