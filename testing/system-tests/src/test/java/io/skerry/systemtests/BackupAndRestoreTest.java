@@ -3,9 +3,8 @@ package io.skerry.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.bench.Bench;
-import io.skerry.bench.Report;
 import io.skerry.systemtests.harness.Await;
-import io.skerry.systemtests.harness.Background;
+import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Minio;
 import io.skerry.systemtests.harness.Programs;
@@ -14,7 +13,6 @@ import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,7 +45,7 @@ class BackupAndRestoreTest {
         String url = "--url=" + cluster.url();
         meanwhile =
             cluster.bench(MEANWHILE + " --shuffled --duration 20m --moves-per-second 2 --no-flush");
-        Future<Report> writing = Background.call(meanwhile::write);
+        Load writing = Load.start(meanwhile);
         Await.until("writes flow", () -> meanwhile.tally().points() > 0);
         earlier = cluster.bench(EARLIER + " --no-flush");
         assertThat(earlier.write().clientErrors()).isZero();
@@ -55,8 +53,7 @@ class BackupAndRestoreTest {
         var worstWait = meanwhile.tally().watchWorstWait();
         assertThat(backUp(url).path("files_copied").asLong()).isPositive();
         System.out.printf("worst write wait meanwhile: %.0f ms%n", worstWait.get() / 1e3);
-        meanwhile.stop();
-        assertThat(writing.get().clientErrors()).isZero();
+        assertThat(writing.finish().clientErrors()).isZero();
         backUp(url);
         Await.until("a repeat copies nothing", () -> backUp(url).path("files_copied").asInt() == 0);
       }
@@ -91,7 +88,7 @@ class BackupAndRestoreTest {
         assertThat(verdict.points()).isPositive();
       }
       assertThat(Programs.run(skerry, "retention", "--url=" + cluster.url())).contains("30y");
-      new SteadyLoad(cluster, "--series 5k --rate 10k --batch 100").finish();
+      Load.steady(cluster, "--series 5k --rate 10k --batch 100").finishWithoutErrors();
     }
   }
 

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.bench.Bench;
 import io.skerry.bench.Report;
-import io.skerry.bench.check.Verdict;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.Background;
+import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Scale;
@@ -57,21 +57,20 @@ class DurableIngestTest {
       assertThat(calm.moves().completed() + faulty.moves().completed())
           .isGreaterThanOrEqualTo(LEAST_MOVES);
       assertFlushedAndTrimmed(cluster);
-      assertIntact(bench);
+      Load.requireIntact(bench);
 
       killEverythingMidWrite(cluster, bench);
-      assertIntact(bench);
+      Load.requireIntact(bench);
     }
   }
 
   private static void killEverythingMidWrite(LocalCluster cluster, Bench bench) throws Exception {
     var earlier = bench.tally();
-    Future<Report> writing = Background.call(bench::write);
+    Load writing = Load.start(bench);
     Await.until("writes flow", () -> !bench.tally().equals(earlier) && bench.tally().points() > 0);
     cluster.killAll();
     cluster.reopen();
-    bench.stop();
-    print("with every process killed", writing.get());
+    print("with every process killed", writing.finish());
   }
 
   private static void assertFlushedAndTrimmed(LocalCluster cluster) throws IOException {
@@ -86,13 +85,6 @@ class DurableIngestTest {
         retained, written, flushes);
     assertThat(retained).isLessThan(written / 2);
     assertThat(flushes).isPositive();
-  }
-
-  private static void assertIntact(Bench bench) throws Exception {
-    Verdict verdict = bench.check();
-    System.out.println(verdict.text());
-    assertThat(verdict.passed()).as(verdict.text()).isTrue();
-    assertThat(verdict.points()).isPositive();
   }
 
   private static Report print(String title, Report report) {

@@ -4,16 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.bench.Bench;
 import io.skerry.bench.Report;
-import io.skerry.bench.check.Verdict;
 import io.skerry.systemtests.harness.Await;
-import io.skerry.systemtests.harness.Background;
+import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Scale;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,7 +41,7 @@ class MemoryBoundTest {
                   + " --shuffled --no-retry --no-flush --duration 1h");
       Path store = cluster.dataDir().resolve("store");
       Path away = Files.move(store, dir.resolve("away"));
-      Future<Report> writing = Background.call(bench::write);
+      Load writing = Load.start(bench);
       Thread.sleep(OUTAGE);
       Await.until("a write is refused", () -> bench.tally().statuses().containsKey("503"));
       double used = storage.metric("skerry_storage_memory_bytes");
@@ -57,8 +55,7 @@ class MemoryBoundTest {
           "store down: %,.0f bytes buffered; writes resumed %.1f s after it was back%n",
           used, (System.nanoTime() - backNanos) / 1e9);
       Thread.sleep(OUTAGE.dividedBy(20));
-      bench.stop();
-      assertBoundedAndIntact("store down", bench, writing.get());
+      assertBoundedAndIntact("store down", bench, writing.finish());
     }
   }
 
@@ -85,8 +82,6 @@ class MemoryBoundTest {
     assertThat(bench.tally().longestAttempt()).isLessThan(Duration.ofSeconds(30));
     assertThat(report.peakResidentBytes().get("storage"))
         .isLessThan((HEAP_MIB + OUTSIDE_HEAP_MIB) * MIB);
-    Verdict verdict = bench.check();
-    System.out.println(verdict.text());
-    assertThat(verdict.passed()).as(verdict.text()).isTrue();
+    Load.requireIntact(bench);
   }
 }

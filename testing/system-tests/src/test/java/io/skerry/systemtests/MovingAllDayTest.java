@@ -3,6 +3,7 @@ package io.skerry.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
@@ -35,7 +36,7 @@ class MovingAllDayTest {
   @Test
   void drain() throws Exception {
     try (var cluster = LocalCluster.start(dir, SHAPE + " --balance off")) {
-      var load = new SteadyLoad(cluster, LOAD);
+      var load = Load.steady(cluster, LOAD);
       Thread.sleep(RUN_IN);
       NodeProcess node = cluster.node("s1");
       double seconds =
@@ -46,7 +47,7 @@ class MovingAllDayTest {
         assertThat(seconds).isLessThan(10);
       }
       assertThat(cluster.regionsLedBy(node)).isEmpty();
-      load.finish();
+      load.finishWithoutErrors();
     }
   }
 
@@ -57,7 +58,7 @@ class MovingAllDayTest {
       for (String id : others) {
         cluster.client().post("/admin/nodes/" + id + "/drain");
       }
-      var load = new SteadyLoad(cluster, LOAD);
+      var load = Load.steady(cluster, LOAD);
       for (String id : others) {
         cluster.client().post("/admin/nodes/" + id + "/undrain");
       }
@@ -69,7 +70,7 @@ class MovingAllDayTest {
         Thread.sleep(Duration.ofMinutes(1));
         System.out.printf("moves in a later minute: %d%n", epochs(cluster) - before);
       }
-      load.finish();
+      load.finishWithoutErrors();
     }
   }
 
@@ -77,14 +78,14 @@ class MovingAllDayTest {
   void addedNodes() throws Exception {
     List<Programs.Running> added = new ArrayList<>();
     try (var cluster = LocalCluster.start(dir, SHAPE)) {
-      var load = new SteadyLoad(cluster, LOAD);
+      var load = Load.steady(cluster, LOAD);
       Thread.sleep(RUN_IN.plusSeconds(2));
       int count = Scale.pick(1, 3);
       for (int i = 0; i < count; i++) {
         added.add(AddedNode.start(cluster, "storage", "new" + i));
       }
       load.time(count + " added, to within 15% of the mean", () -> awaitEven(cluster, load, added));
-      load.finish();
+      load.finishWithoutErrors();
     } finally {
       added.forEach(Programs.Running::close);
     }
@@ -95,7 +96,7 @@ class MovingAllDayTest {
     try (var cluster = LocalCluster.start(dir, SHAPE + Scale.pick(" --move-cooldown 2s", ""))) {
       // Load is counted in log bytes. In small requests each cold line is a batch of its own, and
       // outweighs several hot ones, so the hot region needs more lines to exceed one node's share.
-      var load = new SteadyLoad(cluster, LOAD + " --hot-percent " + Scale.pick(82, 60));
+      var load = Load.steady(cluster, LOAD + " --hot-percent " + Scale.pick(82, 60));
       load.time(
           "until the hot region has a node to itself",
           () -> {
@@ -115,14 +116,14 @@ class MovingAllDayTest {
                 });
             return true;
           });
-      load.finish();
+      load.finishWithoutErrors();
     }
   }
 
   @Test
   void failover() throws Exception {
     try (var cluster = LocalCluster.start(dir, SHAPE + " --balance off")) {
-      var load = new SteadyLoad(cluster, LOAD);
+      var load = Load.steady(cluster, LOAD);
       Thread.sleep(RUN_IN);
       NodeProcess killed = cluster.node("s1");
       load.time(
@@ -142,7 +143,7 @@ class MovingAllDayTest {
           });
       controller.thaw();
       frozen.thaw();
-      load.finish();
+      load.finishWithoutErrors();
     }
   }
 
@@ -159,8 +160,7 @@ class MovingAllDayTest {
     return true;
   }
 
-  private static boolean awaitEven(
-      LocalCluster cluster, SteadyLoad load, List<Programs.Running> added)
+  private static boolean awaitEven(LocalCluster cluster, Load load, List<Programs.Running> added)
       throws IOException, InterruptedException {
     int nodes = cluster.nodes("storage").size() + added.size();
     int[] evenPolls = {0};

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
@@ -25,7 +26,7 @@ class RunbookTest {
   void replaceALiveLogNodeAndThenADeadOne() throws Exception {
     try (var cluster = LocalCluster.start(dir, SHAPE + " --replace-log-after 2s");
         var _ = AddedNode.start(cluster, "log", "l4")) {
-      var load = new SteadyLoad(cluster, LOAD);
+      var load = Load.steady(cluster, LOAD);
       Await.until(
           "l4 has joined", () -> cluster.client().get("/admin/nodes").toString().contains("l4"));
       String url = cluster.url().toString();
@@ -35,17 +36,17 @@ class RunbookTest {
       cluster.client().post("/admin/nodes/l1/undrain");
       cluster.node("l2").kill();
       load.time("dead log node replaced", () -> awaitInSync(cluster, "l1", "l3", "l4"));
-      load.finish();
+      load.finishWithoutErrors();
     }
   }
 
   @Test
   void copyAStoppedClusterAndPutItBack() throws Exception {
     try (var cluster = LocalCluster.start(dir, SHAPE)) {
-      var load = new SteadyLoad(cluster, LOAD);
+      var load = Load.steady(cluster, LOAD);
       cluster.client().post("/admin/flush");
       Thread.sleep(500);
-      load.finish();
+      load.finishWithoutErrors();
       cluster.killAll();
       List<Path> state = new ArrayList<>(List.of(cluster.dataDir().resolve("store")));
       cluster.nodes("log").forEach(node -> state.add(node.dir()));
@@ -69,7 +70,7 @@ class RunbookTest {
       load.check();
       assertThat(cluster.client().get("/api/v1/series?match%5B%5D=later_value").path("data"))
           .isEmpty();
-      new SteadyLoad(cluster, LOAD).finish();
+      Load.steady(cluster, LOAD).finishWithoutErrors();
     }
   }
 
@@ -81,8 +82,8 @@ class RunbookTest {
         Programs.run("cp", "-a", node.dir().toString(), node.dir() + ".old");
       }
       cluster.reopen();
-      var load = new SteadyLoad(cluster, LOAD);
-      load.finish();
+      var load = Load.steady(cluster, LOAD);
+      load.finishWithoutErrors();
       cluster.client().post("/admin/flush");
       cluster.killAll();
       for (NodeProcess node : cluster.nodes("log")) {
@@ -101,7 +102,7 @@ class RunbookTest {
           "--all-topics",
           "--accept-data-loss");
       cluster.reopen();
-      new SteadyLoad(cluster, LOAD).finish();
+      Load.steady(cluster, LOAD).finishWithoutErrors();
       load.check();
     }
   }
@@ -109,8 +110,8 @@ class RunbookTest {
   @Test
   void lostQuorum() throws Exception {
     try (var cluster = LocalCluster.start(dir, SHAPE)) {
-      var load = new SteadyLoad(cluster, LOAD);
-      load.finish();
+      var load = Load.steady(cluster, LOAD);
+      load.finishWithoutErrors();
       awaitInSync(cluster, "l1", "l2", "l3");
       for (NodeProcess node : cluster.nodes()) {
         if (!node.id().equals("l3")) {
@@ -138,7 +139,7 @@ class RunbookTest {
       awaitInSync(cluster, "l1", "l2", "l3");
       cluster.awaitHealthy();
       load.check();
-      new SteadyLoad(cluster, LOAD).finish();
+      Load.steady(cluster, LOAD).finishWithoutErrors();
     }
   }
 

@@ -6,8 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.bench.Bench;
 import io.skerry.bench.Report;
 import io.skerry.bench.check.ExportReader;
-import io.skerry.bench.check.Verdict;
-import io.skerry.systemtests.harness.Background;
+import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Scale;
 import java.io.IOException;
@@ -19,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,7 +50,7 @@ class SlowClientsTest {
               Scale.pick("--series 10k --rate 20k --batch 100", "--series 1M --rate 1M")
                   + " --no-retry --duration 1h");
       warmUp(bench);
-      Future<Report> writing = Background.call(bench::write);
+      Load writing = Load.start(bench);
       var address = new InetSocketAddress(cluster.url().getHost(), cluster.url().getPort());
       for (int client = 0; client < CLIENTS; client++) {
         slow.add(SocketChannel.open(address));
@@ -64,8 +62,7 @@ class SlowClientsTest {
       for (int round = 0; round < ROUNDS; round++) {
         trickle(slow);
       }
-      bench.stop();
-      Report report = writing.get();
+      Report report = writing.finish();
       System.out.println(report.text());
       assertThat(report.statuses().keySet()).containsExactly("204");
       assertThat(report.peakResidentBytes().get("gateway"))
@@ -73,8 +70,7 @@ class SlowClientsTest {
       assertThat(slow.stream().map(SlowClientsTest::status).filter(status -> !status.isEmpty()))
           .isNotEmpty()
           .containsOnly("HTTP/1.1 503");
-      Verdict verdict = bench.check();
-      assertThat(verdict.passed()).as(verdict.text()).isTrue();
+      Load.requireIntact(bench);
       try (ExportReader stored = cluster.export("slow_f")) {
         assertThat(stored.next()).isFalse();
       }
@@ -87,10 +83,8 @@ class SlowClientsTest {
 
   /** Keeps a fresh cluster's compilation out of the waits that are reported. */
   private static void warmUp(Bench bench) throws Exception {
-    Future<Report> writing = Background.call(bench::write);
-    Thread.sleep(Scale.pick(1_000, 20_000));
-    bench.stop();
-    assertThat(writing.get().statuses()).containsOnlyKeys("204");
+    Duration time = Duration.ofSeconds(Scale.pick(1, 20));
+    assertThat(Load.writeFor(bench, time).statuses()).containsOnlyKeys("204");
   }
 
   private static void trickle(List<SocketChannel> slow) throws InterruptedException {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.bench.Bench;
 import io.skerry.bench.Report;
-import io.skerry.bench.check.Verdict;
+import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
@@ -67,9 +67,7 @@ class SoakTest {
       System.out.printf(
           "%,d points; %,.0f bytes flushed and %,.0f written by compactions: amplification %.2f%n",
           points, flushed, compacted, 1 + compacted / flushed);
-      Verdict verdict = bench.check();
-      System.out.println(verdict.text());
-      assertThat(verdict.passed()).as(verdict.text()).isTrue();
+      Load.requireIntact(bench);
 
       assertThat(compacted).isPositive();
       assertLevel("resident size", samples, Sample::residentBytes, 1.25);

@@ -3,6 +3,7 @@ package io.skerry.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
 import io.skerry.systemtests.harness.Scale;
@@ -37,8 +38,8 @@ class SplitTest {
             + Scale.pick(" --regions 2 --auto-split on", "");
     List<Programs.Running> added = new ArrayList<>();
     try (LocalCluster cluster = LocalCluster.start(dir, options)) {
-      SteadyLoad load =
-          new SteadyLoad(
+      Load load =
+          Load.steady(
               cluster,
               Scale.pick(
                   "--series 5k --rate 10k --batch 100", "--series 300k --rate 200k --batch 1000"));
@@ -52,7 +53,7 @@ class SplitTest {
         Thread.sleep(Scale.pick(0, 30_000));
       }
       load.time("growth", () -> awaitGrowth(cluster, lastNodes, lastRegions));
-      load.finish();
+      load.finishWithoutErrors();
       assertThat(cluster.client().get("/admin/topics").size()).isGreaterThan(1);
       reportPauses(cluster, lastRegions - Scale.pick(2, 24));
     } finally {

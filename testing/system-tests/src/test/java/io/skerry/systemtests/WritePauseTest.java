@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.bench.Bench;
 import io.skerry.bench.Report;
-import io.skerry.bench.check.Verdict;
-import io.skerry.systemtests.harness.Background;
+import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Scale;
@@ -13,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAccumulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,24 +37,21 @@ class WritePauseTest {
   void noClientSeesAnError(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
       Bench bench = cluster.bench(LOAD);
-      writeFor(bench, WARM_UP);
-      Report moving = writeFor(bench, Duration.ofSeconds(MOVES / 20 + 1));
+      Load.writeFor(bench, WARM_UP);
+      Report moving = Load.writeFor(bench, Duration.ofSeconds(MOVES / 20 + 1));
       System.out.println(moving.text());
       assertThat(moving.clientErrors()).isZero();
       assertThat(moving.moves().failed()).isZero();
 
       List<NodeProcess> nodes = cluster.nodes("storage");
-      Future<Report> writing = Background.call(bench::write);
+      Load writing = Load.start(bench);
       Thread.sleep(1_000);
       measure("frozen", bench, nodes.get(0), nodes.get(0)::freeze);
       measure("killed", bench, nodes.get(1), nodes.get(1)::kill);
-      bench.stop();
-      assertThat(writing.get().clientErrors()).isZero();
+      assertThat(writing.finish().clientErrors()).isZero();
 
       nodes.get(0).thaw();
-      Verdict verdict = bench.check();
-      System.out.println(verdict.text());
-      assertThat(verdict.passed()).as(verdict.text()).isTrue();
+      Load.requireIntact(bench);
     }
   }
 
@@ -73,12 +68,5 @@ class WritePauseTest {
     System.out.printf(
         "%s with %.0f MB buffered: the longest wait was %d ms%n",
         what, buffered / 1e6, worstMicros.get() / 1000);
-  }
-
-  private static Report writeFor(Bench bench, Duration duration) throws Exception {
-    Future<Report> writing = Background.call(bench::write);
-    Thread.sleep(duration);
-    bench.stop();
-    return writing.get();
   }
 }

@@ -6,6 +6,7 @@ import static io.skerry.systemtests.history.Expectation.OUTAGE;
 import static io.skerry.systemtests.history.Expectation.RESUMES_IN_10_S;
 
 import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.history.Recorder;
@@ -30,15 +31,15 @@ final class FullDiskScenarios {
 
   private static final List<String> NO_DOUBT = List.of("204", "503");
 
-  private record Load(String options, List<String> allowed) {}
+  private record Pressure(String options, List<String> allowed) {}
 
   /** With the other clients these keep under 3 MiB in flight, so the reserve holds it all. */
-  private static final Load BULK =
-      new Load("--series 20k --shuffled --batch 400 --connections 48", NO_DOUBT);
+  private static final Pressure BULK =
+      new Pressure("--series 20k --shuffled --batch 400 --connections 48", NO_DOUBT);
 
   /** Several reserves in flight may leave writes in doubt, but may not cost the recovery. */
-  private static final Load TOO_MUCH =
-      new Load(
+  private static final Pressure TOO_MUCH =
+      new Pressure(
           "--series 20k --shuffled --batch 4000 --connections 96", List.of("204", "503", "504"));
 
   /** Long enough for an election or a failover, and for the writes that it might let in. */
@@ -128,15 +129,15 @@ final class FullDiskScenarios {
   }
 
   private interface Moment {
-    void await(Flood bulk) throws InterruptedException;
+    void await(Load bulk) throws InterruptedException;
   }
 
   /** Takes the object store away, so that nothing is flushed and the log fills its own disks. */
-  private void withoutStore(Load load, Moment moment, Fault fault) throws Exception {
+  private void withoutStore(Pressure pressure, Moment moment, Fault fault) throws Exception {
     Path store = cluster.dataDir().resolve("store");
     Path away = Files.move(store, store.resolveSibling("store-away"));
-    Flood bulk = flood("bulk writers", load.options);
-    Flood single = flood("single lines", SINGLE_LINES);
+    Load bulk = flood(pressure.options);
+    Load single = flood(SINGLE_LINES);
     Scenario.Action cure = () -> {};
     try {
       moment.await(bulk);
@@ -145,17 +146,17 @@ final class FullDiskScenarios {
       awaitLessRoomThan(2 * RESERVE_BYTES);
       awaitEveryAnswer(List.of(bulk, single));
     } finally {
-      List.of(bulk, single).forEach(Flood::stop);
+      List.of(bulk, single).forEach(Load::stop);
       Files.move(away, store);
       cure.run();
     }
     awaitRecovery();
-    bulk.check(load.allowed);
-    single.check(load.allowed);
+    bulk.finishWithOnly("bulk writers", pressure.allowed);
+    single.finishWithOnly("single lines", pressure.allowed);
   }
 
   /** Waits until no write is in flight, which a node's failure could rightly leave in doubt. */
-  private void awaitStandstill(Flood bulk) throws InterruptedException {
+  private void awaitStandstill(Load bulk) throws InterruptedException {
     awaitLessRoomThan(2 * RESERVE_BYTES);
     Await.until(
         "every write is refused",
@@ -180,11 +181,11 @@ final class FullDiskScenarios {
    * regions move and fail over and nodes restart. Through all that, no write may be let in.
    */
   private void onceCrowded(Fault fault, List<String> allowed) throws Exception {
-    Flood single;
+    Load single;
     try {
       Await.until("the disks are crowded", this::crowdFurther);
       Await.until("writes are refused", () -> cluster.write("crowded n=1").statusCode() == 503);
-      single = flood("single lines", SINGLE_LINES);
+      single = flood(SINGLE_LINES);
       try {
         Scenario.Action cure = fault.strike();
         Thread.sleep(DOWNTIME);
@@ -198,7 +199,7 @@ final class FullDiskScenarios {
       freeAll();
     }
     awaitRecovery();
-    single.check(allowed);
+    single.finishWithOnly("single lines", allowed);
   }
 
   /** Takes room as fast as the log gives it up, and always leaves more than the reserve. */
@@ -253,10 +254,10 @@ final class FullDiskScenarios {
     }
   }
 
-  private void awaitEveryAnswer(List<Flood> floods) throws Exception {
-    floods.forEach(Flood::stop);
+  private void awaitEveryAnswer(List<Load> floods) throws Exception {
+    floods.forEach(Load::stop);
     recorder.awaitAnswers();
-    for (Flood flood : floods) {
+    for (Load flood : floods) {
       flood.finish();
     }
     System.out.printf(
@@ -271,8 +272,8 @@ final class FullDiskScenarios {
     cluster.awaitHealthy();
   }
 
-  private Flood flood(String name, String options) throws IOException {
-    return new Flood(cluster, name, options + " --seed " + random.nextInt(Integer.MAX_VALUE));
+  private Load flood(String options) throws IOException {
+    return Load.flood(cluster, options + " --seed " + random.nextInt(Integer.MAX_VALUE));
   }
 
   private NodeProcess logLeader() throws IOException {

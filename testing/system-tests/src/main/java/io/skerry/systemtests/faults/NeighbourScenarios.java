@@ -6,6 +6,7 @@ import static io.skerry.systemtests.history.Expectation.RESUMES_IN_10_S;
 import io.skerry.bench.store.StoreClient;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.Background;
+import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import java.io.IOException;
@@ -61,7 +62,7 @@ final class NeighbourScenarios {
     do {
       grid = "hot" + ++floods;
     } while (regionOf("any{grid=\"%s\",zone=\"z0\",writer=\"\"}".formatted(grid)) != region);
-    Flood flood = new Flood(cluster, "hot writes", ONE_REGION + " --name " + grid);
+    Load flood = Load.flood(cluster, ONE_REGION + " --name " + grid);
     try {
       Await.until("the flood is refused", () -> flood.answered("503") > 0);
       trouble.befall(regionOf(FIRST_WRITER));
@@ -69,7 +70,7 @@ final class NeighbourScenarios {
     } finally {
       flood.stop();
     }
-    flood.check(List.of("204", "503"));
+    flood.finishWithOnly("hot writes", List.of("204", "503"));
   }
 
   /** The move may fail for lack of room. */

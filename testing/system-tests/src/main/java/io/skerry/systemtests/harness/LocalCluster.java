@@ -24,11 +24,9 @@ import tools.jackson.databind.JsonNode;
  *
  * {@snippet :
  * try (LocalCluster cluster = LocalCluster.start(dir, "--storage 3 --regions 12")) {
- *   Bench bench = cluster.bench("--series 20k --rate 50k --duration 10s");
- *   Future<Report> writing = Background.call(bench::write);
+ *   Load load = Load.steady(cluster, "--series 20k --rate 50k");
  *   cluster.topicLeader(0).kill();
- *   writing.get();
- *   assertThat(bench.check().passed()).isTrue();
+ *   load.finishWithoutErrors();
  * }
  * }
  */
