@@ -32,3 +32,8 @@ sends any part the request can only succeed or end in doubt.
 - **Size limits did not bound memory.** A gzip body of a few kilobytes with a long `db` can swell to 48 MiB of rows, and
   with its buffers that is about 250 MB on each of four threads. This came from adding up the worst case, not from a crash. Requests
   over 4 MiB now take turns.
+
+## Slow clients, on the first write path
+
+With 10,000 clients trickling bodies beside a prompt load of 1M points/s, a gateway peaked at 1,722 MiB, with its whole heap
+touched at start, and refused no prompt request (`SlowClientsTest` at full size, on a shared 32-core machine).

@@ -29,10 +29,26 @@ The alternatives were weighed on paper, and not built.
 
 ## Figures
 
-[The manual](../docs/backup.md#measured) has the times. The count of requests decides them more than the bytes: on MinIO a
+[The manual](#runs-with-real-processes) has the times. The count of requests decides them more than the bytes: on MinIO a
 repeat that copied nothing took 16 s for 240 regions and 1,418 files, and 2 GB in 188 files took 14 s. Each region costs a
 listing and a manifest in both stores. Skipping unchanged regions would save the target's half, but a repeat would then no
 longer notice a lost copy.
 
 `RESTORE` passed 900 seeds. Of 40 seeds, taking the oldest manifest fails 28, pruning shared files 5, and giving up when a
 file is merged away 1.
+
+## Runs with real processes
+
+One run each, with every process on a 32-core machine that other work kept at a load of 60 to 130.
+Times include the command's start and the flush.
+
+| Cluster | Copied | Backup | Repeat, nothing new | Restore |
+| --- | --- | --: | --: | --: |
+| 8 regions under load, MinIO to MinIO | 41 files, 0.4 MB | 6 s | 6 s | 6 s |
+| 240 regions under load, MinIO to MinIO | 1,250 files, 98 MB | 32 s | 16 s | 17 s |
+| 48 regions of long strings, a directory to MinIO | 188 files, 2.0 GB | 14 s | 7 s | 6 s |
+| 12,000 regions, a directory to a directory | 12,000 files, 5.5 MB | 23 s | 15 s | 17 s |
+
+The first two are `BackupAndRestoreTest`, the second with `-Dskerry.full`: up to 500,000 points/s and two
+moves a second, with no client error. Its 92M points were all read back, after a restore from the
+backup and after one from the store alone. In the last two, exports before and after were the same.

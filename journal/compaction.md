@@ -41,3 +41,32 @@ merged two or three files at a time, or none. [Ranges of keys](merge-by-key-rang
 Matching the inputs' keys through a hash table was a third of compaction in one profile of a real cluster.
 Merging the sorted key lists instead changed compaction by +3%, −2% and −7% in three paired runs of
 `bench/buffers-and-files`, so it was dropped, uncommitted.
+
+## CPU and write amplification, before keys were numbered
+
+One node's buffers and files on one thread, with shuffled requests. Times are CPU ns a point, the range
+of three runs on a 32-core AMD EPYC that other work kept busy. By default there are 1M series, 32
+regions, 500M points and a 256 MiB buffer.
+
+    tools/bench/buffers-and-files OPTIONS
+
+| Options | Apply | Flush | Compact | Write amplification |
+| --- | --: | --: | --: | --: |
+| None | 9–11 | 15–16 | 0 | 1.04 |
+| `--remote-write --batch 2000 --points 80000000` | 150–166 | 63–70 | 0 | 1.00 |
+| `--series 10000000 --regions 8 --buffer-mib 128 --points 150000000` | 14–15 | 42–48 | 8–12 | 1.29 |
+| `--series 200000 --regions 4 --buffer-mib 16 --points 400000000` | 7–10 | 16–21 | 28–33 | 2.21 |
+
+Write amplification is all file bytes written over those flushed. The first two runs end before most
+files are merged, and no run ends a window.
+
+With `--reads`, scans of one metric over all 32 regions take:
+
+| Scan | Series | Points | CPU ms |
+| --- | --: | --: | --: |
+| One device, all time | 1 | 848 | 0.22–0.31 |
+| A site's latest values | 26 | 26 | 0.10–0.11 |
+| A zone, all time | 989 | 0.7M | 18–20 |
+| The fleet's latest values | 34,928 | 34,928 | 17–19 |
+| The fleet, five minutes, mostly from buffers | 34,928 | 3.5M | 180–214 |
+| The fleet, all time, mostly from files | 49,493 | 36M | 486–550 |

@@ -129,3 +129,20 @@ A rolling upgrade under load failed. The first new storage node wrote a manifest
 killed its regions went to old nodes and stayed unwritable. I had thought only of new code reading old data.
 Holding the new formats back until every node is new needs a switch for the whole cluster, which was not built. The
 release takes a full stop instead, and its nodes refuse older peers.
+
+## Sizes beside VictoriaMetrics
+
+Bytes a point on the load generator's data, indexes included, beside VictoriaMetrics 1.79.5. One run
+each, with every point read back from both.
+
+    tools/bench/bytes-per-point --series 1M --points 100M --interval-rate 5k
+
+| Series | Points | Skerry | After its window | VictoriaMetrics at rest | After its forced merge | Share of that after the window |
+| --- | --- | --: | --: | --: | --: | --: |
+| 1M | 100M | 0.68 | 0.65 | 5.29 | 2.42 | 27% |
+| 100k | 100M | 0.63 | 0.60 | 1.57 | 1.17 | 51% |
+| 20k | 200M | 0.63 | 0.59 | 1.00 | 0.90 | 65% |
+
+The data's noise alone takes [0.47](dense-coding.md#the-bound). VictoriaMetrics' sizes vary from
+run to run with how far it has merged, by up to a half.
+About 2% of the points are corrections or resends. VictoriaMetrics keeps and counts both copies.

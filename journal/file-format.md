@@ -56,3 +56,12 @@ The aim was half of VictoriaMetrics' bytes a point. It is met for short series a
 the table. The generator's noise alone is about 0.47 bytes a point. This coding's 0.63 loses mainly to whole-bit
 widths and to lines that do not follow a turning wave. I estimated that a heavier one might reach 0.57. When
 [it was built](dense-coding.md), it reached 0.59.
+
+## How it is tested
+
+`RegionModelTest` runs random histories of writes, flushes, merges, expiry and restarts against a plain
+map; `-Dskerry.seeds=5000` runs more than its 250. `SavedFilesTest` reads stored files of versions 2 to 4,
+and `OversizedPagesTest` files with the large pages of earlier releases.
+`FileFuzzTest` feeds the reader damaged files with the checksums turned off:
+
+    JAZZER_FUZZ=1 mvn test -pl engine/lsm -am -Dtest='FileFuzzTest#anyFile'

@@ -74,3 +74,27 @@ Closing the open segment when room is short freed the leader and not its followe
 named the segment for entries that were unapplied at the time, and the rule that writes a newer one looked
 only at full-sized segments. Both rules now take any segment over a 64th of the reserve while room is short.
 With the default sizes the fault needed a disk with less than 64 MiB to spare above twice the reserve.
+
+## The pinned log, measured before keys were numbered
+
+mvn -Dquick -pl testing/system-tests -am package -Dtest=PinnedLogTest -Dskerry.full
+
+200 regions share one topic on real processes, with rows of 1 KB, and every point is checked. The full
+size needs 36 GB of disk. Each table is from one run on a 32-core machine that was busy with other work,
+with the log's files in the page cache.
+
+| One region idle, one unable to flush | |
+| --- | --: |
+| Budget | 268 MB |
+| Written to the topic | 5,469 MB |
+| The stuck region's own entries | 5.4 MB |
+| Retained at the end | 372 MB |
+| Largest log directory at any time | 393 MB |
+
+| Moving a region with 1 MB in 1,000 entries, five times | Log of 0.1 GB | Log of 12 GB |
+| --- | --: | --: |
+| Time for the whole move, median (range) | 39 ms (32 to 65) | 36 ms (33 to 42) |
+| Sent by the log | 1.03 MB | 1.05 MB |
+| Read from the log's files | 0.99 MB | 1.06 MB |
+
+The bytes read are those asked of the kernel. From a cold disk each entry costs at least a 4 KiB page.

@@ -128,3 +128,60 @@ three times, and holds the p99 level. The fourth soak, at 78e6d36 with heaps tou
 
 The suspect had been the log's index, with its extent for each region in each retained file. It follows the
 retained log, which the budget bounds, and not time. Behind 8 GB and 200 regions it took 5 MB. We left it.
+
+## Full-size runs on the first write path
+
+These runs were made before keys were numbered and before the log sent receipts. All ran on a 32-core
+AMD EPYC virtual machine. "Quiet" means that nothing else ran on it. Otherwise a scenario had the cores
+named to itself, and shared memory and disk with other work.
+
+### Write pauses
+
+A frozen node takes the failure timeout longer to notice than a killed one. At 30M series and 5M points/s, with 80 regions and
+270 MB buffered on the node and no followers, the longest wait was 1,157 to 1,205 ms in three runs on a quiet
+machine, with no client error. `WritePauseTest` repeats this.
+
+### The hot region
+
+`HotRegionTest`, three runs on six cores, with the log on disk and a store that takes 2 MiB/s. In each,
+5,200 requests were stalled, none for more than 4.2 s, and none ended in doubt. Buffers peaked at 1.63 GB,
+and over 930M points checked out.
+
+| Requests | Calm: p99 | Buffer filling | Buffer full | Refused |
+| --- | --- | --- | --- | --- |
+| To other regions, 3M points/s | 16 to 18 ms | 24 to 31 ms | 24 to 29 ms, 1.5 to 1.6 times calm | 0 |
+| Mixed, a tenth of their rows for the hot region | 9 to 18 ms | 22 to 30 ms | 20 to 26 ms | 0 |
+
+Mixed requests pass while the region is slowed. If small batches alone keep it growing, it is closed, and
+they share its fate. With the whole cluster and its load on four cores, the other regions' p99 rose
+2.3 times, from 23 to 52 ms.
+
+### Resident size
+
+With a 2 GiB buffer the bound is 5,888 MiB. These runs, on six cores, had the whole heap resident from the
+start, which is the worst case. `MemoryBoundTest` ran once.
+
+| Scenario | Peak resident size | Outcome |
+| --- | --- | --- |
+| The hot region | 5,342 MiB | As above |
+| Store down for ten minutes, at 2M points/s | 5,350 MiB | Buffers stop at 90%, after about eight minutes; only 204 and 503; writes resume 0.4 s after it is back |
+| 98M new series in 78 s | 5,343 MiB | No refusal; p99 43 ms |
+
+An idle region costs its leader 1.6 KB of heap. An idle node uses 0.5% of a core with 5 regions, 0.7%
+with 5,000, and 1.6% when it also follows 5,000.
+
+### Soak
+
+`SoakTest`, one run on four cores, with heaps touched at start and all files in memory: 45 minutes at
+500,000 points/s on 300,000 series, with a move a second. No client saw an error, and all 1.32 billion
+distinct points were read back. Write amplification was 1.78, and the files took 815 MB. [Files](../docs/files.md)
+compares sizes with VictoriaMetrics.
+
+| Minutes | Resident, all processes | Live heap beside the buffers, at the end | Files | Log | p99 wait of each 3 minutes |
+| --- | --- | --- | --- | --- | --- |
+| 0 to 15 | 11.17 to 11.27 GB | 119 MB | 77 to 347 | up to 484 MB | 5.3 to 20 ms |
+| 15 to 30 | 11.29 to 11.30 GB | 118 MB | 111 to 375 | up to 536 MB | 5.3 to 8.3 ms |
+| 30 to 45 | 11.30 GB | 119 MB | 230 to 403 | up to 493 MB | 5.5 to 5.7 ms |
+
+Files come and go in a sawtooth, whose peaks rise slowly as the data grows. Under `up`, which does not touch
+the heaps, the resident size starts at a third of this and rises in steps as they come into use.

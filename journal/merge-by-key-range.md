@@ -66,3 +66,15 @@ So long series cost about 7 ns a point more. They are merged further than the ol
 over half of that. The probes of the [dense coding](dense-coding.md) and reading by pages were not timed apart. In that
 run a fleet-wide read of the last five minutes also went from 11–18 ms to 23–25, and I did not find out why. It did not
 slow in the default run.
+
+## A region with a million keys
+
+One region with 1M keys of ten fields takes 300M points as 147 flushed files. At rest they are 16 to 22
+files of 350 to 542 MB, over three runs with every point read back. The storage node peaks at 1.7 GiB
+resident.
+
+    UP_OPTIONS='--storage 1 --regions 1 --controllers 1 --cache 1GiB --topic-budget 512MiB' \
+      tools/bench/file-counts --series 10M --points 300M --even
+
+A region has one merge at a time, on one thread. At these runs' 5 to 7M points/s into one region, merging
+falls behind, and catches up within a minute of the last write.

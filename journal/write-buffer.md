@@ -112,3 +112,26 @@ The test that compares counted memory with the heap was pushed while failing mos
 blamed the collector twice: first G1's rounding of large arrays, then the dead objects that the
 serial collector leaves. Both were real, and hid the third cause, a bug: the label index was counted
 only at the next load of the inbox.
+
+## The bytes of each part of a buffer, as first worked out
+
+Rows are kept in order of arrival, without their keys: 16 bytes and the values, padded by up to 3%. Batches first gather
+in an inbox of up to 1 MiB, and are indexed together, by the writer when it is full or by the first
+read that needs them. A read sees whole batches only.
+
+| Part | Bytes, before slack of up to 100% |
+| --- | --- |
+| A key, with its first list of fields | Its length + 56 |
+| Each further list of fields, as remote write has for every series | 52 |
+| A field of a list, whose names are kept without their shared start | Its length + 97, mostly for the flush |
+| A label name that reads select by; up to 8 are indexed | 4 to 20 for each key |
+
+All of it counts against `--write-buffer`, except label indexes that reads add once a buffer is
+frozen. No index outlives its buffer.
+
+## Memory for each series, before keys were numbered
+
+With 30M series of ten fields a row, one point each, the live heap of all processes together grows
+by 5 bytes a series once the buffers are flushed. While they are buffered, the storage nodes' grows by
+20. This is `jcmd PID GC.class_histogram` around `skerry bench --series 30M --points 30M --even
+--orderly --no-flush` and `POST /admin/flush`, with `--write-buffer 1GiB`.
