@@ -41,7 +41,7 @@ final class Governor {
     for (Region region : regions.all()) {
       Leader leader = region.openLeader();
       if (leader != null) {
-        deferredBytes += hotRegions.boundsBacklogOf(leader) ? 0 : leader.intake().deferredBytes();
+        deferredBytes += leader.intake().deferredBytes();
         led.add(region);
         leaders.add(leader);
       } else {
@@ -104,12 +104,8 @@ final class Governor {
       region.allowReplay(
           region.role() instanceof Role.Following
               ? followersFit && memory.used() < memory.creditLevel()
-              : (calm || region.data().bytes() < smallBytes) && !leavesInLog(region));
+              : calm || region.data().bytes() < smallBytes);
     }
-  }
-
-  private static boolean leavesInLog(Region region) {
-    return region.role() instanceof Leader leader && leader.intake().leavesInLog();
   }
 
   private List<Room.Limit> limits() {

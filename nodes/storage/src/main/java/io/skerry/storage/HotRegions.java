@@ -1,5 +1,6 @@
 package io.skerry.storage;
 
+
 import io.skerry.base.env.Loop;
 import io.skerry.write.Room;
 import java.util.LinkedHashMap;
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a region that holds more than its share of memory from stopping its neighbours, or the
- * senders that merely touch it. First its heavy senders wait. If it still grows, it leaves new
- * entries in the log. It is closed only when the log holds a whole budget of those.
+ * senders that merely touch it. First its heavy senders wait. It is closed only if the rest still
+ * outrun its flushes.
  */
 final class HotRegions {
   /** A region that opens again is paced, or all that waited for it would hold up its neighbours. */
@@ -33,15 +34,14 @@ final class HotRegions {
   private static final class Hot {
     long pacedUntilNanos;
     boolean slowed;
+    boolean closed;
 
     /** The least that it has held since it was slowed. */
     long leastBytes;
 
-    /** Whether it has left entries in the log that it has not yet applied. */
-    boolean owesReplay;
-
     long periodStartNanos;
     long periodStartBytes;
+    long periodStartHeldBytes;
 
     /** The rate at which it was written when it was slowed; 0 until that is measured. */
     long firstBytesPerSecond;
@@ -53,7 +53,7 @@ final class HotRegions {
   private final MemoryBudget memory;
   private final Map<Leader, Hot> hot = new LinkedHashMap<>();
   private long slowAboveBytes;
-  private long leaveAboveBytes;
+  private long closeAboveBytes;
   private int gateways;
 
   HotRegions(Services services) {
@@ -65,24 +65,16 @@ final class HotRegions {
   void review(List<Leader> leaders, long followerBytes, int activeGateways) {
     gateways = Math.max(1, activeGateways);
     slowAboveBytes = Long.MAX_VALUE;
-    leaveAboveBytes = Long.MAX_VALUE;
+    closeAboveBytes = Long.MAX_VALUE;
     if (memory.bufferBytes() > memory.slowLevel()) {
       long[] sizes = leaders.stream().mapToLong(leader -> leader.data().bytes()).toArray();
       slowAboveBytes = shareAt(memory.slowLevel(), sizes, followerBytes);
       if (sizes.length > 1) {
-        leaveAboveBytes = shareAt(memory.leaveInLogLevel(), sizes, followerBytes);
+        closeAboveBytes = shareAt(memory.closeLevel(), sizes, followerBytes);
       }
     }
     long now = loop.nowNanos();
     hot.values().removeIf(region -> region.pacedUntilNanos - now < 0);
-  }
-
-  /**
-   * Whether what the region has deferred is bounded here, and so need not use up the node's credit.
-   */
-  boolean boundsBacklogOf(Leader leader) {
-    Hot region = hot.isEmpty() ? null : hot.get(leader);
-    return region != null && region.owesReplay;
   }
 
   /** What gateways are to be told of a region, if anything. */
@@ -96,11 +88,8 @@ final class HotRegions {
     Intake intake = leader.intake();
     if (region != null) {
       judge(region, intake, bytes);
-    } else {
-      // A node that was paused for long has forgotten that the region was hot.
-      intake.leaveInLog(false);
     }
-    if (intake.deferredBytes() > memory.limit() / (boundsBacklogOf(leader) ? 1 : 4)) {
+    if ((region != null && region.closed) || intake.deferredBytes() > memory.limit() / 4) {
       return Room.Limit.closing(leader.region(), Room.Closure.MEMORY);
     }
     return region == null || region.firstBytesPerSecond == 0
@@ -116,37 +105,43 @@ final class HotRegions {
   private void judge(Hot region, Intake intake, long bytes) {
     long now = loop.nowNanos();
     boolean wasSlowed = region.slowed;
-    region.owesReplay = intake.leavesInLog() || (region.owesReplay && intake.behind());
-    region.slowed = bytes > slowAboveBytes || region.owesReplay;
+    region.slowed = bytes > slowAboveBytes;
     if (region.slowed && !wasSlowed) {
       region.leastBytes = bytes;
+      region.periodStartHeldBytes = bytes;
       region.periodStartNanos = now;
       region.periodStartBytes = intake.writtenBytes();
     }
     if (region.slowed) {
       region.pacedUntilNanos = now + PACED_NANOS;
       region.leastBytes = Math.min(region.leastBytes, bytes);
-      measure(region, intake, now);
+      measure(region, intake, bytes, now);
     }
-    intake.leaveInLog(
-        bytes > leaveAboveBytes && bytes - region.leastBytes > memory.slowedGrowthBytes());
+    region.closed =
+        bytes > closeAboveBytes && bytes - region.leastBytes > memory.slowedGrowthBytes();
   }
 
-  /** Halves the rate that makes a sender heavy, until that has halved the region's own rate. */
-  private void measure(Hot region, Intake intake, long now) {
+  /**
+   * Halves the rate that makes a sender heavy, until the region's own has halved, and again if it
+   * nears closing.
+   */
+  private void measure(Hot region, Intake intake, long heldBytes, long now) {
     long nanos = now - region.periodStartNanos;
     long bytes = intake.writtenBytes() - region.periodStartBytes;
-    if (nanos < (bytes < memory.slowedGrowthBytes() ? MAX_PERIOD_NANOS : MIN_PERIOD_NANOS)) {
+    boolean flood = nanos > 0 && heldBytes - region.periodStartHeldBytes > memory.floodBytes();
+    if (!flood
+        && nanos < (bytes < memory.slowedGrowthBytes() ? MAX_PERIOD_NANOS : MIN_PERIOD_NANOS)) {
       return;
     }
     region.periodStartNanos = now;
     region.periodStartBytes = intake.writtenBytes();
+    region.periodStartHeldBytes = heldBytes;
     long bytesPerSecond = (long) (bytes * 1e9 / nanos);
     if (region.firstBytesPerSecond == 0) {
       region.firstBytesPerSecond = bytesPerSecond;
       region.heavyBytesPerSecond = bytesPerSecond / 2;
     } else if (2 * bytesPerSecond > region.firstBytesPerSecond
-        || intake.deferredBytes() > memory.limit() / 2) {
+        || heldBytes - slowAboveBytes > (closeAboveBytes - slowAboveBytes) / 2) {
       // A sender may spread its requests over all gateways, each of which judges it alone.
       long least = region.firstBytesPerSecond / LIGHT_DIVISOR / gateways;
       region.heavyBytesPerSecond = Math.max(least, region.heavyBytesPerSecond / 2);

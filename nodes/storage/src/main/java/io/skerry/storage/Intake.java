@@ -50,7 +50,6 @@ final class Intake {
   private long writtenBytes;
   private long inFlightBytes;
   private long numberingBytes;
-  private boolean leavesInLog;
   private int bytesUntilSample = HotKey.BYTES_PER_SAMPLE;
   private @Nullable HotKey hotKey;
   private @Nullable Runnable onAllCommitted;
@@ -110,15 +109,6 @@ final class Intake {
 
   long numberingBytes() {
     return numberingBytes;
-  }
-
-  /** Whether new entries are to stay in the log alone, since the region holds too much memory. */
-  void leaveInLog(boolean leave) {
-    leavesInLog = leave;
-  }
-
-  boolean leavesInLog() {
-    return leavesInLog;
   }
 
   /** See {@link Numbering#warm}. */
@@ -266,10 +256,7 @@ final class Intake {
     }
     gateways.onCommitted(region, part, receiptSent);
 
-    if (sequence == data.applied() + 1
-        && memory.mayApply()
-        && !leavesInLog
-        && !data.awaitsParent()) {
+    if (sequence == data.applied() + 1 && memory.mayApply() && !data.awaitsParent()) {
       data.applyNext(part);
     } else if (sequence > data.applied()) {
       if (backlog == null) {
@@ -286,7 +273,7 @@ final class Intake {
 
   /** Applies the deferred entries that replay has reached. */
   void applyRecent() {
-    if (backlog != null && !leavesInLog && !data.awaitsParent()) {
+    if (backlog != null && !data.awaitsParent()) {
       backlog.applyTo(data);
     }
     if (backlog != null && !behind()) {

@@ -101,22 +101,26 @@ final class MemoryBudget {
     return limit * 6 / 10;
   }
 
-  long leaveInLogLevel() {
-    return limit * 7 / 10;
+  long closeLevel() {
+    return limit * 78 / 100;
   }
 
-  /** How much later than the large regions the small ones are slowed and left in the log. */
+  /** How much later than the large regions the small ones are slowed and closed. */
   long smallRegionGraceBytes() {
     return limit / 5;
   }
 
   /**
-   * How much a slowed region may still grow before it leaves entries in the log. Its share also
-   * shrinks as its neighbours grow, and stopping it then would fail its reads and save next to
-   * nothing.
+   * How much a slowed region may still grow before it is closed. Its share also shrinks as its
+   * neighbours grow, and closing it then would save next to nothing.
    */
   long slowedGrowthBytes() {
     return limit / 64;
+  }
+
+  /** A slowed region that grows by this much is judged at once, or it would soon be closed. */
+  long floodBytes() {
+    return limit / 32;
   }
 
   long creditLevel() {

@@ -135,15 +135,12 @@ class MemoryTest {
     assertThat(phases).containsExactly("open", "slow", "closed");
     assertThat(coldRefused[0]).isZero();
     assertThat(rig.metric("s1", "flushes_total")).isGreaterThan(20);
-    rig.assertWhole(5);
-    assertThat(rig.read("s1", 0, false)).as("no answer, rather than a short one").isEmpty();
-    rig.world.store().failPuts(_ -> false);
-    rig.runMillis(10_000);
     rig.assertWhole(0);
+    rig.assertWhole(5);
   }
 
   @Test
-  void aSlowedRegionLeavesEntriesInTheLogForItsOwnGrowthAndNotForItsNeighbours() {
+  void aSlowedRegionIsClosedForItsOwnGrowthAndNotForItsNeighbours() {
     Rig rig = new Rig(10, 40, SETTINGS);
     rig.world.store().failPuts(_ -> true);
     while (rig.memory("s1").used() < BUDGET * 4 / 10) {
@@ -155,15 +152,10 @@ class MemoryTest {
     long before = rig.node("s1").regions().get(0).data().bytes();
     List<Boolean> admitted = new ArrayList<>();
     rig.keepWriting(200, () -> admitted.add(rig.sender.offer(0, 1_000)));
-    rig.runMillis(600);
-    assertThat(rig.metric("s1", "entries_deferred_total")).isZero();
     rig.runMillis(20_000);
     rig.stopWriting();
-    assertThat(admitted).containsOnly(true);
-    assertThat(rig.metric("s1", "entries_deferred_total")).isPositive();
+    assertThat(admitted).startsWith(true, true, true).endsWith(false);
     assertThat(rig.node("s1").regions().get(0).data().bytes()).isLessThan(before + BUDGET / 16);
-    rig.world.store().failPuts(_ -> false);
-    rig.runMillis(10_000);
     rig.assertWhole(0);
   }
 
