@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class TwinTest {
   private final LogCluster cluster = LogCluster.small(1);
   private final SimWorld world = cluster.world;
-  private final Client client = new Client(cluster, new History(world), "s1");
+  private final History history = new History(world);
+  private final Client client = new Client(cluster, history, "s1");
   private final Client.Lease lease = client.claim(0);
   private final String doubled = cluster.followers(0).getFirst();
 
@@ -24,6 +25,34 @@ class TwinTest {
     cluster.start(doubled);
     cluster.awaitReady();
     assertThat(cluster.leaderStatus(0).voters()).contains(doubled);
+  }
+
+  @Test
+  void aReplacedLeaderFindsNoQuorumByPromotingALearnerThatNeverMetTheNewProcess() {
+    String leader = cluster.leader(0);
+    String learner = doubled;
+    String partner = cluster.followers(0).getLast();
+    world.network().isolate(learner);
+    world.store().cutOff(learner, true);
+    cluster.await("the demotion", () -> !cluster.storedAsVoter(learner));
+    world.runFor(Duration.ofSeconds(1));
+
+    SimHost host = cluster.host(leader);
+    host.pause();
+    SimHost old = host.replaceMachine();
+    cluster.start(leader);
+    client.host.pause();
+    new Client(cluster, history, "s2").takeOver(0);
+
+    host.pause();
+    world.network().heal();
+    world.network().isolate(partner);
+    old.resume();
+    client.host.resume();
+    client.host.post(() -> lease.append(10));
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(lease.committed).as("entries committed after the fence").isZero();
+    assertThat(old.running()).isFalse();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.skerry.storage;
 
-
 import io.skerry.base.env.Loop;
 import io.skerry.write.Room;
 import java.util.LinkedHashMap;

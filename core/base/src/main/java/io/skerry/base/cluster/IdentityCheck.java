@@ -136,14 +136,23 @@ public final class IdentityCheck {
     }
   }
 
-  /** Notes an incarnation that this node's own store holds, or has held. */
-  public void learn(Incarnation process) {
+  /**
+   * Notes an incarnation that this node's own store holds, or has held.
+   *
+   * @return false if it has taken this process's place, which must then act on nothing more
+   */
+  public boolean learn(Incarnation process) {
     newest
         .computeIfAbsent(process.node().role(), _ -> new HashMap<>())
         .merge(
             process.node().id(),
             process,
             (known, learnt) -> learnt.number() > known.number() ? learnt : known);
+    if (superseded(self)) {
+      checkSelf();
+      return false;
+    }
+    return true;
   }
 
   /** Whether a peer's messages must be dropped, however long ago it sent them. */

@@ -178,17 +178,20 @@ public final class Directory {
 
   private void finish(Reading result) {
     reading = false;
+    // Read after the memberships, so a twin that recovered without some voter is fenced here too.
+    // This process may be that twin, and a new voter would give it a quorum.
+    for (Incarnation process : result.nodes) {
+      if (!context.peers().learn(process)) {
+        return;
+      }
+      learn(process.node().id(), process.node().address());
+    }
     failing = false;
     known = true;
     freshTicks = FRESH_TICKS;
     logNodes = result.nodes.stream().map(Incarnation::node).toList();
     memberships = result.memberships;
     layout = result.layout;
-    // Read after the memberships, so a twin that recovered without this node is fenced here too.
-    for (Incarnation process : result.nodes) {
-      context.peers().learn(process);
-      learn(process.node().id(), process.node().address());
-    }
     onRead.run();
     proceed();
   }

@@ -38,6 +38,11 @@ public final class Replica {
   private Phase phase;
   private int failedElections;
   private boolean stopping;
+
+  /** The version of the log's membership as the last reading of the store ended, and began. */
+  private long versionAtReading;
+
+  private long versionBeforeReading;
   private boolean closed;
 
   /** The host's directory must have been read since any earlier replica of the topic ended. */
@@ -56,6 +61,9 @@ public final class Replica {
   }
 
   public void tick() {
+    if (!knowsTheVoters()) {
+      host.directory().refresh();
+    }
     rollbackGuard.tick();
     phase.tick();
     snapshotRequests.tick(phase);
@@ -172,6 +180,8 @@ public final class Replica {
 
   /** The directory has been read again, and this node is still a member. */
   public void onDirectoryRead() {
+    versionBeforeReading = versionAtReading;
+    versionAtReading = log.membership().version();
     StoredMembership before = stored;
     StoredMembership now = host.directory().stored(log.topic());
     if (now == null || (before != null && before.version() == now.version())) {
@@ -367,7 +377,21 @@ public final class Replica {
   }
 
   boolean mayStand() {
-    return !stopping && rollbackGuard.informed() && membership().voters().contains(id());
+    return !stopping
+        && rollbackGuard.informed()
+        && membership().voters().contains(id())
+        && knowsTheVoters();
+  }
+
+  /**
+   * A replica of a pair recovers without the learner, who may thus never hear that it has a twin.
+   * So nobody counts votes under a promotion until it has read the store since.
+   */
+  private boolean knowsTheVoters() {
+    Membership logged = log.membership();
+    return stored == null
+        || logged.hasVacancy()
+        || logged.version() <= Math.max(stored.version(), versionBeforeReading);
   }
 
   /** How long to wait for votes: longer after each failure, so that slow disks still elect. */
