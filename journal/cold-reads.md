@@ -27,3 +27,17 @@ many keys, and were not built. Every region is asked unless the cluster is parti
 The disk cache names each file by object, offset and length, and needs no journal: checksums in the manifest and the index already
 reject a torn or stale copy. Since it now outlives a restart, a sweep drops the files that none of the node's regions lists.
 Otherwise deleted points would stay on a former leader.
+
+## On loopback, before these changes
+
+testing/system-tests/query-latency --cold
+
+The same data in a MinIO on loopback, read by storage nodes just restarted on empty disks. Milliseconds,
+from one run on a quiet 32-core AMD EPYC. A remote store adds its own latency to each fetch.
+
+| Query | First | Another of its kind | The first again |
+| --- | --: | --: | --: |
+| One substation, one field, a day | 103 | 12 | 9 |
+| A zone's `max by (site)`, a day | 138 | 24 | 8 |
+| `sum` of 200,000 series, instant | 231 | 57 | 56 |
+| The same over a day | 321 | 131 | 119 |

@@ -53,3 +53,39 @@ By shape, alternately on 4 shared cores, in median milliseconds for seeds 1 to 3
 
 The first two rows did not clearly change. At 1,000 × 10,000 we only draw level with VictoriaMetrics, having
 taken 2.8 times as long.
+
+## Beside VictoriaMetrics
+
+testing/system-tests/query-latency --exports --seed 1 --up "--storage 3 --regions 48 --write-buffer 256MiB"
+
+Each series has uneven timestamps of its own, and all data is in files. Skerry's answers are checked point
+by point and VictoriaMetrics's are counted. Median milliseconds, as a range over three runs on the same 4
+shared cores.
+
+| Series | Points in each | Skerry | VictoriaMetrics | Ratio |
+| --: | --: | --: | --: | --: |
+| 100 | 100 | 3.1–4.5 | 1.7–2.7 | **1.6–1.9** |
+| 500,000 | 1 | 200–310 | 1,800–2,900 | 0.11–0.12 |
+| 100,000 | 100 | 420–590 | 1,100–1,700 | 0.36–0.43 |
+| 1,000 | 10,000 | 350–540 | 370–570 | **0.93–0.95** |
+| 10 | 1M | 450–540 | 540–930 | 0.58–0.86 |
+| 1 | 20M | 950–1,300 | 2,700–4,500 | 0.29–0.35 |
+
+On a quiet 32-core AMD EPYC, in three runs of `skerry bench --series 1M --points 150M` against
+`skerry up --storage 3 --regions 48`:
+
+| 147M points | Seconds | M points/s |
+| --- | --: | --: |
+| One export to `curl` (3.1 GB) | 3.7–4.3 | 34–40 |
+| The bench's check, eight exports at once | 2.6–3.2 | 46–57 |
+
+Two kinds of long series are slow, because they are read many times over. These times are from 4 to 6 cores of a
+busy machine: one run of the first, and three of the second.
+
+| Series | Export |
+| --- | --- |
+| 3M points written in random order of time, and still in a buffer | 18 s, and 0.8 s after a flush. The time grows with the square of the length |
+| 8,000 strings of 10 KB, a third of them overwritten in a later file | 3.7–5.2 s for 80 MB |
+
+`LongExportTest` with `-Dskerry.full` exports one series of 25M points beside 40 of 2M, with corrections in
+files and buffers and 32 MiB for reads on each node, and checks every point.

@@ -85,3 +85,24 @@ release, and the fleet rows rest on as few as three queries a run.
 | The same over a day | 240–280 | 47–63 | 1,200–2,300 | 0.03–0.14 |
 | `sum` of a product of two fields | 26–31 | 34–57 | 1,700–2,700 | 0.01–0.02 |
 | `sum` of all 2M series, instant | 43–60 | 110–160 | 6,500–9,700 | 0.01–0.02 |
+
+## At peak ingest, on the first write path
+
+STORE_CPUS=0-25 LOAD_CPUS=26-31 \
+    UP_OPTIONS="--storage 6 --regions 600 --write-buffer 1GiB --partition-by site" \
+    tools/bench/side-by-side skerry --series 30M --rate 5M --shuffled --warmup 20s --duration 20s \
+      --no-check --no-flush --queries-per-second 300
+
+Site-level alert queries beside 5M points/s, with a region moving every second, on a quiet 32-core AMD EPYC.
+No query failed or came back empty. The runs are short, so most data was still in buffers, and the points
+were not read back.
+
+| p99, ms | Writes | Alert queries |
+| --- | --- | --- |
+| No queries, three runs | 28.2, 28.6, 103.8 | |
+| 300 queries a second, three runs | 26.9, 27.8, 28.3 | 8.6, 9.3, 9.6 |
+| The same, with back-to-back `sum by (zone)` over 2M series and `--query-parallelism 12`, one run | 69.9 | 40.3 |
+
+`AlertRulesTest` with `-Dskerry.full` has a real vmalert evaluate 2,000 rules every 5 s while regions move
+and a storage node is killed. In one run of 41,285 evaluations and 617 changes of leader, none failed, and
+only the planted voltage sag fired.

@@ -38,3 +38,15 @@ nine JVMs was a good part of it, and that a longer warm-up would have narrowed t
 Netty's BoringSSL binding is one dependency and no code. With it the cost was 10 to 17%. The two
 engines were measured on different machines and at different rates, so the comparison is rough, and
 the overloaded machine says nothing about whether TLS now meets the p99 bound. That is still open.
+
+## The runs, on the first write path
+
+The secret and tokens have no measurable cost. TLS costs 10 to 17% of the points per CPU-second:
+
+| Run | Open | Secured | Machine |
+| --- | --- | --- | --- |
+| Secret and tokens, 5M points/s | 2.43M, 3.26M, 3.14M | 2.48M, 3.02M, 3.20M | 6 cores of a 32-core AMD EPYC, runs in turn |
+| TLS too, 3M points/s | 1.76M, 1.91M, 2.06M | 1.46M, 1.73M, 1.72M | A shared, overloaded 32-core machine, each pair at once |
+
+Both are `tools/bench/security-cost --series 1M --shuffled --rate RATE --duration 15s` after a warm-up of
+25 and 30 s. Compare only within a row.

@@ -78,3 +78,34 @@ thousand after changing deciding code.
 
 After the deadlock's fix (`52828b1`), `sim/simulate 2000000 100000` passed every seed: 394 simulated
 hours, 34M acknowledged writes, 11M reads and 2.3M moves.
+
+## Known kinds of fault
+
+These have shipped in similar systems. Each has a scripted test beside the random runs.
+
+| Scenario | Module | Test |
+| --- | --- | --- |
+| A region moves to and fro, with flushes between | `storage` | `MoveTest.backAndForth…` |
+| Catch-up on a silent, trimmed topic | `storage` | `MoveTest.catchUpOnASilentTrimmedTopic…` |
+| Orders arrive twice, or together | `storage` | `MoveTest.repeatedAndRivalOrders…` |
+| The fence misses one replica | `log` | `FenceTest.anOldAppendIsRefused…` |
+| The old leader wakes after a trim and restarts | `log`, `storage` | `FenceTest.anOwnerThatWakes…`, `MoveTest.aWokenLeader…` |
+| The only good copy is cut off | `log` | `RecoveryTest.theTopicWaits…` |
+| The sender of a snapshot restarts or dies | `log` | `StaleSnapshotTest` |
+| A corrupt record | `log` | `RecoveryTest.aDamagedEntry…` |
+| An append is resent, or its reply lost | `log`, `storage` | `FenceTest.anAppendWhoseRepliesAreLost…`, `ResendTest` |
+| A crash at each step of a flush | `storage` | `ReplayTest.aCrashAtEachStep…` |
+| A backlog larger than memory | `storage` | `ReplayTest.aBacklogOfManyBudgets…` |
+| Indexed replay after a restart | `log` | `TrimTest.replayAfterARestart…` |
+| Idle regions move while trimming runs | `log` | `TrimTest.idleRegionsMove…` |
+| A region that cannot flush | `log` | `TrimTest.regionsThatCannotFlush…` |
+| Flushes fail, then heal with no traffic | `storage` | `MemoryTest.whenFlushesFail…` |
+| A slow reader holds frozen buffers | `storage` | `MemoryTest.slowReaders…` |
+| A read right after each acknowledgement | `storage` | `ReplayTest.aReadAfterEachAcknowledgement…` |
+| A half-applied batch | `lsm`, `storage` | `WriteBufferTest.otherThreadsSee…`, `ReplayTest.aFollowerShows…` |
+| Deposed at each step of a compaction | `storage` | `FilesTest.aLeaderDeposed…`, `aCommitWhoseReplyIsLost…` |
+| A slow scan through a clean-up | `storage` | `FilesTest.aSlowScan…` |
+| An upload fails or loses power | `storage` | `FilesTest.aFailedUpload…`, `powerLossAtEachCall…` |
+| A correction, through any merge | `lsm` | `CompactionTest.aCorrectionOfOneField…` |
+| A truncated request, then a good one | `ingest`, `system-tests` | `aCutBody…`, `WriteEndpointsTest.aRequestThatBreaksOff…` |
+| A sample that can never be stored | `ingest` | `RemoteWriteTest.aSeriesThatCanNeverBeStored…` |
