@@ -106,3 +106,20 @@ were not read back.
 `AlertRulesTest` with `-Dskerry.full` has a real vmalert evaluate 2,000 rules every 5 s while regions move
 and a storage node is killed. In one run of 41,285 evaluations and 617 changes of leader, none failed, and
 only the planted voltage sag fired.
+
+## The table of 0.3.0
+
+Median milliseconds, as a range over three runs of `query-latency --devices 20000 --seconds 1`, with both stores and the client on 4 cores of a busy machine.
+
+| Query | Skerry, buffers | Skerry, files | VictoriaMetrics | Ratio |
+| --- | --: | --: | --: | --: |
+| One substation, one field, a day | 2.5–3.1 | 1.6–2.8 | 0.6–1.0 | **2.6–3.1** |
+| One substation, ten fields, a day | 5.5–6.2 | 4.7–5.8 | 3.4–4.6 | **1.3–1.6** |
+| One meter, ten fields, a day | 1.3–2.3 | 1.2–2.0 | 1.0–1.7 | **1.2–1.7** |
+| A zone's `max by (site)`, instant | 2.4–3.8 | 2.2–3.1 | 4.0–6.7 | 0.52–0.58 |
+| The same over a day | 8.7–13 | 4.7–7.3 | 8.2–13 | 0.50–1.06 |
+| `sum` of 20,000 series, instant | 5.0–6.7 | 13–16 | 36–54 | 0.12–0.37 |
+| The same over a day | 76–89 | 32 | 81–120 | 0.29–0.82 |
+| `sum` of a product of two fields | 7.5–13 | 20–21 | 100–170 | 0.07–0.19 |
+| `sum` of all 200,000 series, instant | 19–24 | 78–87 | 400–540 | 0.04–0.18 |
+| Export of a zone's day (45 MB) | | 73–84 | 230–260 | 0.30–0.36 |
