@@ -14,11 +14,12 @@ With 1,000-line hot batches, a 5,000-line shuffled request had over 8 KiB for th
 | A smaller or adaptive size limit | Any limit on size has a batch size that defeats it |
 | Judge by the share of a request that is for the region | A hot sender that mixes in other regions passes; a light sender of one site does not |
 | Judge by address or token | Agents share both, behind one proxy |
-| **Rates of flows, and the log as overflow** | Chosen |
+| Rates of flows, and the log as overflow | Built in e34570a, removed in 5ab7aa3: see below |
+| **Rates of flows** | Chosen |
 
-None but the last was built.
+The first three were not built.
 
-## The design (e34570a)
+## The design
 
 The storage node measures the region's rate when it is first slowed, and tells gateways that a flow above half
 of it is *heavy*. It halves that until the region's own rate has halved, but never below a tenth, divided by the
@@ -28,8 +29,17 @@ A gateway keeps leaky buckets only for regions that have a limit, so calm traffi
 two flows, its sender's to the partition key and its sender's to the whole region. The first tells a hot site from its
 neighbours behind one address. The second catches a sender that spreads over many keys of one region.
 
-Light senders may still be more than flushes drain. An acknowledgement needs only the log, so the region then stops
-applying and leaves entries there; its reads wait. It closes only when a whole write buffer's worth lies in the log.
+A region that grows by 1/32 of the buffer is measured at once, without waiting out the period. If light senders alone
+outrun its flushes, it is closed at 78% of the buffer.
+
+## The log as overflow lost
+
+An acknowledgement needs only the log, so the first design stopped applying at 70% and left up to a whole buffer's worth
+of entries there. Writers were happy. But the region's reads then waited for the slow store, and a query that does not pin
+every partition label reads every region. In the fault suite one hot region stopped all eight readers for 19 s. We had changed
+three cases of `MemoryTest` to expect that, which should have warned us. They have their old assertions back.
+
+The overflow only put off the closing, and it was not needed: both designs refused no mixed request.
 
 ## Result
 
@@ -38,7 +48,5 @@ each mixed request is for the hot region. Every point was read back.
 
 | Hot batches | Mixed batches | Hot requests refused | Mixed requests refused | Mixed p99 while full |
 | --: | --: | --: | --: | --: |
-| 50 lines | 24 lines | 600 of 5,814 | 0 of 99 | 16 ms |
-| 1,000 lines | 60 lines | 396 of 696 | 0 of 39 | 30 ms |
-
-Three cases of `MemoryTest` expected the region to close at 70%, and now expect it to leave entries in the log.
+| 50 lines | 24 lines | 600 of 5,735 | 0 of 96 | 17 ms |
+| 1,000 lines | 60 lines | 404 of 702 | 0 of 39 | 33 ms |

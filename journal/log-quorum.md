@@ -150,3 +150,15 @@ On real processes, with three log nodes, the pause includes starting the JVM. We
 The first two runs broke the limit of 5 s and no other promise. In their worst cases the process took about 9 s and 6 s to print its first
 line, and the topics had leaders 2.7 s and 1.3 s later. With six log nodes, at a load of about 90, a frozen zone and then a restart
 paused writes for 4.5 s, and two nodes lost 10 s apart for 2.2 s.
+
+## A twin and a pair
+
+One of 12,000 seeds lost a committed checkpoint. The leader of a pair was paused and replaced. Its twin recovered from the
+partner alone, as a pair allows, so the learner never heard of it. The old process woke, promoted the learner through the
+store, and committed with it, while the twin and the partner elected a leader of their own.
+
+Each reading of the memberships was already followed by one of the incarnations, so that a new voter would fence the old
+process. Nobody had thought of the reader being that process: it noted its own successor and went on. Since 8222465 it adopts
+nothing from such a reading, and ends. Either the twin's recovery saw the promotion and asked the learner, or the promotion came
+later and whoever reads it sees the twin. For the same reason a replica that knows of a promotion only from the log reads the store
+before it stands. `TwinTest` scripts the first case, and fails without the change; the second is argued, and has no test.

@@ -24,7 +24,7 @@ and applies a second's rows while its code and regions are warm. It still admits
 With receipts a gateway can go on writing to a node that it cannot hear, and so cannot read from. Two of 2,000 seeds
 failed on that. The gateway now counts a node that owes it a reply for 0.75 s as silent, as before.
 
-A region whose replay ended while it was leaving entries in the log kept its count of deferred bytes, and stayed
+A region whose replay ended while it was [leaving entries in the log](hot-regions.md) kept its count of deferred bytes, and stayed
 closed for good. That took a seed with a split and a 32 KiB buffer.
 
 ## Cost

@@ -78,6 +78,28 @@ Line protocol, 100 lines a request, at 5M points/s:
 | Shared nodes, fewer timers | | | 2.46 | 1,970 | 37, 59 |
 | The burst really gathered; HTTP threads sleep until the tick | 0.96 | 2.81 | 1.96 | 882 | 43, 64 |
 
+## Tried and left off
+
+**Gateways that [relay](relay.md) for each other**, at 150 nodes with shuffled lines. A node's wake-ups fell from 117 to 51 a
+second, but the storage loops only from 3.13 to 2.77 cores, and the p99 rose from 70 to 84 ms. So the cost is not the waking but the
+first touch of cold code and regions: across the three traffics a tick costs a node about 0.4 ms, and 5 µs for each part.
+
+**JVM options.** In its first five minutes each storage JVM compiles for 10 to 30 ms a second, which is 1 to 5 cores in all, and as
+much as the loops. Each row is five times what a fifth of the nodes used, side by side with the defaults.
+
+| Storage nodes' options | Traffic | Loops | C2 | The defaults' loops and C2 |
+| --- | --- | --: | --: | --- |
+| C1 only | Remote write | 9.46 | 0 | 5.59, 0.38 |
+| C2 only for the engine's packages | Remote write | 9.18 | 0.08 | 5.59, 0.38 |
+| Thresholds a fifth as high | Remote write | 4.43 | 4.22, and 0.56 more in C1 | 4.92, 3.62 |
+| No C1 | Remote write | 4.89 | 3.74 | 4.92, 3.62 |
+| Less inlining | Shuffled | 2.86 | 0.99 | 2.80, 1.39 |
+| Fewer loop optimisations | Shuffled | 2.77 | 1.50 | 2.80, 1.39 |
+| No uncommon traps, and later compilation of loops | Shuffled | 2.65 | 0.93 | 2.80, 1.39 |
+
+Even cold code is 40% cheaper from C2, so it stays. The last row saves half a core for a few minutes after a start, and we did not
+measure what it costs a busy node for good. The ahead-of-time cache was not tried: it moves compilation earlier, and does not lessen it.
+
 ## Wrong guesses
 
 - **That fewer hops would do it.** The first build removed half of the messages on paper, and was no cheaper for remote

@@ -41,14 +41,13 @@ class TwinTest {
     host.pause();
     SimHost old = host.replaceMachine();
     cluster.start(leader);
-    client.host.pause();
+    world.network().isolate("s1");
     new Client(cluster, history, "s2").takeOver(0);
 
     host.pause();
     world.network().heal();
     world.network().isolate(partner);
     old.resume();
-    client.host.resume();
     client.host.post(() -> lease.append(10));
     world.runFor(Duration.ofSeconds(3));
     assertThat(lease.committed).as("entries committed after the fence").isZero();
