@@ -214,6 +214,7 @@ public final class GatewayNode implements Node {
         peer.wanted |= peer.isOverdue(loop.nowNanos());
         if ((peer.wanted || peer.heldBytes > 0) && ++peer.silentSweeps >= SWEEPS_UNTIL_COMPLAINT) {
           link.complainOfSilence();
+          relay.cannotReach(peer.address);
         }
         if (peer.wanted || (!peer.reachable && peer.heldBytes > 0)) {
           peer.wanted = false;

@@ -12,10 +12,11 @@ import io.skerry.write.WriteMessage;
 import io.skerry.write.WriteMessage.Frame;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +35,11 @@ final class Relay implements Network.Channel<WriteMessage> {
   /** A larger frame costs more to copy than to send. */
   private static final int MAX_FRAME_BYTES = 32 << 10;
 
-  /** A resend from so many cuts ago shows that frames were lost, not just turned away by a move. */
-  private static final int LOST_CUTS = 8;
+  /** A node counts as unreached for this long after the last sign of it. */
+  private static final long UNREACHED_NANOS = 1_000_000_000;
 
-  /** After a loss the node is sent to directly for this long, in case its relay cannot reach it. */
-  private static final long DIRECT_NANOS = 10_000_000_000L;
+  /** What another gateway said in its last handover, and when. */
+  private record Heard(long nanos, boolean hearsUs, Set<Address> unreached) {}
 
   private final Loop loop;
   private final Address self;
@@ -46,8 +47,8 @@ final class Relay implements Network.Channel<WriteMessage> {
   private final Network.Channel<RelayMessage> channel;
   private final Bundler bundler;
   private final Metrics.Counter relayed;
-  private final Map<Address, Long> heardNanos = new LinkedHashMap<>();
-  private final Map<Address, Long> lostNanos = new HashMap<>();
+  private final Map<Address, Heard> heard = new LinkedHashMap<>();
+  private final Map<Address, Long> unreachedNanos = new LinkedHashMap<>();
   private final Map<Address, List<Outbound>> outboxes = new LinkedHashMap<>();
   private List<Address> joined = List.of();
 
@@ -55,7 +56,6 @@ final class Relay implements Network.Channel<WriteMessage> {
   private List<Address> team = List.of();
 
   private long joinNanos;
-  private long newestCut;
 
   Relay(NodeContext context, Network.Channel<WriteMessage> direct) {
     loop = context.loop();
@@ -81,38 +81,46 @@ final class Relay implements Network.Channel<WriteMessage> {
       joinNanos = nowNanos;
       channel.send(meetingPoint, new RelayMessage.Join());
     }
-    lostNanos.values().removeIf(nanos -> nowNanos - nanos > DIRECT_NANOS);
+    unreachedNanos.values().removeIf(nanos -> nowNanos - nanos > UNREACHED_NANOS);
     List<Address> present = present();
     joined.forEach(gateway -> outboxes.put(gateway, new ArrayList<>()));
-    present.forEach(gateway -> outboxes.put(gateway, new ArrayList<>()));
+    heard.keySet().forEach(gateway -> outboxes.put(gateway, new ArrayList<>()));
 
     team = present.size() > 1 ? present : List.of();
     sendCuts.run();
     team = List.of();
 
     List<Outbound> own = outboxes.remove(self);
-    outboxes.forEach((gateway, frames) -> channel.send(gateway, new RelayMessage.Handover(frames)));
+    List<Address> unreached = List.copyOf(unreachedNanos.keySet());
+    outboxes.forEach(
+        (gateway, frames) ->
+            channel.send(
+                gateway, new RelayMessage.Handover(frames, heard.containsKey(gateway), unreached)));
     outboxes.clear();
     bundler.add(self, own == null ? List.of() : own, present);
   }
 
   @Override
   public void send(Address node, WriteMessage message) {
-    if (message instanceof Frame frame) {
-      newestCut = Math.max(newestCut, frame.cut());
-      if (newestCut - frame.cut() >= LOST_CUTS) {
-        lostNanos.put(node, loop.nowNanos());
-      }
-      int bytes = frame.parts().length() + frame.schemas().length();
-      if (!team.isEmpty() && bytes <= MAX_FRAME_BYTES && !lostNanos.containsKey(node)) {
+    if (!team.isEmpty()
+        && message instanceof Frame frame
+        && frame.parts().length() + frame.schemas().length() <= MAX_FRAME_BYTES) {
+      Address server = serverOf(node);
+      Heard said = heard.get(server);
+      if (said == null || !said.unreached.contains(node)) {
         outboxes
-            .computeIfAbsent(serverOf(node), _ -> new ArrayList<>())
+            .computeIfAbsent(server, _ -> new ArrayList<>())
             .add(new Outbound(node, copy(frame)));
         relayed.increment();
         return;
       }
     }
-    direct.sendNow(node, message);
+    direct.send(node, message);
+  }
+
+  /** Has the other gateways go round this one to a node that does not answer it. */
+  void cannotReach(Address node) {
+    unreachedNanos.put(node, loop.nowNanos());
   }
 
   /** Addresses differ little, so their hashes are spread by a multiplication. */
@@ -121,19 +129,22 @@ final class Relay implements Network.Channel<WriteMessage> {
     return team.get((int) Math.unsignedMultiplyHigh(hash, team.size()));
   }
 
+  /** This gateway, and those with which messages pass both ways. */
   private List<Address> present() {
     long nowNanos = loop.nowNanos();
-    heardNanos.values().removeIf(nanos -> nowNanos - nanos > ABSENT_NANOS);
-    List<Address> present = new ArrayList<>(heardNanos.keySet());
+    heard.values().removeIf(said -> nowNanos - said.nanos > ABSENT_NANOS);
+    List<Address> present = new ArrayList<>(heard.keySet());
+    present.removeIf(gateway -> !Objects.requireNonNull(heard.get(gateway)).hearsUs);
     present.add(self);
     present.sort(Comparator.comparing(Address::host).thenComparingInt(Address::port));
     return present;
   }
 
   private void receive(Address from, RelayMessage message) {
-    if (message instanceof RelayMessage.Handover(List<Outbound> frames)) {
-      heardNanos.put(from, loop.nowNanos());
-      bundler.add(from, frames, present());
+    if (message instanceof RelayMessage.Handover handover) {
+      heard.put(
+          from, new Heard(loop.nowNanos(), handover.hearsYou(), Set.copyOf(handover.unreached())));
+      bundler.add(from, handover.frames(), present());
     } else if (message instanceof RelayMessage.Joined(List<Address> gateways)) {
       joined = gateways;
     }

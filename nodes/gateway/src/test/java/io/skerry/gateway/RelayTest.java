@@ -64,15 +64,22 @@ class RelayTest {
   }
 
   @Test
-  void aGatewayGoesRoundARelayThatLosesItsFrames() {
-    SimHost gateway = gateways.getFirst();
-    world.network().cut(gateway.id(), gateways.getLast().id());
-    tick(13);
-    assertThat(arrived).hasSizeLessThan(3 * NODES);
-    gateway.post(() -> sendToAll(gateway, cut - 13));
-    world.runFor(Duration.ofMillis(20));
+  void aGatewayGoesRoundARelayThatCannotHearIt() {
+    world.network().cut(gateways.getFirst().id(), gateways.getLast().id());
     tick(1);
+    assertThat(arrived).hasSizeLessThan(3 * NODES);
+    tick(8);
     assertAllArrived(gateways);
+  }
+
+  @Test
+  void theOthersGoRoundARelayThatCannotReachItsNodes() {
+    SimHost relay = gateways.getLast();
+    nodes.forEach(node -> world.network().cut(relay.id(), node.id()));
+    relay.post(() -> nodes.forEach(node -> relays.get(relay).cannotReach(node.info().address())));
+    tick(2);
+    arrived.removeIf(frame -> frame.contains(relay.info().address()));
+    assertAllArrived(gateways.subList(0, 2));
   }
 
   private void assertAllArrived(List<SimHost> senders) {
@@ -90,15 +97,15 @@ class RelayTest {
       cut++;
       Address meetingPoint = nodes.getFirst().info().address();
       for (SimHost gateway : gateways.stream().filter(SimHost::running).toList()) {
-        gateway.post(() -> relays.get(gateway).tick(meetingPoint, () -> sendToAll(gateway, cut)));
+        gateway.post(() -> relays.get(gateway).tick(meetingPoint, () -> sendToAll(gateway)));
       }
       world.runFor(Duration.ofMillis(30));
     }
   }
 
-  private void sendToAll(SimHost gateway, long number) {
+  private void sendToAll(SimHost gateway) {
     var frame =
-        new WriteMessage.Frame(0, 1, number, new Deadline(0, 0), Slice.EMPTY, Slice.EMPTY, true);
+        new WriteMessage.Frame(0, 1, cut, new Deadline(0, 0), Slice.EMPTY, Slice.EMPTY, true);
     nodes.forEach(node -> relays.get(gateway).send(node.info().address(), frame));
   }
 

@@ -27,9 +27,17 @@ public sealed interface RelayMessage {
   @Tag(2)
   record Joined(List<Address> gateways) implements RelayMessage {}
 
-  /** To each other gateway at each tick, even if empty: frames for the nodes that it serves. */
+  /**
+   * To each other gateway at each tick, even with no frames.
+   *
+   * @param frames for the nodes that the receiver serves
+   * @param hearsYou whether the receiver's own handovers have lately arrived
+   * @param unreached storage nodes that do not answer the sender, so it should not be asked to
+   *     serve them
+   */
   @Tag(3)
-  record Handover(List<Outbound> frames) implements RelayMessage {}
+  record Handover(List<Outbound> frames, boolean hearsYou, List<Address> unreached)
+      implements RelayMessage {}
 
   /** To a storage node: its frames of one tick. */
   @Tag(4)
