@@ -94,6 +94,9 @@ found from that one without reading the key, and the misses of 64 rows' new stre
 | One field a line | 130 | 115 |
 | Ten fields a line | 10.2 | 8.2 |
 
+In a cluster that was short of CPU, with one field a line, loading rows fell from 16% of the storage nodes' profile to 10%.
+The cluster's points per CPU-second did not move (185k before, 184k after, one pair): resends took much of its time.
+
 A key's text is still held twice, by the region's numbers and by its buffer. With one field a line that is about 70 of 270 bytes
 for each key, by my count. Sharing it was not built: the budget counts numbers only up to a quarter of its limit, so shared keys
 must still be charged to the buffer, and flushes would come nearly as often.
