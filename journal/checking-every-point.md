@@ -61,6 +61,6 @@ memory for its data; its figure for grouped batches rose from 1.73M to 1.97M. Sk
 fixed rate, because its figure counts only while the p99 wait is under 100 ms.
 
 The first attempt lost every VictoriaMetrics figure. It took up to 30 s to go idle after each phase,
-overran the time allowed, and the script prints its summary only at the end.
+overran its time-out, and the script prints its summary only at the end.
 Two of its rows were measured again afterwards, with its data in memory; the grouped row is from an
 earlier sitting, on disk. The one run of the whole peak also overran its time, after the moves.

@@ -70,3 +70,19 @@ With `--reads`, scans of one metric over all 32 regions take:
 | The fleet's latest values | 34,928 | 34,928 | 17–19 |
 | The fleet, five minutes, mostly from buffers | 34,928 | 3.5M | 180–214 |
 | The fleet, all time, mostly from files | 49,493 | 36M | 486–550 |
+
+## The rules as chosen
+
+The sizes are for the default heap. The files of one merge count as one.
+
+| Neighbours are merged when | Limit |
+| --- | --- |
+| 8 or more in one window have like numbers of points | 32 files. 43 MiB, or 2 GiB if series are short |
+| Their window has ended, and no one file has over 7/8 of the points | The same |
+| Their window has ended, and most points are in long series with the quick coding, even in one file | From 455 KiB to 43 MiB |
+| 8 or more like files span windows | 3.6 MiB |
+| Their series are short, no file has over 2/3 of the points, and no more would fit | 2 GiB |
+
+Series are *short* if they average under 64 points and 4 KiB a file. Keys and headers are then much of a file, and
+merging shrinks it. The inputs' indexes must be under 14 MiB together, which is about 110M series;
+of the files of one earlier merge, only the largest index counts.

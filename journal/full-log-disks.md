@@ -141,3 +141,15 @@ end in doubt only if nothing can be flushed for 22 s either.
 
 If one replica is dead or recovering and the other follower has no room at all for a logged append, the topic waits until
 space is freed by hand. The leader's own rule makes that rare, not impossible.
+
+## The steps as chosen
+
+A node that is down counts as one of the two disks.
+
+| Free space, in `--disk-reserve`s | What stops |
+| --- | --- |
+| Under 2, on two of a topic's disks | Admission: new writes get 503, through moves and failovers too, and every region is asked to flush |
+| Under 1, on two disks or the leader's | Appends |
+| Under 1/2 | Side files |
+| Under 1/4 | That replica's taking of appends, unless nothing has committed without it for 2 s |
+| Under 1/16 | Those too. Claims and checkpoints get the rest |
