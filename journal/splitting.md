@@ -57,5 +57,6 @@ One hazard came from reading the code. A child logs parts before it has the pare
 may have forgotten a gateway that was replaced. So a sealed parent forgets no marks, and does not tell
 a replaced gateway of its children.
 
-Of ten planted bugs, random faults caught eight within 89 seeds. The other two need a leader that dies
-at the seal, or a gateway that misses the news, so `SealTrigger` aims at those.
+Of ten planted bugs, random faults caught eight within 89 seeds. `SealTrigger` was added to aim at the
+seal. In 140 seeds it caught the ninth, a seal that ends with its leader, eight times. The tenth, a
+sealed region that answers reads, was caught once, by chaos.
