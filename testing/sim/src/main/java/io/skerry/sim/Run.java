@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -110,10 +111,8 @@ public final class Run {
         case SICK_NODE -> ail(Ailments::spoilOneLinkToTheStore, Duration.ofSeconds(15));
         case PAUSE_IN_OUTAGE ->
             ail(Ailments::pauseALeaderWhileTheStoreIsDown, Duration.ofSeconds(4));
-        case POISONED_REGION -> {
-          warmUp();
-          new Ailments(cluster).poisonARegion();
-        }
+        case POISONED_REGION ->
+            ail(Ailments::poisonARegion, Duration.ofSeconds(10), Ailments.REGION);
         case LATENT_DAMAGE -> latentDamage();
         case RESTART_BESIDE_DEAD_LOG_NODE -> loseLogNodes(LogLosses::restartBesideTheDead);
         case TWO_LOG_NODES_LOST -> loseLogNodes(LogLosses::loseBoth);
@@ -340,8 +339,8 @@ public final class Run {
     new VoterChurn(cluster).run();
   }
 
-  private void ail(Consumer<Ailments> ailment, Duration longestStop) {
-    promises.add(new EveryRegionKeepsTakingWrites(longestStop));
+  private void ail(Consumer<Ailments> ailment, Duration longestStop, Integer... excused) {
+    promises.add(new EveryRegionKeepsTakingWrites(longestStop, Set.of(excused)));
     warmUp();
     ailment.accept(new Ailments(cluster));
   }

@@ -50,8 +50,9 @@ final class RunTest {
     for (Scenario scenario :
         List.of(Scenario.MOVES, Scenario.REMOVALS, Scenario.ROLLED_BACK_LOG, Scenario.RESTORE)) {
       assertThat(
-              LongStream.range(40, 44)
-                  .parallel()
+              LongStream.iterate(0, seed -> seed + 1)
+                  .filter(scenario::splits)
+                  .limit(4)
                   .map(seed -> Run.of(seed, scenario).splits())
                   .sum())
           .as(scenario.name())

@@ -15,7 +15,9 @@ import java.util.List;
 
 /** Faults of one storage node or region that must not spread, each dealt to a running cluster. */
 public final class Ailments {
-  private static final int REGION = 0;
+  /** The region that ails, or whose leader does. */
+  public static final int REGION = 0;
+
   private static final Duration STEP = Duration.ofMillis(100);
 
   /** Three leaders to suspect a region, three trials among six regions, and one retry. */

@@ -6,16 +6,23 @@ import io.skerry.sim.history.Write;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * P8: whatever ails one node or region, none is stopped for long. A region is stopped from a write
  * that is refused or kept waiting, until one is acknowledged.
+ *
+ * @param excused regions that may stop, along with any request that touches them
  */
-public record EveryRegionKeepsTakingWrites(Duration limit) implements Promise {
+public record EveryRegionKeepsTakingWrites(Duration limit, Set<Integer> excused)
+    implements Promise {
   @Override
   public void check(History history) {
     Map<Integer, Write> firstUnserved = new HashMap<>();
     for (Write write : history.writes()) {
+      if (write.batches().stream().anyMatch(batch -> excused.contains(batch.region()))) {
+        continue;
+      }
       for (Batch batch : write.batches()) {
         Write first = firstUnserved.computeIfAbsent(batch.region(), _ -> write);
         if (write.answeredNanos() - first.sentNanos() > limit.toNanos()) {
