@@ -17,7 +17,7 @@ import java.util.Set;
 /** Packs a cut's parts into one frame for each storage node, and sends probes. */
 final class Frames {
   /** A frame this large takes no more parts, so that a node works on it for about a millisecond. */
-  private static final int FULL_FRAME_BYTES = 512 << 10;
+  private static final int FULL_FRAME_BYTES = 256 << 10;
 
   private static final int END = -1;
   private static final int CACHE_LINE_BYTES = 64;

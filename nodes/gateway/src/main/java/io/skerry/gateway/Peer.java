@@ -50,6 +50,11 @@ final class Peer {
   private boolean owesReply;
 
   private long owedNanos;
+
+  /** The newest cut of which a part has been acknowledged, and when one last was. */
+  private long acknowledgedCut;
+
+  private long acknowledgedNanos;
   private OptionalLong sentNanos = OptionalLong.empty();
   private Room room = Room.INITIAL;
   private long creditBytes = room.creditBytes();
@@ -98,6 +103,19 @@ final class Peer {
     boolean was = unconfirmed.remove(region);
     restricts = !unconfirmed.isEmpty() || !limits.isEmpty();
     return was;
+  }
+
+  void acknowledged(long cut, long nowNanos) {
+    if (cut >= acknowledgedCut) {
+      acknowledgedCut = cut;
+      acknowledgedNanos = nowNanos;
+    }
+  }
+
+  /** How long a cut has had no sign that it is only queued behind earlier ones. */
+  long nanosWithoutProgressTo(Cut cut, long nowNanos) {
+    boolean queued = acknowledgedCut > 0 && acknowledgedCut <= cut.number;
+    return Math.min(nowNanos - cut.nanos, queued ? nowNanos - acknowledgedNanos : Long.MAX_VALUE);
   }
 
   boolean wasSentSince(long nanos) {

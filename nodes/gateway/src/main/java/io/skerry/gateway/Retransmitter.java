@@ -94,12 +94,13 @@ final class Retransmitter {
 
   private void addToFrame(Cut cut, int part) {
     int region = cut.region(part);
-    frames.add(Objects.requireNonNull(destinations.leader(region)), part, newestCuts[region]);
+    frames.add(leaderOf(region), part, newestCuts[region]);
     newestCuts[region] = cut.number;
   }
 
   /** Takes {@link ReceiptRecords}, from the log or from a storage node. */
   void acknowledge(Slice records) {
+    long nowNanos = loop.nowNanos();
     Cut cut = null;
     for (receipts.reset(records); receipts.next(); ) {
       if (cut == null || cut.number != receipts.part()) {
@@ -107,6 +108,7 @@ final class Retransmitter {
       }
       int part = cut == null ? -1 : cut.partOf(receipts.region());
       if (cut != null && part >= 0 && cut.isOpen(part)) {
+        leaderOf(receipts.region()).acknowledged(cut.number, nowNanos);
         close(cut, part, null);
         if (cut.isDone()) {
           cuts.remove(cut.number);
@@ -214,10 +216,15 @@ final class Retransmitter {
     long patienceNanos =
         (settings.resendAfter().toNanos() << Math.min(delay.resends, MAX_DOUBLINGS))
             + destinations.heldBytes(region) * NANOS_PER_HELD_BYTE;
-    if (Math.min(ageNanos, nowNanos - delay.resentNanos) >= patienceNanos) {
+    long silentNanos = leaderOf(region).nanosWithoutProgressTo(cut, nowNanos);
+    if (Math.min(silentNanos, nowNanos - delay.resentNanos) >= patienceNanos) {
       delay.resends++;
       resendSoon(region);
     }
+  }
+
+  private Peer leaderOf(int region) {
+    return Objects.requireNonNull(destinations.leader(region));
   }
 
   private Delay delayOf(int region, long sentNanos) {

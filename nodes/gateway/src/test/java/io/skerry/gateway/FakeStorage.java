@@ -10,6 +10,7 @@ import io.skerry.rows.Rows;
 import io.skerry.write.FrameReader;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +33,11 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   int frames;
   boolean supersedes;
 
+  /** How long it takes over each message, one after another. */
+  long nanosPerMessage;
+
+  private long busyUntilNanos = Long.MIN_VALUE;
+
   FakeStorage(NodeContext context, List<Region> regions) {
     this.context = context;
     this.regions = regions;
@@ -46,6 +52,18 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   @Override
   public void onMessage(Address from, WriteMessage message) {
     frames++;
+    if (nanosPerMessage == 0) {
+      answer(from, message);
+    } else {
+      long nowNanos = context.loop().nowNanos();
+      busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + nanosPerMessage;
+      context
+          .loop()
+          .after(Duration.ofNanos(busyUntilNanos - nowNanos), () -> answer(from, message));
+    }
+  }
+
+  private void answer(Address from, WriteMessage message) {
     if (message instanceof WriteMessage.Probe probe) {
       var notices = Arrays.stream(probe.regions()).mapToObj(this::whoLeads).toList();
       channel.send(

@@ -9,6 +9,7 @@ import io.skerry.gateway.WriteResult.InDoubt;
 import io.skerry.gateway.WriteResult.Refused;
 import io.skerry.gateway.WriteResult.Stored;
 import io.skerry.write.Room;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -24,6 +25,19 @@ class GatewayNodeTest {
     all.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(Stored.class));
     assertThat(rig.nodes.getFirst().frames).isLessThanOrEqualTo(3);
     assertThat(rig.regions.getFirst().timestamps).hasSize(100).isSorted();
+  }
+
+  @Test
+  void aSlowNodeThatKeepsAnsweringGetsNothingTwice() {
+    rig.nodes.getFirst().nanosPerMessage = ofMillis(100).toNanos();
+    List<Sent> all = new ArrayList<>();
+    for (int tick = 0; tick < 15; tick++) {
+      all.add(rig.write(0));
+      rig.world.runFor(ofMillis(12));
+    }
+    all.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(Stored.class));
+    assertThat(all.getLast().took).isGreaterThan(ofSeconds(1));
+    assertThat(rig.nodes.getFirst().frames).isEqualTo(all.size());
   }
 
   @Test
