@@ -70,6 +70,10 @@ final class Topics {
    * tell.
    */
   boolean blocked(int topic) {
+    if (topic >= count()) {
+      // A new controller may know of a region before the settings that add its topic.
+      return false;
+    }
     TopicStatus status = newest[topic];
     return (status == null || !status.serving())
         && voters(topic).stream().anyMatch(joined::contains)

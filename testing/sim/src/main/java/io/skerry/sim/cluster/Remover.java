@@ -183,7 +183,10 @@ public final class Remover {
 
   private void jumpClocks() {
     List<SimHost> hosts = world.chance(0.5) ? world.hosts() : List.of(world.pick(world.hosts()));
-    hosts.forEach(host -> host.jumpClock(Duration.ofDays(365)));
+    for (SimHost host : hosts) {
+      history.disturb(host.id());
+      host.jumpClock(Duration.ofDays(365));
+    }
   }
 
   private AdminRequest anyChange() {
