@@ -51,6 +51,7 @@ client also waits for the notice and the resend. The clients' waits include the 
 | The controller began a split while the log was held, and the new topic was born on the wrong disks | It has the log confirm first |
 | One seed never ended, with 42M packets queued between gateways and storage nodes. On a lossy link each reconnection resent everything, and each reply could cause the next | The resend waits 20 ms |
 | With all regions in one topic, the log dropped an append for its backlog, and the writer noticed only after a second | The log tells such writers to send again |
+| A log node with an empty disk said that it was ready before it had read of an added topic, so a second disk was taken | It is ready only once it knows every topic that the store has members for |
 | The balancer moved a held region before each of its trials had ended | It leaves a region on trial alone |
 
 One hazard came from reading the code. A child logs parts before it has the parent's marks, and those

@@ -108,6 +108,7 @@ public final class LogNode implements Node {
   public boolean ready() {
     return host != null
         && directory.known()
+        && directory.knowsEveryTopic()
         && host.store().scrubbed()
         && replicas.all().stream().allMatch(Replica::ready);
   }

@@ -87,6 +87,14 @@ public final class Directory {
     return Membership.founding(layout, topic);
   }
 
+  /**
+   * False while the settings that add a topic have yet to be read, so that a replica may be
+   * missing.
+   */
+  public boolean knowsEveryTopic() {
+    return memberships.keySet().stream().allMatch(topic -> topic < layout.topics());
+  }
+
   /** Says which topics there are, as far as this node knows. */
   public RegionLayout layout() {
     return layout;
