@@ -200,7 +200,10 @@ final class ActiveController implements ControllerNode.Duty {
     }
     switch (heartbeat.status()) {
       case NodeStatus.Storage storage -> node.onStatus(storage);
-      case NodeStatus.Topics(List<TopicStatus> replicas) -> process.replicas = replicas;
+      case NodeStatus.Topics(List<TopicStatus> replicas, long bytesPerSecond) -> {
+        process.replicas = replicas;
+        node.journalBytesPerSecond = bytesPerSecond;
+      }
       case NodeStatus.Gateway(boolean needsIdentity) when needsIdentity ->
           identities.give(node, process, () -> acknowledge(node, process));
       case NodeStatus.Gateway _, NodeStatus.None _ -> {}

@@ -15,16 +15,51 @@ import org.jspecify.annotations.Nullable;
  * Chooses each topic's leader so that few log nodes lead. As regions move, a storage node comes to
  * write most topics, and at every tick it pays for a message to each node that leads one of them.
  * Replicas stay spread, and the loss of a node that leads nothing stops no write.
+ *
+ * <p>But a leader sends each byte to both followers, so under heavy writing its network matters
+ * more than messages do, and then every log node leads. See journal/ten-times.md.
  */
 final class LeaderPlan {
-  private LeaderPlan() {}
+  /**
+   * Leaders are spread when log nodes journal more than this on average, and gathered below half.
+   */
+  private static final long MAX_BYTES_PER_SECOND = 16 << 20;
+
+  private boolean spread;
 
   /**
-   * For each topic its leader, or null if no voter is fit. A greedy cover that takes a zone at a
-   * time, since each zone holds every topic. It ignores who leads now, so it is the same at every
-   * review.
+   * For each topic its leader, or null if no voter is fit. The plan ignores who leads now, so it is
+   * the same at every review.
    */
-  static @Nullable Member[] of(Topics topics, List<Member> fit) {
+  @Nullable Member[] review(Topics topics, List<Member> fit) {
+    double mean = fit.stream().mapToLong(node -> node.journalBytesPerSecond).average().orElse(0);
+    spread = mean * (spread ? 2 : 1) > MAX_BYTES_PER_SECOND;
+    return spread ? even(topics, fit) : gathered(topics, fit);
+  }
+
+  /** Gives each topic in turn to the voter that has the fewest. */
+  private static @Nullable Member[] even(Topics topics, List<Member> fit) {
+    @Nullable Member[] leaders = new Member[topics.count()];
+    Map<Member, Integer> led = new HashMap<>();
+    for (int topic = 0; topic < leaders.length; topic++) {
+      List<String> voters = topics.voters(topic);
+      Member leader =
+          fit.stream()
+              .filter(node -> voters.contains(node.id()))
+              .min(
+                  Comparator.<Member>comparingInt(node -> led.getOrDefault(node, 0))
+                      .thenComparing(Member::id))
+              .orElse(null);
+      leaders[topic] = leader;
+      if (leader != null) {
+        led.merge(leader, 1, Integer::sum);
+      }
+    }
+    return leaders;
+  }
+
+  /** A greedy cover that takes a zone at a time, since each zone holds every topic. */
+  private static @Nullable Member[] gathered(Topics topics, List<Member> fit) {
     @Nullable Member[] leaders = new Member[topics.count()];
     Map<Member, List<Integer>> uncovered = new LinkedHashMap<>();
     fit.stream()

@@ -95,6 +95,9 @@ final class Member {
   /** As last reported, and then adjusted by each placement until the next report. */
   long bytesPerSecond;
 
+  /** What a log node last reported. */
+  long journalBytesPerSecond;
+
   /** How many more reports come too soon to show the traffic of regions that have just arrived. */
   private int reportsTooEarly;
 

@@ -43,6 +43,7 @@ final class TopicKeeper {
   private final Map<Integer, List<Member>> goals = new TreeMap<>();
 
   private final Map<Member, Integer> copying = new HashMap<>();
+  private final LeaderPlan leaderPlan = new LeaderPlan();
   private int transfersLeft;
 
   TopicKeeper(Surroundings around, Roster roster) {
@@ -57,7 +58,7 @@ final class TopicKeeper {
     goals.forEach((topic, goal) -> expect(topics, topic, goal));
     List<Member> usable = roster.usable(Role.LOG);
     @Nullable Member[] planned =
-        LeaderPlan.of(topics, usable.stream().filter(this::stable).toList());
+        leaderPlan.review(topics, usable.stream().filter(this::stable).toList());
     transfersLeft = TRANSFERS_PER_REVIEW;
     for (int topic = 0; topic < topics.count(); topic++) {
       Member leader = topics.leader(topic);

@@ -12,7 +12,9 @@ import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.admin.Problem;
 import io.skerry.control.wire.TopicStatus;
 import io.skerry.testkit.SimWorld;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,7 @@ class TopicKeeperTest {
   private final List<Topic> topics = new ArrayList<>();
   private final ModelCluster cluster;
   private int steps;
+  private long bytesPerSecond;
 
   TopicKeeperTest() {
     // The model log, which holds the controller's own state, is on l1 and outside these topics.
@@ -90,14 +93,30 @@ class TopicKeeperTest {
       topics.get(topic).leader = topics.get(topic).voters.get(topic % 3);
     }
     cluster.run(30_000);
-    assertThat(
-            topics.stream()
-                .collect(Collectors.groupingBy(t -> t.leader, Collectors.counting()))
-                .values())
-        .containsExactly(6L);
+    assertThat(topicsByLeader()).containsExactly(6L);
     int settled = steps;
     cluster.run(60_000);
     assertThat(steps).isEqualTo(settled);
+  }
+
+  @Test
+  void spreadsLeadersWhileWritingIsHeavy() {
+    cluster.run(30_000);
+    bytesPerSecond = 20_000_000;
+    cluster.run(30_000);
+    assertThat(topicsByLeader()).containsExactly(2L, 2L, 2L);
+    bytesPerSecond = 12_000_000;
+    cluster.run(60_000);
+    assertThat(topicsByLeader()).hasSize(3);
+    bytesPerSecond = 5_000_000;
+    cluster.run(60_000);
+    assertThat(topicsByLeader()).containsExactly(6L);
+  }
+
+  private Collection<Long> topicsByLeader() {
+    return topics.stream()
+        .collect(Collectors.groupingBy(t -> t.leader, Collectors.counting()))
+        .values();
   }
 
   @Test
@@ -180,11 +199,18 @@ class TopicKeeperTest {
   private final class ModelLogNode implements LogLink.Listener {
     private final String id;
     private final LogLink link;
+    private long journalledBytes;
 
     ModelLogNode(NodeContext context) {
       id = context.self().id();
       link = new LogLink(context, this);
       link.setReady(true);
+      context.loop().every(Duration.ofSeconds(1), () -> journalledBytes += bytesPerSecond);
+    }
+
+    @Override
+    public long journalledBytes() {
+      return journalledBytes;
     }
 
     @Override

@@ -217,6 +217,11 @@ public final class LogNode implements Node {
     }
 
     @Override
+    public long journalledBytes() {
+      return host == null ? 0 : host.store().journalledBytes();
+    }
+
+    @Override
     public void onReconfigure(int topic, List<NodeInfo> voters) {
       reconfigure(topic, voters);
     }

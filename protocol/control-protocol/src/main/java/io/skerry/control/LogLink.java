@@ -10,8 +10,13 @@ import java.util.List;
 
 /** A log node's link: topic status goes out, and wishes about membership come in. */
 public final class LogLink extends ControlLink {
+  private static final long RATE_WINDOW_MILLIS = 5_000;
+
   private final Listener listener;
   private boolean sendScheduled;
+  private long windowNanos;
+  private long windowBytes;
+  private long bytesPerSecond;
 
   /**
    * The log node. Wishes are repeated about once a second until the status shows them met, so a
@@ -20,6 +25,9 @@ public final class LogLink extends ControlLink {
   public interface Listener {
     /** Every replica on this node. Asked once a second, and after {@link #statusChanged}. */
     List<TopicStatus> topics();
+
+    /** A running count of the bytes that this process has journalled. */
+    long journalledBytes();
 
     /**
      * Take the next step toward exactly these voters: drop a learner that is not among them, add a
@@ -35,6 +43,7 @@ public final class LogLink extends ControlLink {
   public LogLink(NodeContext context, Listener listener) {
     super(context);
     this.listener = listener;
+    windowNanos = context.loop().nowNanos();
   }
 
   /** Sends the status soon, as after an election or a change of members. */
@@ -53,7 +62,14 @@ public final class LogLink extends ControlLink {
 
   @Override
   protected NodeStatus status() {
-    return new NodeStatus.Topics(listener.topics());
+    long millis = (context.loop().nowNanos() - windowNanos) / 1_000_000;
+    if (millis >= RATE_WINDOW_MILLIS) {
+      long bytes = listener.journalledBytes();
+      bytesPerSecond = (bytes - windowBytes) * 1000 / millis;
+      windowBytes = bytes;
+      windowNanos = context.loop().nowNanos();
+    }
+    return new NodeStatus.Topics(listener.topics(), bytesPerSecond);
   }
 
   @Override

@@ -43,6 +43,7 @@ public final class LogStore {
   private final GroupCommitTimer releases;
   private final GroupCommitTimer syncs;
   private long uncommittedBytes;
+  private long journalledBytes;
   private long ticks;
 
   /** Begins a new segment, so that nothing is ever written behind a torn end. */
@@ -157,6 +158,10 @@ public final class LogStore {
     return uncommittedBytes > (long) TAILS * settings.tailBytes();
   }
 
+  public long journalledBytes() {
+    return journalledBytes;
+  }
+
   public long retainedBytes(int topic) {
     return catalog.retainedBytes(topic);
   }
@@ -261,7 +266,9 @@ public final class LogStore {
     public long record(JournalRecord record, boolean proposal) {
       long before = journal.pendingBytes();
       journal.append(record);
-      space.spend(journal.pendingBytes() - before);
+      long bytes = journal.pendingBytes() - before;
+      space.spend(bytes);
+      journalledBytes += bytes;
       if (proposal) {
         releases.request(true);
       } else {

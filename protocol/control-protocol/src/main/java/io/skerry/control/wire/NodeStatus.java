@@ -28,9 +28,9 @@ public sealed interface NodeStatus {
     public static final Storage NOTHING = new Storage(0, 0, 0, 0, false, false, 0);
   }
 
-  /** Every replica on a log node. */
+  /** Every replica on a log node, and the rate at which it journals them all. */
   @Tag(3)
-  record Topics(List<TopicStatus> replicas) implements NodeStatus {}
+  record Topics(List<TopicStatus> replicas, long bytesPerSecond) implements NodeStatus {}
 
   /** Whether a gateway still lacks its {@link GatewayIdentity}. */
   @Tag(4)
