@@ -59,8 +59,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Each test starts a cluster. Run one for every eight cores, and at least one. -->
-          <forkCount>0.125C</forkCount>
+          <!-- Each test starts a cluster. Run one for every five cores, and at least one. -->
+          <forkCount>0.2C</forkCount>
           <systemPropertyVariables>
             <!-- A test that fails keeps its directory, and prints what its logs complain of. -->
             <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>

@@ -26,8 +26,6 @@ final class OutageScenarios {
   /** Longer than a gateway may hold a write. */
   private static final Duration TOO_LONG = Duration.ofSeconds(31);
 
-  private static final Duration PAST_THE_504 = Duration.ofSeconds(25);
-
   private final LocalCluster cluster;
 
   OutageScenarios(LocalCluster cluster) {
@@ -41,35 +39,6 @@ final class OutageScenarios {
         new Scenario("kill-all-log", OUTAGE, () -> restartTogether(cluster.nodes("log"))),
         new Scenario("kill-everything", OUTAGE, () -> restartTogether(cluster.nodes())),
         new Scenario("fill-memory", MEMORY_PRESSURE, this::fillMemory));
-  }
-
-  /** Writes lie in a socket until they have had their 504, and are then delivered. */
-  List<Scenario> ofStalls() {
-    return List.of(
-        new Scenario("stall-storage", OUTAGE, () -> stall(cluster.nodes("storage"))),
-        new Scenario("stall-log", OUTAGE, () -> stall(cluster.nodes("log"))));
-  }
-
-  /** As {@link #ofStalls}, but the writes lie between their leaders and the log, which both run. */
-  Scenario stallOn(Partitions network) {
-    return new Scenario(
-        "stall-appends",
-        OUTAGE,
-        () -> {
-          network.cut(cluster.nodes("storage"), cluster.nodes("log"));
-          Thread.sleep(PAST_THE_504);
-          network.heal();
-        });
-  }
-
-  private static void stall(List<NodeProcess> nodes) throws IOException, InterruptedException {
-    for (NodeProcess node : nodes) {
-      node.freeze();
-    }
-    Thread.sleep(PAST_THE_504);
-    for (NodeProcess node : nodes) {
-      node.thaw();
-    }
   }
 
   /**

@@ -198,7 +198,7 @@ public final class PromiseCheck implements Callable<Integer> {
               more.add(
                   new Scenario(
                       "storm", Expectation.FROZEN_GATEWAY, new Storm(cluster, network, random)));
-              more.add(new OutageScenarios(cluster).stallOn(network));
+              more.add(new StallScenarios(cluster, recorder).ofNetwork(network));
               return more;
             });
       } finally {
@@ -258,7 +258,7 @@ public final class PromiseCheck implements Callable<Integer> {
     scenarios.addAll(privileged.apply(recorder, random));
     boolean mainSuite = !(files || spares || neighbours || fullDisks);
     if (mainSuite) {
-      scenarios.addAll(new OutageScenarios(cluster).ofStalls());
+      scenarios.addAll(new StallScenarios(cluster, recorder).ofProcesses());
       scenarios.addAll(new RogueScenarios(cluster, recorder, random).all());
       // Last, since they change the regions and topics that the others choose from.
       scenarios.addAll(new SplitScenarios(cluster, recorder, random).all());
