@@ -1,7 +1,9 @@
 package io.skerry.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -106,6 +108,17 @@ class ArchitectureTest {
     }
     assertThat(crossings).isEmpty();
     slices().matching("io.skerry.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void theStorageNodesPackagesAreLayered() {
+    slices()
+        .matching("io.skerry.storage.(*)..")
+        .should()
+        .beFreeOfCycles()
+        // Old records share their unchanged parts with today's.
+        .ignoreDependency(resideInAPackage("..migration"), alwaysTrue())
+        .check(CLASSES);
   }
 
   @Test

@@ -1,6 +1,10 @@
 package io.skerry.storage;
 
 import io.skerry.base.env.Loop;
+import io.skerry.storage.data.Snapshots;
+import io.skerry.storage.region.Region;
+import io.skerry.storage.region.Regions;
+import io.skerry.storage.services.Services;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -5,6 +5,13 @@ import io.skerry.control.wire.ControlMessage.RegionProgress;
 import io.skerry.lsm.Tombstones;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
+import io.skerry.storage.files.Checkpointer;
+import io.skerry.storage.files.PurgeSweep;
+import io.skerry.storage.region.Leader;
+import io.skerry.storage.region.Region;
+import io.skerry.storage.region.Regions;
+import io.skerry.storage.region.Workers;
+import io.skerry.storage.services.Services;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,12 +78,13 @@ final class Deleter {
         || tombstones.appliedThrough() <= deletes.purgedThrough()) {
       return true;
     } else if (!tombstones.through(deletes.purgeThrough()).isEmpty()) {
-      workers.compactor().offer(region);
+      workers.files().compactor().offer(region);
       return false;
     }
     return sweeps
         .computeIfAbsent(
-            region.region(), _ -> new PurgeSweep(region, workers.janitor(), deletes.purgeThrough()))
+            region.region(),
+            _ -> new PurgeSweep(region, workers.files().janitor(), deletes.purgeThrough()))
         .proceed(deletes.hastenedThrough() > deletes.purgedThrough());
   }
 }

@@ -12,6 +12,25 @@ import io.skerry.logclient.LogClient;
 import io.skerry.lsm.FileStore;
 import io.skerry.query.node.ReadService;
 import io.skerry.query.node.RegionSource;
+import io.skerry.storage.data.Snapshots;
+import io.skerry.storage.files.Compactor;
+import io.skerry.storage.files.FileWorkers;
+import io.skerry.storage.files.Flusher;
+import io.skerry.storage.files.Janitor;
+import io.skerry.storage.memory.Governor;
+import io.skerry.storage.region.Leader;
+import io.skerry.storage.region.Peers;
+import io.skerry.storage.region.Region;
+import io.skerry.storage.region.Regions;
+import io.skerry.storage.region.ReplaySlots;
+import io.skerry.storage.region.Workers;
+import io.skerry.storage.region.WriteService;
+import io.skerry.storage.services.Lineage;
+import io.skerry.storage.services.MemoryBudget;
+import io.skerry.storage.services.Removals;
+import io.skerry.storage.services.Services;
+import io.skerry.storage.services.StorageMetrics;
+import io.skerry.storage.services.StorageSettings;
 import io.skerry.write.PartEntry;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -76,11 +95,9 @@ public final class StorageNode implements Node {
             new Peers(context.network(), regions),
             link::report,
             new ReplaySlots(),
-            new Flusher(services),
-            new Compactor(services),
-            new Janitor(services, snapshots));
+            new FileWorkers(
+                new Flusher(services), new Compactor(services), new Janitor(services, snapshots)));
     link.onDeleteSurvey(new Deleter(services, workers, regions)::survey);
-    new CacheSweeper(services, regions, snapshots).start();
     new CacheSweeper(services, regions, snapshots).start();
     governor = new Governor(services, workers, regions);
     reads = new Reads(services, regions, snapshots);
@@ -144,8 +161,8 @@ public final class StorageNode implements Node {
 
   private void tick() {
     review();
-    workers.compactor().fillSlots();
-    workers.janitor().work();
+    workers.files().compactor().fillSlots();
+    workers.files().janitor().work();
     long roundPeriod = services.settings().deletionDelay().toNanos() * DELAYS_PER_ROUND;
     if (loop.nowNanos() - roundNanos > roundPeriod) {
       roundNanos = loop.nowNanos();
@@ -173,8 +190,8 @@ public final class StorageNode implements Node {
     for (Region region : regions.all()) {
       Leader leader = region.openLeader();
       if (leader != null && region.data().checkpoint().version() > 0) {
-        workers.compactor().offer(leader.checkpointer());
-        workers.janitor().sweepLater(leader.checkpointer());
+        workers.files().compactor().offer(leader.checkpointer());
+        workers.files().janitor().sweepLater(leader.checkpointer());
       }
     }
   }
@@ -245,7 +262,7 @@ public final class StorageNode implements Node {
     @Override
     public boolean waitsForStore() {
       opening.removeIf(region -> !region.awaitsManifest());
-      return workers.flusher().busy() || opening.stream().anyMatch(Region::described);
+      return workers.files().flusher().busy() || opening.stream().anyMatch(Region::described);
     }
   }
 }

@@ -19,6 +19,8 @@ import io.skerry.storage.backup.DataLossException;
 import io.skerry.storage.backup.Progress;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
+import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import io.skerry.testkit.WatchedStore;

@@ -11,6 +11,8 @@ import io.skerry.lsm.LsmSettings;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
+import io.skerry.storage.manifest.ObjectKeys;
+import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.WatchedStore;
 import java.io.IOException;
 import java.time.Duration;

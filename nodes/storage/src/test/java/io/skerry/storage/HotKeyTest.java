@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.rows.Keys;
+import io.skerry.storage.intake.HotKey;
+import io.skerry.storage.services.Lineage;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;

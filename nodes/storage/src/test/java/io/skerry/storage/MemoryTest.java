@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.storage.manifest.ObjectKeys;
+import io.skerry.storage.memory.FairShares;
+import io.skerry.storage.services.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.LogMessage;
+import io.skerry.storage.region.PeerMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

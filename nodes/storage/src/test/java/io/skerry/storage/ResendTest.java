@@ -3,6 +3,7 @@ package io.skerry.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.logclient.LogMessage;
+import io.skerry.storage.manifest.Mark;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.write.WriteMessage;
 import java.util.List;

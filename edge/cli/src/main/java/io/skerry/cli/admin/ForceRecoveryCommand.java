@@ -6,7 +6,7 @@ import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.StoreLocation;
 import io.skerry.log.ForcedRecovery;
 import io.skerry.runtime.StartupException;
-import io.skerry.storage.StoredRegion;
+import io.skerry.storage.manifest.StoredRegion;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

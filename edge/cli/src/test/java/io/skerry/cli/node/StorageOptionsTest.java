@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.cli.options.ByteSize;
-import io.skerry.storage.StorageSettings;
+import io.skerry.storage.services.StorageSettings;
 import org.junit.jupiter.api.Test;
 
 class StorageOptionsTest {

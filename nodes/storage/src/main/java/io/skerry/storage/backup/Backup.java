@@ -9,7 +9,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
-import io.skerry.storage.StoredManifest;
+import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;

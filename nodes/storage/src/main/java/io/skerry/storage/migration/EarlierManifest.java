@@ -4,7 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.migration.OldFileInfo;
-import io.skerry.storage.Mark;
+import io.skerry.storage.manifest.Mark;
 import java.util.List;
 import java.util.Optional;
 

@@ -13,7 +13,7 @@ import io.skerry.query.ReadSettings;
 import io.skerry.query.fanout.ClusterReader;
 import io.skerry.sim.history.History;
 import io.skerry.storage.StorageNode;
-import io.skerry.storage.StorageSettings;
+import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;

@@ -1,4 +1,0 @@
-package io.skerry.storage;
-
-/** The last part that a region has applied from one generation of one gateway. */
-public record Mark(int slot, long generation, long sequence) {}

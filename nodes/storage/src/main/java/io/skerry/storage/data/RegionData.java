@@ -1,0 +1,315 @@
+package io.skerry.storage.data;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.bytes.Slice;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.lsm.FileInfo;
+import io.skerry.rows.Definitions;
+import io.skerry.rows.migration.BatchUnpacker;
+import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.Mark;
+import io.skerry.storage.manifest.SharedFiles;
+import io.skerry.storage.services.Services;
+import io.skerry.write.PartEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A region's content: a prefix of its committed log, whichever role the node has.
+ *
+ * <p>The files hold the entries up to the checkpoint, and the buffers hold exactly the rest, up to
+ * {@link #applied}. Nothing uncommitted is ever applied, so a change of role undoes nothing.
+ */
+public final class RegionData {
+  /**
+   * Entries that are ready to be flushed.
+   *
+   * @param buffer null if all were repeats
+   * @param marks as of the last of them
+   * @param definitions those that later entries may still use
+   */
+  public record Frozen(
+      @Nullable Buffer buffer, long lastSequence, List<Mark> marks, Slice definitions) {
+    public long bytes() {
+      return buffer == null ? 0 : buffer.bytes();
+    }
+  }
+
+  private final Services services;
+  private final boolean child;
+  private final List<Frozen> frozen = new ArrayList<>();
+  private Checkpoint checkpoint = Checkpoint.NONE;
+  private Manifest manifest;
+  private Marks marks = new Marks(List.of());
+  private @Nullable Definitions definitions;
+  private @Nullable Buffer live;
+  private @Nullable List<Runnable> waiters;
+  private long frozenThrough;
+  private long frozenBytes;
+  private long fileBytes;
+  private long applied;
+  private long stalledAt;
+  private long liveSinceNanos;
+  private long definitionBytes;
+
+  /** The entry after which the numbers start again and the buffer is frozen; -1 if none is set. */
+  private long boundary = -1;
+
+  public RegionData(int region, Services services) {
+    this.services = services;
+    manifest = Manifest.empty(region);
+    child = services.lineage().isChild(region);
+  }
+
+  public Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  public Manifest manifest() {
+    return manifest;
+  }
+
+  /**
+   * Whether it came from a split and lacks its parent's data. Until then nothing can be applied.
+   */
+  public boolean awaitsParent() {
+    return child && checkpoint.version() == 0;
+  }
+
+  public Marks marks() {
+    return marks;
+  }
+
+  /** Notes that the log has failed to serve an entry. */
+  public void stallAt(long sequence) {
+    stalledAt = sequence;
+  }
+
+  /** Whether the replay is stuck at such an entry, so that nothing written now could be read. */
+  public boolean unreadable() {
+    return stalledAt > applied;
+  }
+
+  public long applied() {
+    return applied;
+  }
+
+  /** The last entry that is in files or frozen. */
+  public long frozenThrough() {
+    return frozenThrough;
+  }
+
+  /** Oldest first. */
+  public List<Frozen> frozen() {
+    return frozen;
+  }
+
+  public long liveBytes() {
+    return definitionBytes + (live == null ? 0 : live.bytes());
+  }
+
+  public long bytes() {
+    return liveBytes() + frozenBytes;
+  }
+
+  /** Of the files that it shares with no other region. */
+  public long fileBytes() {
+    return fileBytes;
+  }
+
+  public boolean hasLiveEntries() {
+    return applied > frozenThrough;
+  }
+
+  /** When the oldest live entry was applied. */
+  public long liveSinceNanos() {
+    return liveSinceNanos;
+  }
+
+  /** Applies the entry after {@link #applied}, whole. */
+  public void applyNext(Slice entry) {
+    PartEntry part = services.scratchEntry();
+    part.reset(entry);
+    applyNext(part);
+  }
+
+  public void applyNext(PartEntry part) {
+    if (!hasLiveEntries()) {
+      Invariant.check(!awaitsParent(), "a child's entries follow its parent's");
+      liveSinceNanos = services.loop().nowNanos();
+    }
+    applied++;
+    if (part.restartsNumbers()) {
+      forgetDefinitions();
+    }
+    // A repeat's numbers count all the same, since its leader did not know it for one.
+    if (part.defines()) {
+      define(part.definitions());
+    }
+    boolean hasRoom = true;
+    if (marks.advance(part.slot(), part.generation(), part.cut())) {
+      hasRoom = append(part);
+    } else {
+      services.metrics().repeatsSkipped.increment();
+    }
+    if (applied == boundary) {
+      freezeAtBoundary();
+    } else if (!hasRoom) {
+      freeze();
+    }
+  }
+
+  private boolean append(PartEntry part) {
+    if (live == null) {
+      live = new Buffer(services.memory());
+    }
+    return part.numbered()
+        ? live.append(Objects.requireNonNull(definitions, "numbers are defined"), part.rows())
+        : live.append(new BatchUnpacker().unpack(part.rows()));
+  }
+
+  private void define(Slice texts) {
+    if (definitions == null) {
+      definitions = new Definitions();
+    }
+    definitions.add(texts);
+    services.memory().addNumbers(definitions.heapBytes() - definitionBytes);
+    definitionBytes = definitions.heapBytes();
+  }
+
+  private void forgetDefinitions() {
+    services.memory().addNumbers(-definitionBytes);
+    definitionBytes = 0;
+    definitions = null;
+  }
+
+  /**
+   * Freezes once an entry is applied, of which the leader knows that no later one uses its numbers.
+   * The checkpoint then needs no definitions.
+   */
+  public void freezeAfter(long sequence) {
+    boundary = sequence;
+    if (applied == boundary) {
+      freezeAtBoundary();
+    }
+  }
+
+  public boolean awaitsFreeze() {
+    return boundary >= 0;
+  }
+
+  /** The entry of that sequence may now be another leader's. */
+  public void cancelFreeze() {
+    boundary = -1;
+  }
+
+  private void freezeAtBoundary() {
+    boundary = -1;
+    forgetDefinitions();
+    freeze();
+  }
+
+  public void freeze() {
+    if (!hasLiveEntries()) {
+      return;
+    }
+    if (live != null) {
+      live.freeze();
+      frozenBytes += live.bytes();
+    }
+    Slice inUse = definitions == null ? Slice.EMPTY : definitions.all();
+    frozen.add(new Frozen(live, applied, marks.toList(), inUse));
+    frozenThrough = applied;
+    live = null;
+  }
+
+  /** Runs {@code check} once, at the next {@link #wakeWaiters}. */
+  public void await(Runnable check) {
+    if (waiters == null) {
+      waiters = new ArrayList<>();
+    }
+    waiters.add(check);
+  }
+
+  public void stopAwaiting(Runnable check) {
+    if (waiters != null) {
+      waiters.remove(check);
+    }
+  }
+
+  /** To be called after applying entries, and when the region's role changes. */
+  public void wakeWaiters() {
+    if (waiters != null) {
+      List<Runnable> woken = waiters;
+      waiters = null;
+      woken.forEach(Runnable::run);
+    }
+  }
+
+  /** Every buffer, oldest first. */
+  public List<Buffer> buffers() {
+    List<Buffer> buffers = new ArrayList<>();
+    for (Frozen entries : frozen) {
+      if (entries.buffer != null) {
+        buffers.add(entries.buffer);
+      }
+    }
+    if (live != null) {
+      buffers.add(live);
+    }
+    return buffers;
+  }
+
+  /**
+   * Swaps buffers for files in one step. A buffer cannot be split, so unless the checkpoint falls
+   * between two, all are dropped and {@link #applied} becomes the checkpoint's sequence.
+   */
+  public void install(Checkpoint next, Manifest nextManifest) {
+    Invariant.check(
+        next.version() > checkpoint.version() && next.sequence() >= checkpoint.sequence(),
+        "checkpoints only advance");
+    boolean inherits = awaitsParent();
+    long covered = checkpoint.sequence();
+    while (!frozen.isEmpty() && frozen.getFirst().lastSequence <= next.sequence()) {
+      Frozen flushed = frozen.removeFirst();
+      covered = flushed.lastSequence;
+      frozenBytes -= flushed.bytes();
+      if (flushed.buffer != null) {
+        flushed.buffer.drop();
+      }
+    }
+    checkpoint = next;
+    manifest = nextManifest;
+    fileBytes =
+        manifest.files().stream()
+            .filter(file -> !SharedFiles.isShared(file, manifest.region()))
+            .mapToLong(FileInfo::bytes)
+            .sum();
+    if (inherits || covered != next.sequence()) {
+      dropBuffers();
+    }
+  }
+
+  /** Goes back to the checkpoint. */
+  public void dropBuffers() {
+    buffers().forEach(Buffer::drop);
+    frozen.clear();
+    live = null;
+    frozenBytes = 0;
+    applied = checkpoint.sequence();
+    frozenThrough = applied;
+    marks = new Marks(manifest.marks());
+    forgetDefinitions();
+    if (manifest.definitions().length() > 0) {
+      define(manifest.definitions());
+    }
+  }
+
+  /** Frees all memory, for good. */
+  public void close() {
+    dropBuffers();
+    forgetDefinitions();
+  }
+}

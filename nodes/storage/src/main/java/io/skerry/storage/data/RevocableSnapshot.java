@@ -1,0 +1,119 @@
+package io.skerry.storage.data;
+
+import io.skerry.series.LabelSink;
+import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
+import io.skerry.series.SeriesSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot that the node can take back from a slow reader. That cuts every reference from the
+ * reader to the buffers, and the reader's next call fails.
+ */
+final class RevocableSnapshot implements SeriesSnapshot {
+  private final List<Cursor> cursors = new ArrayList<>();
+  private final Runnable onClose;
+  private volatile @Nullable SeriesSnapshot snapshot;
+
+  RevocableSnapshot(SeriesSnapshot snapshot, Runnable onClose) {
+    this.snapshot = snapshot;
+    this.onClose = onClose;
+  }
+
+  @Override
+  public SeriesCursor open(Selection selection, ScanGuard guard) {
+    Cursor cursor = new Cursor(valid(snapshot).open(selection, guard));
+    synchronized (this) {
+      valid(snapshot);
+      cursors.add(cursor);
+    }
+    return cursor;
+  }
+
+  @Override
+  public void labelNames(Selection selection, ScanGuard guard, LabelSink names) {
+    valid(snapshot).labelNames(selection, guard, names);
+  }
+
+  @Override
+  public void labelValues(String name, Selection selection, ScanGuard guard, LabelSink values) {
+    valid(snapshot).labelValues(name, selection, guard, values);
+  }
+
+  @Override
+  public List<Prefetch> prefetches(List<Selection> selections) {
+    SeriesSnapshot open = snapshot;
+    return open == null ? List.of() : open.prefetches(selections);
+  }
+
+  /** Also revokes: a call that is under way finishes, and later ones fail. */
+  @Override
+  public synchronized void close() {
+    SeriesSnapshot closing = snapshot;
+    if (closing != null) {
+      snapshot = null;
+      cursors.forEach(cursor -> cursor.cursor = null);
+      cursors.clear();
+      closing.close();
+      onClose.run();
+    }
+  }
+
+  private static <T> T valid(@Nullable T target) {
+    if (target == null) {
+      throw new IllegalStateException(
+          "the read was ended: it was so slow that it held too much flushed data in memory");
+    }
+    return target;
+  }
+
+  private final class Cursor implements SeriesCursor {
+    private volatile @Nullable SeriesCursor cursor;
+
+    Cursor(SeriesCursor cursor) {
+      this.cursor = cursor;
+    }
+
+    @Override
+    public boolean next() {
+      return valid(cursor).next();
+    }
+
+    @Override
+    public SeriesKey key() {
+      return valid(cursor).key();
+    }
+
+    @Override
+    public Points points() {
+      return valid(cursor).points();
+    }
+
+    @Override
+    public boolean nextPart() {
+      return valid(cursor).nextPart();
+    }
+
+    @Override
+    public void rewind() {
+      valid(cursor).rewind();
+    }
+
+    @Override
+    public void close() {
+      SeriesCursor closing = cursor;
+      cursor = null;
+      synchronized (RevocableSnapshot.this) {
+        cursors.remove(this);
+      }
+      if (closing != null) {
+        closing.close();
+      }
+    }
+  }
+}

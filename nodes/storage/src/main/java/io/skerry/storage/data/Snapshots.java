@@ -1,0 +1,76 @@
+package io.skerry.storage.data;
+
+import io.skerry.lsm.Erasures;
+import io.skerry.lsm.FileInfo;
+import io.skerry.series.SeriesSnapshot;
+import io.skerry.storage.services.Services;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The snapshots that readers hold. Buffers that they keep alive after a flush do not count against
+ * writers; once those pass an allowance of their own, the oldest readers are ended.
+ */
+public final class Snapshots {
+  private record Held(RevocableSnapshot snapshot, List<Buffer> buffers, List<FileInfo> files) {}
+
+  private final Services services;
+  private final Map<Long, Held> held = new LinkedHashMap<>();
+  private long nextId;
+
+  public Snapshots(Services services) {
+    this.services = services;
+  }
+
+  /** The region as it is now. The snapshot is to be closed on the loop. */
+  public SeriesSnapshot take(RegionData data) {
+    List<Buffer> buffers = data.buffers();
+    SeriesSnapshot view =
+        services
+            .files()
+            .view(
+                data.manifest().files(),
+                buffers.stream().map(Buffer::snapshot).toList(),
+                services.removals().visible().earliestNanos(),
+                new Erasures(
+                    services.removals().visible(),
+                    data.manifest().tombstones(),
+                    services.lineage().ownership(data.manifest().region())),
+                () -> {});
+    long id = nextId++;
+    RevocableSnapshot snapshot = new RevocableSnapshot(view, () -> release(id));
+    buffers.forEach(Buffer::pin);
+    held.put(id, new Held(snapshot, buffers, data.manifest().files()));
+    return snapshot;
+  }
+
+  /** The keys of the files that readers on this node may still open. */
+  public Set<String> filesInUse() {
+    Set<String> keys = new HashSet<>();
+    held.values().forEach(reader -> reader.files.forEach(file -> keys.add(file.name())));
+    return keys;
+  }
+
+  public void revokeExcess() {
+    if (!services.memory().readersHoldTooMuch()) {
+      return;
+    }
+    for (Held oldest : List.copyOf(held.values())) {
+      if (services.memory().readersHoldTooMuch()
+          && oldest.buffers.stream().anyMatch(Buffer::dropped)) {
+        services.metrics().readsRevoked.increment();
+        oldest.snapshot.close();
+      }
+    }
+  }
+
+  private void release(long id) {
+    Held released = held.remove(id);
+    if (released != null) {
+      released.buffers.forEach(Buffer::unpin);
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package io.skerry.storage.files;
+
+import io.skerry.base.env.Loop;
+import io.skerry.lsm.Compaction;
+import io.skerry.lsm.Compaction.Coding;
+import io.skerry.lsm.CompactionPlanner;
+import io.skerry.lsm.Erasures;
+import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.LsmSettings;
+import io.skerry.lsm.Merge;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.storage.manifest.DeletePurge;
+import io.skerry.storage.manifest.FileSet;
+import io.skerry.storage.manifest.Purge;
+import io.skerry.storage.manifest.SharedFiles;
+import io.skerry.storage.services.Services;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drops expired files, merges small ones and purges the rest, for a few regions at a time, in turn.
+ */
+public final class Compactor {
+  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+  private static final int SLOTS = 2;
+  private static final int MERGES_PUT_OFF = 4;
+  private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
+
+  /** Records what a merge has achieved, before its outputs replace its inputs. */
+  private interface Outcome {
+    FileSet note(FileSet set, List<FileInfo> outputs);
+  }
+
+  private final Services services;
+  private final SequencedMap<Integer, Checkpointer> queue = new LinkedHashMap<>();
+  private int running;
+
+  public Compactor(Services services) {
+    this.services = services;
+  }
+
+  /** Has the region's files looked at, since they have changed or time has passed. */
+  public void offer(Checkpointer region) {
+    if (!region.closed() && !region.data().manifest().files().isEmpty()) {
+      queue.put(region.region(), region);
+      fillSlots();
+    }
+  }
+
+  /**
+   * Starts what it can. While flushes lag, the store's bandwidth is left to them, unless a region
+   * has so many files that its reads suffer.
+   */
+  public void fillSlots() {
+    boolean flushesLag = services.memory().used() > services.memory().slowLevel();
+    int manyFiles = MERGES_PUT_OFF * services.settings().lsm().mergeFiles();
+    for (int left = queue.size(); left > 0 && running < SLOTS && !queue.isEmpty(); left--) {
+      Checkpointer region = queue.pollFirstEntry().getValue();
+      if (flushesLag && !region.closed() && region.data().manifest().files().size() < manyFiles) {
+        queue.put(region.region(), region);
+      } else if (region.beginRewrite()) {
+        rewrite(region);
+      }
+    }
+  }
+
+  private void rewrite(Checkpointer region) {
+    FileSet set = region.data().manifest().fileSet();
+    Cutoffs cutoffs = services.removals().purgeable();
+    long retainFromNanos = cutoffs.earliestNanos();
+    List<FileInfo> expired = CompactionPlanner.expired(set.files(), retainFromNanos);
+    if (!expired.isEmpty()) {
+      logExpiry(region, expired, retainFromNanos);
+      region.finishRewrite(current -> current.without(expired), List.of());
+      return;
+    }
+    LsmSettings lsm = services.removals().adjust(services.settings().lsm());
+    Erasures erasures =
+        new Erasures(cutoffs, set.tombstones(), services.lineage().ownership(region.region()));
+    Optional<Compaction> planned =
+        CompactionPlanner.plan(set.files(), retainFromNanos, lsm)
+            .or(() -> SharedFiles.planRewrite(set.files(), region.region(), retainFromNanos));
+    if (planned.isPresent()) {
+      running++;
+      merge(region, planned.get().erasing(set.files(), erasures), (current, _) -> current);
+      return;
+    }
+    DeletePurge.plan(set, services.removals().deletes().purgeThrough())
+        .or(
+            () ->
+                region.rulePurge().plan(set, cutoffs, lsm.window(), services.settings().flushAge()))
+        .ifPresentOrElse(
+            purge ->
+                search(
+                    region,
+                    purge,
+                    purge.candidates().stream()
+                        .map(group -> new Compaction(group, retainFromNanos, Coding.THRIFTY))
+                        .map(rewrite -> rewrite.erasing(set.files(), erasures))
+                        .toList()),
+            region::cancelRewrite);
+  }
+
+  /** Carries out the first of a purge's rewrites that would drop anything. */
+  private void search(Checkpointer region, Purge purge, List<Compaction> rewrites) {
+    running++;
+    services
+        .loop()
+        .offload(
+            Loop.Pool.BACKGROUND,
+            () ->
+                (int)
+                    rewrites.stream().takeWhile(each -> !services.files().erasesAny(each)).count(),
+            clean -> {
+              if (clean < rewrites.size() && !region.closed()) {
+                merge(
+                    region,
+                    rewrites.get(clean),
+                    (current, outputs) -> purge.finish(current, clean + 1, outputs));
+              } else {
+                region.finishRewrite(current -> purge.finish(current, clean, List.of()), List.of());
+                freeSlot();
+              }
+            },
+            failure -> rest(region, "search its files", failure));
+  }
+
+  private static void logExpiry(Checkpointer region, List<FileInfo> files, long cutoffNanos) {
+    List<String> names =
+        files.stream()
+            .filter(file -> file.spans().stream().anyMatch(span -> span.minNanos() < cutoffNanos))
+            .map(FileInfo::name)
+            .toList();
+    if (!names.isEmpty()) {
+      LOG.info(
+          "region {}: retention drops expired points, all before {}, from {}",
+          region.region(),
+          Instant.EPOCH.plusNanos(cutoffNanos),
+          names);
+    }
+  }
+
+  private void merge(Checkpointer region, Compaction compaction, Outcome outcome) {
+    Cutoffs cutoffs = services.removals().purgeable();
+    logExpiry(region, compaction.inputs(), cutoffs.latestNanos());
+    writeNext(region, compaction, services.files().merge(compaction), outcome);
+  }
+
+  /** Each output is a job of its own, so flushes get the pool in between and a move ends it. */
+  private void writeNext(Checkpointer region, Compaction compaction, Merge merge, Outcome outcome) {
+    String key = region.reserveFile();
+    Loop loop = services.loop();
+    loop.offload(
+        Loop.Pool.BACKGROUND,
+        () -> merge.writeNext(key),
+        output -> {
+          output.ifPresentOrElse(
+              file -> services.metrics().compactedBytes.add(file.bytes()),
+              () -> region.abandon(key));
+          if (region.closed()) {
+            abandon(region, merge);
+            freeSlot();
+          } else if (merge.isDone()) {
+            services.metrics().compactions.increment();
+            List<FileInfo> outputs = merge.outputs();
+            region.finishRewrite(
+                current -> outcome.note(current, outputs).replace(compaction, outputs), outputs);
+            freeSlot();
+          } else {
+            writeNext(region, compaction, merge, outcome);
+          }
+        },
+        failure -> {
+          region.abandon(key);
+          abandon(region, merge);
+          rest(region, "compact to " + key, failure);
+        });
+  }
+
+  private void rest(Checkpointer region, String attempt, Exception failure) {
+    services.metrics().storeFailures.increment();
+    LOG.warn("region {}: cannot {}: {}", region.region(), attempt, failure.toString());
+    services
+        .loop()
+        .after(
+            REST_AFTER_FAILURE,
+            () -> {
+              // Its next checkpoint offers it again, so a damaged file does not hog a slot.
+              region.cancelRewrite();
+              freeSlot();
+            });
+  }
+
+  private static void abandon(Checkpointer region, Merge merge) {
+    merge.outputs().forEach(file -> region.abandon(file.name()));
+  }
+
+  private void freeSlot() {
+    running--;
+    fillSlots();
+  }
+}

@@ -1,0 +1,171 @@
+package io.skerry.storage.files;
+
+import io.skerry.base.env.Loop;
+import io.skerry.lsm.BufferSnapshot;
+import io.skerry.storage.data.Buffer;
+import io.skerry.storage.data.RegionData;
+import io.skerry.storage.services.Backoff;
+import io.skerry.storage.services.Services;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes frozen buffers to files, a few at a time. Regions share the bandwidth by start-time fair
+ * queuing, and none takes a second slot while others wait, so a hot one delays the others little.
+ */
+public final class Flusher {
+  private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
+  private static final int SLOTS = 4;
+  private static final int SLOTS_PER_REGION = 2;
+
+  /** After so many failures in a row the store is taken to be down, and tried by one at a time. */
+  private static final int FAILURES_UNTIL_OUTAGE = 8;
+
+  /** One region's place in the queue. */
+  static final class Turn {
+    /** The last sequences of the frozen entries that are being written. */
+    private final Set<Long> running = new TreeSet<>();
+
+    private final Backoff backoff = new Backoff();
+    private long servedBytes;
+    private boolean queued;
+    private boolean resting;
+  }
+
+  private final Services services;
+  private final List<Checkpointer> queue = new ArrayList<>();
+  private long servedBytes;
+  private int running;
+  private int failuresInARow;
+
+  public Flusher(Services services) {
+    this.services = services;
+  }
+
+  /** Sees to it that all of a region's frozen entries get flushed. */
+  public void offer(Checkpointer region) {
+    region.publish();
+    if (!region.turn().queued && nextOf(region) != null) {
+      region.turn().queued = true;
+      queue.add(region);
+      fillSlots();
+    }
+  }
+
+  /** Whether any frozen entries are not yet in a file. */
+  public boolean busy() {
+    return running > 0 || !queue.isEmpty();
+  }
+
+  private void fillSlots() {
+    while (running < (failuresInARow < FAILURES_UNTIL_OUTAGE ? SLOTS : 1)) {
+      Checkpointer next = leastServed();
+      if (next == null) {
+        return;
+      }
+      start(next, Objects.requireNonNull(nextOf(next)));
+    }
+  }
+
+  private @Nullable Checkpointer leastServed() {
+    queue.removeIf(
+        region -> {
+          region.turn().queued = nextOf(region) != null;
+          return !region.turn().queued;
+        });
+    Checkpointer best = null;
+    for (Checkpointer region : queue) {
+      Turn turn = region.turn();
+      if (!turn.resting
+          && turn.running.size() < (queue.size() > 1 ? 1 : SLOTS_PER_REGION)
+          && (best == null || startOf(turn) < startOf(best.turn()))) {
+        best = region;
+      }
+    }
+    return best;
+  }
+
+  private long startOf(Turn turn) {
+    return Math.max(turn.servedBytes, servedBytes);
+  }
+
+  private static RegionData.@Nullable Frozen nextOf(Checkpointer region) {
+    if (!region.closed()) {
+      for (RegionData.Frozen frozen : region.data().frozen()) {
+        if (!region.isFlushed(frozen) && !region.turn().running.contains(frozen.lastSequence())) {
+          return frozen;
+        }
+      }
+    }
+    return null;
+  }
+
+  private void start(Checkpointer region, RegionData.Frozen frozen) {
+    Turn turn = region.turn();
+    servedBytes = startOf(turn);
+    turn.servedBytes = servedBytes + frozen.bytes();
+    turn.running.add(frozen.lastSequence());
+    running++;
+    Buffer buffer = Objects.requireNonNull(frozen.buffer());
+    buffer.pin();
+    BufferSnapshot content = buffer.snapshot();
+    String key = region.reserveFile();
+    Loop loop = services.loop();
+    long startNanos = loop.nowNanos();
+    loop.offload(
+        Loop.Pool.FLUSH,
+        () -> services.files().flush(content, key),
+        file -> {
+          buffer.unpin();
+          services.metrics().flushes.increment();
+          services.metrics().flushedBytes.add(file.bytes());
+          services.metrics().flushTime.recordNanos(loop.nowNanos() - startNanos);
+          failuresInARow = 0;
+          turn.backoff.reset();
+          turn.running.remove(frozen.lastSequence());
+          region.onFlushed(frozen, file);
+          freeSlot();
+        },
+        failure -> {
+          buffer.unpin();
+          turn.running.remove(frozen.lastSequence());
+          onFailure(region, key, failure);
+        });
+  }
+
+  private void onFailure(Checkpointer region, String key, Exception failure) {
+    Turn turn = region.turn();
+    services.metrics().storeFailures.increment();
+    if (!turn.backoff.failing()) {
+      LOG.warn("region {}: cannot flush to {}: {}", region.region(), key, failure.toString());
+    }
+    region.abandon(key);
+    turn.resting = true;
+    var rest = turn.backoff.next();
+    services
+        .loop()
+        .after(
+            rest,
+            () -> {
+              turn.resting = false;
+              offer(region);
+              fillSlots();
+            });
+    if (++failuresInARow < FAILURES_UNTIL_OUTAGE) {
+      freeSlot();
+    } else {
+      services.loop().after(rest.dividedBy(8), this::freeSlot);
+    }
+  }
+
+  private void freeSlot() {
+    running--;
+    fillSlots();
+  }
+}

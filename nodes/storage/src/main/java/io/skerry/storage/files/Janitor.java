@@ -1,0 +1,204 @@
+package io.skerry.storage.files;
+
+import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.storage.data.Snapshots;
+import io.skerry.storage.manifest.ObjectKeys;
+import io.skerry.storage.manifest.SharedFiles;
+import io.skerry.storage.services.Services;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes objects that no manifest will list again, once this node's readers are done with them and
+ * those on other nodes have had time. A reader that finds its file gone fails, and never answers
+ * short.
+ *
+ * <p>The queue is only in memory. What a crash loses, and what it has no room for, is found by a
+ * sweep, in which a leader compares its region's objects with its manifest.
+ */
+public final class Janitor {
+  private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
+  private static final int MAX_QUEUED = 200_000;
+  private static final int DELETES_PER_JOB = 64;
+
+  /** Deletions fall due only this often, so that they share their requests. */
+  private static final int ROUNDS_PER_DELAY = 5;
+
+  private static final Duration LONGEST_ROUND = Duration.ofMinutes(1);
+
+  private record Sweep(Checkpointer region, long dueNanos) {}
+
+  private record UrgentSweep(Checkpointer region, Consumer<List<String>> onGarbage) {}
+
+  private record Found(List<String> own, SharedFiles.Listing ofAncestors) {}
+
+  private final Services services;
+  private final Snapshots snapshots;
+  private final SequencedMap<String, Long> dueNanos = new LinkedHashMap<>();
+  private final SequencedMap<Integer, Sweep> sweeps = new LinkedHashMap<>();
+  private final SequencedMap<Integer, UrgentSweep> urgentSweeps = new LinkedHashMap<>();
+  private boolean busy;
+
+  public Janitor(Services services, Snapshots snapshots) {
+    this.services = services;
+    this.snapshots = snapshots;
+  }
+
+  void deleteLater(String key) {
+    if (dueNanos.size() < MAX_QUEUED) {
+      dueNanos.putIfAbsent(key, afterDelay());
+    }
+  }
+
+  public void sweepLater(Checkpointer region) {
+    Sweep queued = sweeps.get(region.region());
+    if (queued == null || queued.region.closed()) {
+      sweeps.putLast(region.region(), new Sweep(region, afterDelay()));
+    }
+  }
+
+  /**
+   * Sweeps a region ahead of the others, and reports its garbage and all that its ancestors still
+   * store.
+   */
+  void sweepNow(Checkpointer region, Consumer<List<String>> onGarbage) {
+    urgentSweeps.put(region.region(), new UrgentSweep(region, onGarbage));
+    work();
+  }
+
+  boolean willDelete(String key) {
+    return dueNanos.containsKey(key);
+  }
+
+  /** Gives readers on other nodes no more time with these objects. Manifests must lead. */
+  void hasten(List<String> keys) {
+    long now = services.loop().nowNanos();
+    keys.reversed().stream().filter(this::willDelete).forEach(key -> dueNanos.putFirst(key, now));
+    work();
+  }
+
+  /** Does what is due, one job at a time. After a failure it rests until called again. */
+  public void work() {
+    if (busy) {
+      return;
+    }
+    long now = services.loop().nowNanos();
+    List<String> due = deletable(now);
+    if (!due.isEmpty()) {
+      delete(due);
+      return;
+    }
+    if (!urgentSweeps.isEmpty()) {
+      UrgentSweep urgent = urgentSweeps.pollFirstEntry().getValue();
+      sweep(
+          urgent.region,
+          true,
+          urgent.onGarbage,
+          () -> urgentSweeps.putIfAbsent(urgent.region.region(), urgent));
+    }
+    while (!busy && !sweeps.isEmpty() && sweeps.firstEntry().getValue().dueNanos - now <= 0) {
+      Checkpointer region = sweeps.pollFirstEntry().getValue().region;
+      if (!region.closed()) {
+        sweep(region, false, _ -> {}, () -> sweepLater(region));
+      }
+    }
+  }
+
+  /** The next objects that are due. Those still being read wait for another delay. */
+  private List<String> deletable(long now) {
+    List<String> due = new ArrayList<>();
+    for (Map.Entry<String, Long> entry : dueNanos.entrySet()) {
+      if (entry.getValue() - now > 0 || due.size() == DELETES_PER_JOB) {
+        break;
+      }
+      due.add(entry.getKey());
+    }
+    if (due.isEmpty()) {
+      return due;
+    }
+    List<String> inUse = due.stream().filter(snapshots.filesInUse()::contains).toList();
+    inUse.forEach(key -> dueNanos.putLast(key, afterDelay()));
+    due.removeAll(inUse);
+    return due;
+  }
+
+  private void delete(List<String> keys) {
+    busy = true;
+    services
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> {
+              keys.forEach(services.files()::forget);
+              ObjectKeys.delete(services.context().store(), keys);
+              return keys;
+            },
+            _ -> {
+              keys.forEach(dueNanos::remove);
+              services.metrics().objectsDeleted.add(keys.size());
+              busy = false;
+              work();
+            },
+            failure -> {
+              // To the back, so that one object that cannot be deleted holds up no others.
+              keys.forEach(dueNanos::remove);
+              keys.forEach(this::deleteLater);
+              onFailure(failure);
+            });
+  }
+
+  private void sweep(
+      Checkpointer region,
+      boolean everyAncestor,
+      Consumer<List<String>> onGarbage,
+      Runnable tryAgain) {
+    busy = true;
+    ObjectStore store = services.context().store();
+    RegionLayout layout = services.lineage().layout();
+    services
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () ->
+                new Found(
+                    ObjectKeys.list(store, layout.cluster(), region.region()),
+                    SharedFiles.list(store, layout, region.region(), everyAncestor)),
+            found -> {
+              found.ofAncestors.garbage().forEach(this::deleteLater);
+              if (!region.closed()) {
+                List<String> garbage = region.garbageAmong(found.own);
+                garbage.forEach(this::deleteLater);
+                onGarbage.accept(
+                    Stream.concat(garbage.stream(), found.ofAncestors.stored().stream()).toList());
+              }
+              busy = false;
+              work();
+            },
+            failure -> {
+              tryAgain.run();
+              onFailure(failure);
+            });
+  }
+
+  private void onFailure(Exception failure) {
+    busy = false;
+    services.metrics().storeFailures.increment();
+    LOG.debug("cannot clean up the object store: {}", failure.toString());
+  }
+
+  private long afterDelay() {
+    long delay = services.settings().deletionDelay().toNanos();
+    long round = Math.clamp(delay / ROUNDS_PER_DELAY, 1, LONGEST_ROUND.toNanos());
+    return Math.ceilDiv(services.loop().nowNanos() + delay, round) * round;
+  }
+}

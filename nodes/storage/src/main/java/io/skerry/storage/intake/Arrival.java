@@ -1,0 +1,88 @@
+package io.skerry.storage.intake;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.logclient.Recipient;
+import io.skerry.rows.Numbering;
+import io.skerry.write.FrameReader;
+import io.skerry.write.PartEntry;
+import io.skerry.write.WriteMessage;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The frame that a storage node is taking apart, and the means to make its parts log entries. */
+public final class Arrival {
+  private static final int KEPT_BYTES = 2 << 20;
+
+  private final FrameReader parts;
+  private ByteWriter definitions = new ByteWriter();
+  private ByteWriter rows = new ByteWriter();
+  private ByteWriter entry = new ByteWriter();
+  private WriteMessage.@Nullable Frame frame;
+  private Gateways.@Nullable Session session;
+  private @Nullable Recipient recipient;
+  private boolean late;
+
+  public Arrival(long hashSeed) {
+    parts = new FrameReader(hashSeed);
+  }
+
+  /**
+   * Takes a frame in hand, or throws {@link MalformedException}.
+   *
+   * @param receiptsTo who is to get the log's receipts; null if this node will acknowledge
+   */
+  public void begin(
+      WriteMessage.Frame next,
+      Gateways.Session from,
+      @Nullable Recipient receiptsTo,
+      boolean pastDeadline) {
+    parts.read(next);
+    frame = next;
+    session = from;
+    recipient = receiptsTo;
+    late = pastDeadline;
+  }
+
+  /** Lets go of the frame. */
+  public void end() {
+    parts.clear();
+    frame = null;
+    if (entry.array().length > KEPT_BYTES) {
+      definitions = new ByteWriter();
+      rows = new ByteWriter();
+      entry = new ByteWriter();
+    }
+  }
+
+  public FrameReader parts() {
+    return parts;
+  }
+
+  Gateways.Session session() {
+    return Objects.requireNonNull(session);
+  }
+
+  @Nullable Recipient recipient() {
+    return recipient;
+  }
+
+  long cut() {
+    return Objects.requireNonNull(frame).cut();
+  }
+
+  /** Whether its gateway may have given it up, so that nothing more of it may be logged. */
+  boolean late() {
+    return late;
+  }
+
+  /** A part's log entry, valid until the next call. */
+  Slice encode(int part, Numbering numbering, boolean restartsNumbers) {
+    definitions.reset();
+    rows.reset();
+    entry.reset();
+    numbering.write(parts.rows(), parts.firstRow(part), parts.endRow(part), definitions, rows);
+    PartEntry.write(entry, Objects.requireNonNull(frame), restartsNumbers, definitions, rows);
+    return entry.slice();
+  }
+}

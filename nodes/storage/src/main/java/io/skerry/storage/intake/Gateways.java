@@ -1,0 +1,216 @@
+package io.skerry.storage.intake;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
+import io.skerry.logclient.ReceiptRecords;
+import io.skerry.logclient.Recipient;
+import io.skerry.storage.services.MemoryBudget;
+import io.skerry.write.PartEntry;
+import io.skerry.write.Room;
+import io.skerry.write.WriteMessage;
+import io.skerry.write.WriteMessage.Notice;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The gateways that write to this node, and its replies to them. */
+public final class Gateways {
+  private static final long REPLY_NANOS = WriteMessage.REPLY_INTERVAL.toNanos();
+  private static final long TICK_SPREAD_NANOS = 9_000_000;
+  private static final long DISTRUST_NANOS = 3_000_000_000L;
+  private static final long ACTIVE_NANOS = 2_000_000_000L;
+  private static final long FORGET_NANOS = 600_000_000_000L;
+
+  /** One gateway process. */
+  public final class Session {
+    private final int slot;
+    private final long generation;
+    private final Address address;
+    private final Recipient recipient;
+    private final ByteWriter done = new ByteWriter();
+    private final List<Notice> notices = new ArrayList<>();
+    private long heardNanos;
+    private long repliedNanos;
+    private long bytesUntilReply;
+    private boolean owed;
+    private boolean distrustsReceipts;
+    private long distrustedNanos;
+
+    private Session(int slot, long generation, Address address) {
+      this.slot = slot;
+      this.generation = generation;
+      this.address = address;
+      recipient = new Recipient(WriteMessage.recipientId(slot, generation), address);
+    }
+
+    public int slot() {
+      return slot;
+    }
+
+    public long generation() {
+      return generation;
+    }
+
+    /** How the log is to name the gateway in receipts; null if this node must answer instead. */
+    public @Nullable Recipient recipient() {
+      return distrustsReceipts ? null : recipient;
+    }
+
+    void distrustReceipts() {
+      distrustsReceipts = true;
+      distrustedNanos = heardNanos;
+    }
+
+    /** Renews the gateway's credit before it has used much of it. */
+    public void onFrame(int bytes) {
+      bytesUntilReply -= bytes;
+      if (bytesUntilReply < 0 || heardNanos - repliedNanos > REPLY_NANOS) {
+        oweReply();
+      }
+      distrustsReceipts &= heardNanos - distrustedNanos < DISTRUST_NANOS;
+    }
+
+    void acknowledge(int region, long cut) {
+      ReceiptRecords.write(done, region, cut);
+      oweReply();
+    }
+
+    public void tell(Notice notice) {
+      if (notices.isEmpty() || !notices.getLast().equals(notice)) {
+        notices.add(notice);
+      }
+      oweReply();
+    }
+
+    public void oweReply() {
+      if (!owed) {
+        owed = true;
+        if (unanswered.isEmpty()) {
+          context.loop().atTurnEnd(Gateways.this::reply);
+        }
+        unanswered.add(this);
+      }
+    }
+  }
+
+  private final NodeContext context;
+  private final MemoryBudget memory;
+  private final Network.Channel<WriteMessage> channel;
+  private final Map<Integer, Session> bySlot = new HashMap<>();
+  private final List<Session> unanswered = new ArrayList<>();
+  private List<Room.Limit> limits = List.of();
+  private long roomVersion;
+  private boolean creditOpen = true;
+  private int active;
+
+  public Gateways(NodeContext context, MemoryBudget memory, Network.Channel<WriteMessage> channel) {
+    this.context = context;
+    this.memory = memory;
+    this.channel = channel;
+  }
+
+  /** The session of a frame's sender. That of an outdated generation is not kept. */
+  public Session heardFrom(Address from, int slot, long generation) {
+    Session session = bySlot.get(slot);
+    if (session == null || session.generation != generation || !session.address.equals(from)) {
+      Session known = session;
+      session = new Session(slot, generation, from);
+      if (known == null || known.generation <= generation) {
+        bySlot.put(slot, session);
+      }
+    }
+    session.heardNanos = context.loop().nowNanos();
+    return session;
+  }
+
+  /** Acknowledges a committed part, unless the log's receipt does that. */
+  void onCommitted(int region, PartEntry part, boolean receiptSent) {
+    Session session = bySlot.get(part.slot());
+    if (session != null
+        && session.generation == part.generation()
+        && (!receiptSent || session.distrustsReceipts)) {
+      session.acknowledge(region, part.cut());
+    }
+  }
+
+  public void tellAll(Notice notice) {
+    tellEach(_ -> notice);
+  }
+
+  public void tellEach(Function<Session, Notice> notice) {
+    bySlot.values().forEach(session -> session.tell(notice.apply(session)));
+  }
+
+  /** Whether any gateway has written lately, as of the last {@link #update}. */
+  public boolean anyActive() {
+    return active > 0;
+  }
+
+  /** Whether gateways have been told to hold anything back. */
+  public boolean restricted() {
+    return !creditOpen || !limits.isEmpty();
+  }
+
+  /** How many gateways have written lately, as of the last {@link #update}. */
+  public int active() {
+    return active;
+  }
+
+  /** Whether an active gateway has not been heard in the tick that is under way. */
+  public boolean someYetToSend() {
+    long now = context.loop().nowNanos();
+    int heard = 0;
+    for (Session session : bySlot.values()) {
+      heard += now - session.heardNanos < TICK_SPREAD_NANOS ? 1 : 0;
+    }
+    return heard < active;
+  }
+
+  /** Takes the regions' new limits, and tells every gateway if the room has really changed. */
+  public void update(List<Room.Limit> newLimits) {
+    long now = context.loop().nowNanos();
+    bySlot.values().removeIf(session -> now - session.heardNanos > FORGET_NANOS);
+    active = 0;
+    for (Session session : bySlot.values()) {
+      active += now - session.heardNanos < ACTIVE_NANOS ? 1 : 0;
+    }
+    boolean open = creditBytes() > 0;
+    if (open != creditOpen || !newLimits.equals(limits)) {
+      creditOpen = open;
+      limits = newLimits;
+      bySlot.values().forEach(Session::oweReply);
+    }
+  }
+
+  /** Half of an equal share of what is free, since new series take more memory than their rows. */
+  private long creditBytes() {
+    long free = memory.creditBytes();
+    return free <= 0 ? 0 : 1 + free / (2L * Math.max(1, active));
+  }
+
+  private void reply() {
+    Room room = new Room(context.incarnation(), ++roomVersion, creditBytes(), limits);
+    for (Session session : unanswered) {
+      channel.send(
+          session.address,
+          new WriteMessage.Reply(
+              session.slot,
+              session.generation,
+              session.done.slice(),
+              session.notices,
+              room,
+              context.loop().nowNanos()));
+      session.done.reset();
+      session.notices.clear();
+      session.owed = false;
+      session.repliedNanos = context.loop().nowNanos();
+      session.bytesUntilReply = room.creditBytes() / 8;
+    }
+    unanswered.clear();
+  }
+}

@@ -1,0 +1,64 @@
+package io.skerry.storage.intake;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.HashedRows;
+import io.skerry.rows.Keys;
+import io.skerry.rows.Rows;
+import io.skerry.series.Matcher;
+import io.skerry.storage.services.Lineage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Finds the partition key that most of a region's writes have, from one row in each 32 KiB. */
+public final class HotKey {
+  static final int BYTES_PER_SAMPLE = 32 << 10;
+
+  private static final int SAMPLES = 64;
+  private static final int HOT_SAMPLES = SAMPLES * 3 / 4;
+
+  private final Lineage lineage;
+  private final int[] latest = new int[SAMPLES];
+  private long samples;
+
+  // Boyer and Moore's majority vote, with a cap so that it follows a change of traffic.
+  private Slice candidate = Slice.EMPTY;
+  private int candidatePartition;
+  private int votes;
+
+  public HotKey(Lineage lineage) {
+    this.lineage = lineage;
+  }
+
+  void sample(HashedRows rows, int row) {
+    int body = rows.body(row);
+    sample(new Slice(rows.array(), Rows.keyOffset(body), Rows.keyLength(rows.array(), body)));
+  }
+
+  public void sample(Slice key) {
+    int partition = lineage.partitioner().partitionOf(key);
+    latest[(int) (samples++ % SAMPLES)] = partition;
+    if (votes == 0) {
+      candidate = Slice.of(key.toArray());
+      candidatePartition = partition;
+    }
+    votes = Math.min(SAMPLES, votes + (partition == candidatePartition ? 1 : -1));
+  }
+
+  /** The key's partition labels, as a selector; empty if no key has most of the writes. */
+  public String name() {
+    if (samples < SAMPLES
+        || Arrays.stream(latest).filter(each -> each == candidatePartition).count() < HOT_SAMPLES) {
+      return "";
+    }
+    Map<String, String> labels = Keys.decode(candidate);
+    List<String> partitionBy = lineage.layout().cluster().partitionBy();
+    return (partitionBy.isEmpty() ? labels.keySet() : partitionBy)
+        .stream()
+            .map(
+                name ->
+                    new Matcher(Matcher.Type.EQUAL, name, labels.getOrDefault(name, "")).toString())
+            .collect(Collectors.joining(",", "{", "}"));
+  }
+}

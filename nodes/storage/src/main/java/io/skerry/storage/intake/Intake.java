@@ -1,0 +1,299 @@
+package io.skerry.storage.intake;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.logclient.Log;
+import io.skerry.rows.Numbering;
+import io.skerry.storage.data.RegionData;
+import io.skerry.storage.services.Lineage;
+import io.skerry.storage.services.MemoryBudget;
+import io.skerry.storage.services.Services;
+import io.skerry.storage.services.StorageMetrics;
+import io.skerry.write.FrameReader;
+import io.skerry.write.PartEntry;
+import io.skerry.write.WriteMessage;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's write path for one epoch: numbers parts' keys, logs the parts in order, and applies
+ * them once they are committed.
+ *
+ * <p>An acknowledgement waits for the commit alone. While the region is replaying, or has no room,
+ * entries are not applied as they commit but later, and reads wait for that instead.
+ */
+public final class Intake {
+  // For each gateway slot, what this epoch knows of the newest generation that it has seen there.
+  private static final int GENERATION = 0;
+  private static final int LOGGED_CUT = 1;
+  private static final int COMMITTED_CUT = 2;
+
+  /** 1 once the earlier epochs' marks are taken into account, so they need no more looks. */
+  private static final int CHECKED = 3;
+
+  private static final int LONGS_PER_SLOT = 4;
+
+  private final int region;
+  private final RegionData data;
+  private final Log.RegionWriter writer;
+  private final Gateways gateways;
+  private final MemoryBudget memory;
+  private final StorageMetrics metrics;
+  private final PartEntry scratchEntry;
+  private final long inherited;
+  private final Lineage lineage;
+  private long[] streams = {};
+
+  /** Null if the next entry starts the region's numbers again. */
+  private @Nullable Numbering numbering;
+
+  /** Null while all that is committed is applied. */
+  private @Nullable Backlog backlog;
+
+  private long logged;
+  private long committed;
+  private long uncheckedThrough;
+  private long writtenBytes;
+  private long inFlightBytes;
+  private long numberingBytes;
+  private int bytesUntilSample = HotKey.BYTES_PER_SAMPLE;
+  private @Nullable HotKey hotKey;
+  private @Nullable Runnable onAllCommitted;
+
+  /** Takes writes after {@code inherited}, the last entry of the earlier epochs. */
+  public Intake(
+      int region,
+      RegionData data,
+      Log.RegionWriter writer,
+      long inherited,
+      Services services,
+      Gateways gateways) {
+    this.region = region;
+    this.data = data;
+    this.writer = writer;
+    this.inherited = inherited;
+    this.gateways = gateways;
+    memory = services.memory();
+    lineage = services.lineage();
+    metrics = services.metrics();
+    scratchEntry = services.scratchEntry();
+    logged = inherited;
+    committed = inherited;
+    uncheckedThrough = inherited;
+  }
+
+  /** Every acknowledged entry, of this epoch or an earlier one, is at or below this. */
+  public long logged() {
+    return logged;
+  }
+
+  /**
+   * The last entry that is known here to be committed. The log may have acknowledged later ones.
+   */
+  public long committed() {
+    return committed;
+  }
+
+  public boolean behind() {
+    return data.applied() < committed;
+  }
+
+  /** After this entry the log holds no part of a generation that was already superseded. */
+  public long uncheckedThrough() {
+    return uncheckedThrough;
+  }
+
+  /** The size of the rows that it has logged, as gateways count it. */
+  public long writtenBytes() {
+    return writtenBytes;
+  }
+
+  /** How much this epoch has added to the backlog since the region last had none. */
+  public long deferredBytes() {
+    return backlog == null ? 0 : backlog.addedBytes();
+  }
+
+  public long numberingBytes() {
+    return numberingBytes;
+  }
+
+  /** See {@link Numbering#warm}. */
+  public long warm(FrameReader frame, int part) {
+    long sum = streams.length == 0 ? 0 : streams[0] + writer.epoch();
+    return numbering == null
+        ? sum
+        : sum + numbering.warm(frame.rows(), frame.firstRow(part), frame.endRow(part));
+  }
+
+  /** Logs a part of the frame in hand, unless it is a repeat or must be sent again. */
+  public void accept(Arrival arrival, int part) {
+    Gateways.Session from = arrival.session();
+    int stream = from.slot() * LONGS_PER_SLOT;
+    boolean checked =
+        stream < streams.length
+            && streams[stream + GENERATION] == from.generation()
+            && streams[stream + CHECKED] != 0;
+    if (!checked && !check(stream, from)) {
+      from.tell(new WriteMessage.Superseded(region));
+    } else if (arrival.cut() <= streams[stream + LOGGED_CUT]) {
+      onRepeat(from, arrival.cut(), streams[stream + COMMITTED_CUT]);
+    } else if (arrival.parts().previousCut(part) > streams[stream + LOGGED_CUT]
+        || arrival.late()
+        || !memory.mayLog()) {
+      metrics.partsDropped.increment();
+      from.tell(new WriteMessage.Wait(region));
+    } else {
+      log(arrival, part);
+      streams[stream + LOGGED_CUT] = arrival.cut();
+      if (!checked && !hasEarlierMarks()) {
+        uncheckedThrough = logged;
+      }
+    }
+  }
+
+  /** Brings a stream up to date with the marks, or returns false if its sender is superseded. */
+  private boolean check(int stream, Gateways.Session from) {
+    if (stream >= streams.length) {
+      streams = Arrays.copyOf(streams, stream + LONGS_PER_SLOT);
+    }
+    long generation = from.generation();
+    if (streams[stream + GENERATION] > generation
+        || data.marks().superseded(from.slot(), generation)) {
+      return false;
+    }
+    if (streams[stream + GENERATION] < generation) {
+      Arrays.fill(streams, stream, stream + LONGS_PER_SLOT, 0);
+      streams[stream + GENERATION] = generation;
+    }
+    long mark = data.marks().sequence(from.slot(), generation);
+    streams[stream + LOGGED_CUT] = Math.max(streams[stream + LOGGED_CUT], mark);
+    streams[stream + COMMITTED_CUT] = Math.max(streams[stream + COMMITTED_CUT], mark);
+    streams[stream + CHECKED] = hasEarlierMarks() ? 1 : 0;
+    return true;
+  }
+
+  private boolean hasEarlierMarks() {
+    return data.applied() >= inherited && !data.awaitsParent();
+  }
+
+  /** The log's receipts may not be reaching the gateway, so this node answers for a while. */
+  private void onRepeat(Gateways.Session from, long cut, long committedCut) {
+    from.distrustReceipts();
+    if (cut <= committedCut) {
+      from.acknowledge(region, cut);
+    } else {
+      writer.hurry();
+    }
+  }
+
+  private void log(Arrival arrival, int part) {
+    Numbering numbers = numbering;
+    boolean restarts = numbers == null || numbers.isFull(memory.definitionsPerRegionBytes());
+    if (numbers == null || restarts) {
+      numbers = new Numbering();
+      numbering = numbers;
+    }
+    Slice entry = arrival.encode(part, numbers, restarts);
+    logged = writer.append(entry, arrival.recipient(), arrival.cut());
+    chargeNumbering(numbers.heapBytes());
+    inFlightBytes += entry.length();
+    memory.addInFlight(entry.length());
+    writtenBytes += arrival.parts().bytes(part);
+    bytesUntilSample -= arrival.parts().bytes(part);
+    if (bytesUntilSample < 0) {
+      sampleKeys(arrival.parts(), part);
+    }
+  }
+
+  private void sampleKeys(FrameReader frame, int part) {
+    if (hotKey == null) {
+      hotKey = new HotKey(lineage);
+    }
+    long rows = (long) frame.endRow(part) - frame.firstRow(part);
+    int bytes = frame.bytes(part);
+    for (; bytesUntilSample < 0; bytesUntilSample += HotKey.BYTES_PER_SAMPLE) {
+      hotKey.sample(
+          frame.rows(), frame.firstRow(part) + (int) ((bytes + bytesUntilSample) * rows / bytes));
+    }
+  }
+
+  /** See {@link HotKey#name}. */
+  public String hotKey() {
+    return hotKey == null ? "" : hotKey.name();
+  }
+
+  /** Runs a task once all that is logged is committed. No part may be accepted meanwhile. */
+  public void whenAllCommitted(Runnable task) {
+    if (committed == logged) {
+      onAllCommitted = null;
+      task.run();
+    } else {
+      onAllCommitted = task;
+      writer.hurry();
+    }
+  }
+
+  private void chargeNumbering(long bytes) {
+    if (bytes != numberingBytes) {
+      memory.addNumbers(bytes - numberingBytes);
+      numberingBytes = bytes;
+    }
+  }
+
+  /** Has the next entry start the numbers again, and returns the last that uses the old ones. */
+  public long endNumbering() {
+    numbering = null;
+    chargeNumbering(0);
+    writer.hurry();
+    return logged;
+  }
+
+  public void onCommitted(long sequence, Slice entry, boolean receiptSent) {
+    committed = sequence;
+    inFlightBytes -= entry.length();
+    memory.addInFlight(-entry.length());
+    metrics.countPart(entry.length());
+
+    PartEntry part = scratchEntry;
+    part.reset(entry);
+    int stream = part.slot() * LONGS_PER_SLOT;
+    if (streams[stream + GENERATION] == part.generation()) {
+      streams[stream + COMMITTED_CUT] = Math.max(streams[stream + COMMITTED_CUT], part.cut());
+    }
+    gateways.onCommitted(region, part, receiptSent);
+
+    if (sequence == data.applied() + 1 && memory.mayApply() && !data.awaitsParent()) {
+      data.applyNext(part);
+    } else if (sequence > data.applied()) {
+      if (backlog == null) {
+        backlog = new Backlog(memory);
+      }
+      backlog.add(sequence, entry);
+      metrics.entriesDeferred.increment();
+    }
+    data.wakeWaiters();
+    if (onAllCommitted != null && committed == logged) {
+      whenAllCommitted(onAllCommitted);
+    }
+  }
+
+  /** Applies the deferred entries that replay has reached. */
+  public void applyRecent() {
+    if (backlog != null && !data.awaitsParent()) {
+      backlog.applyTo(data);
+    }
+    if (backlog != null && !behind()) {
+      backlog.clear();
+      backlog = null;
+    }
+  }
+
+  /** Ends the epoch. */
+  public void close() {
+    memory.addInFlight(-inFlightBytes);
+    inFlightBytes = 0;
+    chargeNumbering(0);
+    if (backlog != null) {
+      backlog.clear();
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.skerry.storage.manifest;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.Tombstones;
+import io.skerry.storage.migration.EarlierManifest;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+
+/**
+ * A region as of one entry of its log. It counts only once a committed checkpoint names it.
+ *
+ * @param files oldest first: of two values for one point, that of the later file wins
+ * @param definitions the numbers that later entries may use; none unless it was frozen in
+ *     mid-replay
+ * @param tombstones with {@code files} and {@code rules}, the region's {@link FileSet}
+ */
+public record Manifest(
+    int region,
+    long sequence,
+    List<FileInfo> files,
+    List<Mark> marks,
+    Slice definitions,
+    Tombstones tombstones,
+    RulePurge.Progress rules) {
+  private static final StoredFormat<Manifest> FORMAT =
+      StoredFormat.of("skerry-manifest", 3, Manifest.class);
+
+  /** A manifest with no deletes, after which the region's numbers start again. */
+  public Manifest(int region, long sequence, List<FileInfo> files, List<Mark> marks) {
+    this(region, sequence, files, marks, Slice.EMPTY, Tombstones.NONE, RulePurge.Progress.NONE);
+  }
+
+  public FileSet fileSet() {
+    return new FileSet(files, tombstones, rules);
+  }
+
+  /** The first manifest of a child, given its parent's last. */
+  public Manifest inheritedBy(int child) {
+    return new Manifest(child, 0, files, marks, Slice.EMPTY, tombstones, rules);
+  }
+
+  public static Manifest empty(int region) {
+    return new Manifest(region, 0, List.of(), List.of());
+  }
+
+  /** Blocks. */
+  public static Manifest load(ObjectStore store, int region, Checkpoint checkpoint)
+      throws IOException {
+    String key = checkpoint.manifest();
+    Slice bytes = Slice.of(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
+    Manifest manifest =
+        EarlierManifest.decode(bytes)
+            .map(old -> new Manifest(old.region(), old.sequence(), old.files(), old.marks()))
+            .orElseGet(() -> FORMAT.decode(bytes));
+    if (manifest.region != region || manifest.sequence != checkpoint.sequence()) {
+      throw new MalformedException(key + " is not the manifest that its checkpoint describes");
+    }
+    return manifest;
+  }
+
+  /** Blocks. */
+  public Manifest save(ObjectStore store, String key) throws IOException {
+    store.put(key, FORMAT.encode(this));
+    return this;
+  }
+}

@@ -1,0 +1,79 @@
+package io.skerry.storage.manifest;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.ManifestKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names the objects that one epoch of one region writes: files are {@code
+ * regions/REGION/EPOCH-COUNTER.data}, and manifests have a {@link ManifestKey}. An epoch has one
+ * writer, which gives each attempt a new name, so no object is ever overwritten.
+ */
+public final class ObjectKeys {
+  private static final Pattern KEY =
+      Pattern.compile("regions/[0-9]+/([0-9]{1,18})-[0-9]+\\.(?:data|manifest)");
+
+  private static final String DATA = ".data";
+
+  private final ClusterSpec cluster;
+  private final int region;
+  private final long epoch;
+  private long counter;
+
+  public ObjectKeys(ClusterSpec cluster, int region, long epoch) {
+    this.cluster = cluster;
+    this.region = region;
+    this.epoch = epoch;
+  }
+
+  public static String prefix(int region) {
+    return "regions/" + region + "/";
+  }
+
+  /**
+   * All of a region's objects. Blocks. Manifests come first, as they are deleted first: one that is
+   * in the store should find its files there.
+   */
+  public static List<String> list(ObjectStore store, ClusterSpec cluster, int region)
+      throws IOException {
+    List<String> keys = new ArrayList<>(store.list(ManifestKey.regionPrefix(cluster, region)));
+    keys.addAll(store.list(prefix(region)));
+    return keys;
+  }
+
+  /** Deletes objects, and no file before all the manifests among them are gone. Blocks. */
+  public static void delete(ObjectStore store, List<String> keys) throws IOException {
+    for (boolean files : new boolean[] {false, true}) {
+      List<String> batch = keys.stream().filter(key -> key.endsWith(DATA) == files).toList();
+      if (!batch.isEmpty()) {
+        store.deleteAll(batch);
+      }
+    }
+  }
+
+  /** The epoch that wrote an object; empty if the key is not one of ours. */
+  public static OptionalLong epochOf(String key) {
+    Matcher matcher = KEY.matcher(key);
+    return matcher.matches()
+        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
+        : ManifestKey.parse(key).stream().mapToLong(ManifestKey::epoch).findAny();
+  }
+
+  public String nextData() {
+    return prefix(region) + epoch + "-" + ++counter + DATA;
+  }
+
+  /** Names the manifest that is to follow a checkpoint. */
+  public String nextManifest(Checkpoint current, long sequence, boolean sealed) {
+    ManifestKey key =
+        ManifestKey.of(cluster, region, epoch, ++counter, current.version() + 1, sequence);
+    return (sealed ? key.sealed() : key).key();
+  }
+}

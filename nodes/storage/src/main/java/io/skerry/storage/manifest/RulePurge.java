@@ -1,0 +1,106 @@
+package io.skerry.storage.manifest;
+
+import io.skerry.lsm.CompactionPlanner;
+import io.skerry.lsm.FileInfo;
+import io.skerry.series.retention.Cutoffs;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Purges one region's points that expire under a rule before the rest of their file does. A file is
+ * searched when a cutoff passes its end, so once for each period. One that a few far later points
+ * stretch is also searched when a cutoff is two windows past its median.
+ */
+public final class RulePurge {
+  /**
+   * Every file has been searched that was due at this time, under these policies.
+   *
+   * @param policies their {@link Cutoffs#fingerprint}
+   */
+  public record Progress(long policies, long clockMillis) {
+    public static final Progress NONE = new Progress(0, 0);
+  }
+
+  /** For each file that this epoch searched, how many times it had come due by then. */
+  private final Map<String, Long> searchedAt = new HashMap<>();
+
+  private long policies;
+
+  /**
+   * The next step, if any file is due.
+   *
+   * @param flushAge how late old points may still reach a file
+   */
+  public Optional<Purge> plan(FileSet set, Cutoffs now, Duration window, Duration flushAge) {
+    if (now.latestNanos() == now.earliestNanos()) {
+      return Optional.empty();
+    } else if (policies != now.fingerprint()) {
+      policies = now.fingerprint();
+      searchedAt.clear();
+    }
+    long[] cutoffs = now.all().toArray();
+    long[] earlier =
+        set.rules().policies == policies
+            ? now.allAt(set.rules().clockMillis).toArray()
+            : new long[0];
+    Map<String, Long> stillListed = new HashMap<>();
+    set.files().forEach(file -> stillListed.put(file.name(), timesDue(file, earlier, window)));
+    searchedAt.keySet().retainAll(stillListed.keySet());
+    searchedAt.forEach((name, times) -> stillListed.merge(name, times, Math::max));
+    List<List<FileInfo>> due =
+        CompactionPlanner.groupsOf(set.files()).stream()
+            .filter(
+                group ->
+                    group.stream()
+                        .anyMatch(
+                            file ->
+                                timesDue(file, cutoffs, window)
+                                    > stillListed.getOrDefault(file.name(), 0L)))
+            .toList();
+    Progress whenDone = new Progress(policies, now.clockMillis() - 2 * flushAge.toMillis());
+    return due.isEmpty() ? Optional.empty() : Optional.of(new Step(due, cutoffs, window, whenDone));
+  }
+
+  private static long timesDue(FileInfo file, long[] cutoffs, Duration window) {
+    long times = 0;
+    for (long cutoff : cutoffs) {
+      boolean ended = file.maxNanos() < cutoff;
+      boolean mostlyEnded = file.medianNanos() / window.toNanos() + 2 < cutoff / window.toNanos();
+      times += ended ? 2 : mostlyEnded ? 1 : 0;
+    }
+    return times;
+  }
+
+  private final class Step implements Purge {
+    private final List<List<FileInfo>> due;
+    private final long[] cutoffs;
+    private final Duration window;
+    private final Progress whenDone;
+
+    Step(List<List<FileInfo>> due, long[] cutoffs, Duration window, Progress whenDone) {
+      this.due = due;
+      this.cutoffs = cutoffs;
+      this.window = window;
+      this.whenDone = whenDone;
+    }
+
+    @Override
+    public List<List<FileInfo>> candidates() {
+      return due.subList(0, Math.min(due.size(), GROUPS_PER_STEP));
+    }
+
+    @Override
+    public FileSet finish(FileSet set, int searched, List<FileInfo> outputs) {
+      due.subList(0, searched).forEach(this::markSearched);
+      markSearched(outputs);
+      return searched == due.size() ? new FileSet(set.files(), set.tombstones(), whenDone) : set;
+    }
+
+    private void markSearched(List<FileInfo> files) {
+      files.forEach(file -> searchedAt.put(file.name(), timesDue(file, cutoffs, window)));
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.skerry.storage.manifest;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.lsm.FileInfo;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A manifest, for those who copy it to another store. Calls that take a store block. */
+public final class StoredManifest {
+  private final Manifest manifest;
+
+  private StoredManifest(Manifest manifest) {
+    this.manifest = manifest;
+  }
+
+  public static StoredManifest load(ObjectStore store, ManifestKey key) throws IOException {
+    return new StoredManifest(Manifest.load(store, key.region(), key.checkpoint()));
+  }
+
+  public List<FileInfo> files() {
+    return manifest.files();
+  }
+
+  /** The files that a store lacks. They may lie in any folder, since regions can share them. */
+  public List<FileInfo> missingFrom(ObjectStore store) throws IOException {
+    Set<String> folders = new HashSet<>();
+    Set<String> stored = new HashSet<>();
+    for (FileInfo file : files()) {
+      String folder = file.name().substring(0, file.name().lastIndexOf('/') + 1);
+      if (folders.add(folder)) {
+        stored.addAll(store.list(folder));
+      }
+    }
+    return files().stream().filter(file -> !stored.contains(file.name())).toList();
+  }
+
+  /**
+   * Leaves out the given files, and the resend marks: a new cluster numbers its gateways afresh,
+   * and would take their writes for repeats.
+   */
+  public StoredManifest forNewCluster(Set<FileInfo> lost) {
+    FileSet kept = manifest.fileSet().without(files().stream().filter(lost::contains).toList());
+    return new StoredManifest(
+        new Manifest(
+            manifest.region(),
+            manifest.sequence(),
+            kept.files(),
+            List.of(),
+            Slice.EMPTY,
+            kept.tombstones(),
+            kept.rules()));
+  }
+
+  public StoredManifest inheritedBy(int descendant) {
+    return new StoredManifest(manifest.inheritedBy(descendant));
+  }
+
+  public void save(ObjectStore store, String key) throws IOException {
+    manifest.save(store, key);
+  }
+}

@@ -1,0 +1,90 @@
+package io.skerry.storage.memory;
+
+import io.skerry.storage.data.RegionData;
+import io.skerry.storage.files.Flusher;
+import io.skerry.storage.region.Leader;
+import io.skerry.storage.services.MemoryBudget;
+import io.skerry.storage.services.Services;
+import java.util.Comparator;
+import java.util.List;
+
+/** Chooses which of a node's regions to flush: the large, the old, and the largest for room. */
+final class FlushPolicy {
+  /** Its multiples' fractions are evenly spread, however many are taken. */
+  private static final double GOLDEN_RATIO = 1.618033988749895;
+
+  private final Services services;
+  private final Flusher flusher;
+  private final MemoryBudget memory;
+
+  /** What the live buffers will hold once the flushes begun so far have frozen theirs. */
+  private long liveBytes;
+
+  FlushPolicy(Services services, Flusher flusher) {
+    this.services = services;
+    this.flusher = flusher;
+    memory = services.memory();
+  }
+
+  void review(List<Leader> leaders, long followerBytes) {
+    liveBytes = 0;
+    for (Leader leader : leaders) {
+      liveBytes += leader.liveBytes();
+    }
+    flushLargeAndOld(leaders);
+    flushForRoom(leaders, followerBytes);
+  }
+
+  private void flushLargeAndOld(List<Leader> leaders) {
+    long now = services.loop().nowNanos();
+    for (Leader leader : leaders) {
+      RegionData data = leader.data();
+      boolean old = data.hasLiveEntries() && now - data.liveSinceNanos() >= flushAgeOf(leader);
+      if (leader.liveBytes() >= memory.chunkBytes() || (old && data.frozen().isEmpty())) {
+        flush(leader);
+      } else if (!data.frozen().isEmpty()) {
+        flusher.offer(leader.checkpointer());
+      }
+    }
+  }
+
+  /** From three quarters of the flush age to all of it, so that regions drift apart. */
+  private long flushAgeOf(Leader leader) {
+    double share = leader.region() * GOLDEN_RATIO % 1;
+    return (long) (services.settings().flushAge().toNanos() * (1 - share / 4));
+  }
+
+  /**
+   * Live buffers get what is left by those that are not freed on demand. A region that already
+   * waits for a flush is passed over, so that an outage does not end in a heap of tiny files.
+   */
+  private void flushForRoom(List<Leader> leaders, long followerBytes) {
+    long otherBytes = memory.bufferBytes() - liveBytes;
+    long allowed =
+        Math.min(
+            Math.max(memory.flushLevel() - followerBytes, memory.chunkBytes()),
+            (memory.creditLevel() - otherBytes) * 6 / 10);
+    if (liveBytes <= allowed) {
+      return;
+    }
+    List<Leader> largestFirst =
+        leaders.stream()
+            .filter(leader -> leader.liveBytes() > 0)
+            .sorted(Comparator.comparingLong(Leader::liveBytes).reversed())
+            .toList();
+    for (Leader leader : largestFirst) {
+      if (liveBytes <= allowed) {
+        return;
+      } else if (leader.data().frozen().isEmpty()) {
+        flush(leader);
+      } else {
+        liveBytes -= leader.liveBytes();
+      }
+    }
+  }
+
+  private void flush(Leader leader) {
+    liveBytes -= leader.liveBytes();
+    leader.flush();
+  }
+}

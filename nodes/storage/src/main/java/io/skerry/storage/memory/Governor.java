@@ -1,0 +1,180 @@
+package io.skerry.storage.memory;
+
+import io.skerry.storage.region.Leader;
+import io.skerry.storage.region.Region;
+import io.skerry.storage.region.Regions;
+import io.skerry.storage.region.Role;
+import io.skerry.storage.region.Workers;
+import io.skerry.storage.services.MemoryBudget;
+import io.skerry.storage.services.Services;
+import io.skerry.storage.services.StorageMetrics;
+import io.skerry.write.Room;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Shares a node's write memory between its leaders, followers and replays, from one look at all
+ * regions. {@link FlushPolicy} and {@link HotRegions} decide for the leaders, and {@link
+ * MemoryBudget} has the levels.
+ */
+public final class Governor {
+  private static final long ASK_PERIOD_NANOS = 200_000_000;
+
+  private final Services services;
+  private final Workers workers;
+  private final Regions regions;
+  private final MemoryBudget memory;
+  private final List<Region> led = new ArrayList<>();
+  private final List<Region> followed = new ArrayList<>();
+  private final List<Leader> leaders = new ArrayList<>();
+  private final FlushPolicy flushes;
+  private final HotRegions hotRegions;
+  private long followerBytes;
+  private long askedNanos;
+
+  public Governor(Services services, Workers workers, Regions regions) {
+    this.services = services;
+    this.workers = workers;
+    this.regions = regions;
+    memory = services.memory();
+    flushes = new FlushPolicy(services, workers.files().flusher());
+    hotRegions = new HotRegions(services);
+    askedNanos = services.loop().nowNanos();
+  }
+
+  public void review() {
+    followerBytes = 0;
+    long deferredBytes = 0;
+    for (Region region : regions.all()) {
+      Leader leader = region.openLeader();
+      if (leader != null) {
+        deferredBytes += leader.intake().deferredBytes();
+        led.add(region);
+        leaders.add(leader);
+      } else {
+        followed.add(region);
+        followerBytes += region.data().bytes();
+      }
+    }
+    memory.setDeferredBytes(deferredBytes);
+    evictFollowersForLeaders();
+    flushes.review(leaders, followerBytes);
+    askLeadersToFlush();
+    List<Room.Limit> limits = limits();
+    rationReplay();
+    workers.writes().gateways().update(limits);
+    measure(limits);
+    led.clear();
+    leaders.clear();
+    followed.clear();
+  }
+
+  /**
+   * A follower's buffer is freed only by its leader's flush, which needs memory on that node. So
+   * that full nodes never wait for each other in a ring, followers give way and read the log again
+   * later.
+   */
+  private void evictFollowersForLeaders() {
+    if (memory.mayApply()
+        || led.stream().allMatch(region -> region.data().applied() >= region.wantedSequence())) {
+      return;
+    }
+    for (Region region : largestFirst(followed)) {
+      if (followerBytes > memory.followerStopLevel() && region.role() instanceof Role.Following) {
+        followerBytes -= region.data().bytes();
+        region.data().dropBuffers();
+      }
+    }
+  }
+
+  private void askLeadersToFlush() {
+    long excess = followerBytes - memory.followerAskLevel();
+    long now = services.loop().nowNanos();
+    if (excess <= 0 || now - askedNanos < ASK_PERIOD_NANOS) {
+      return;
+    }
+    askedNanos = now;
+    for (Region region : largestFirst(followed)) {
+      if (excess > 0 && region.role() instanceof Role.Following) {
+        excess -= region.data().bytes();
+        region.askLeaderToFlush();
+      }
+    }
+  }
+
+  /** A small region may replay even under pressure, or a hot one would hold up its reads. */
+  private void rationReplay() {
+    boolean calm = memory.used() < memory.slowLevel();
+    boolean followersFit = followerBytes < memory.followerStopLevel();
+    long smallBytes = memory.limit() / (4L * Math.max(2, regions.all().size()));
+    for (Region region : regions.all()) {
+      region.allowReplay(
+          region.role() instanceof Role.Following
+              ? followersFit && memory.used() < memory.creditLevel()
+              : calm || region.data().bytes() < smallBytes);
+    }
+  }
+
+  private List<Room.Limit> limits() {
+    hotRegions.review(leaders, followerBytes, workers.writes().gateways().active());
+    List<Room.Limit> limits = new ArrayList<>();
+    for (Leader leader : leaders) {
+      Room.Limit limit = hotRegions.limit(leader);
+      if (leader.data().unreadable()) {
+        limits.add(Room.Limit.closing(leader.region(), Room.Closure.UNREADABLE));
+      } else if (congested(leader.region())) {
+        limits.add(Room.Limit.closing(leader.region(), Room.Closure.LOG));
+      } else if (limit != null) {
+        limits.add(limit);
+      }
+    }
+    // A region that is about to be led must be closed in the very reply that announces it.
+    for (Region region : followed) {
+      if (!(region.role() instanceof Role.Following) && congested(region.id())) {
+        limits.add(Room.Limit.closing(region.id(), Room.Closure.LOG));
+      }
+    }
+    return limits;
+  }
+
+  private boolean congested(int region) {
+    return services.log().congested(services.context().cluster().topicOf(region));
+  }
+
+  private static List<Region> largestFirst(List<Region> candidates) {
+    return candidates.stream()
+        .filter(region -> region.data().bytes() > 0)
+        .sorted(Comparator.comparingLong((Region region) -> region.data().bytes()).reversed())
+        .toList();
+  }
+
+  private void measure(List<Room.Limit> limits) {
+    long live = 0;
+    int replaying = 0;
+    for (Region region : led) {
+      replaying += region.data().applied() < region.wantedSequence() ? 1 : 0;
+    }
+    for (Leader leader : leaders) {
+      live += leader.liveBytes();
+    }
+    int closed = 0;
+    int slowed = 0;
+    for (Room.Limit limit : limits) {
+      closed += limit.closed() ? 1 : 0;
+      slowed += !limit.closed() && limit.creditBytes() == 0 ? 1 : 0;
+    }
+    StorageMetrics metrics = services.metrics();
+    metrics.leading.set(led.size());
+    metrics.following.set(followed.size());
+    metrics.replaying.set(replaying);
+    metrics.closed.set(closed);
+    metrics.slowed.set(slowed);
+    metrics.limitBytes.set((double) memory.limit());
+    metrics.liveBytes.set((double) live);
+    metrics.frozenBytes.set((double) (memory.bufferBytes() - live - followerBytes));
+    metrics.followerBytes.set((double) followerBytes);
+    metrics.inFlightBytes.set((double) memory.inFlightBytes());
+    metrics.pinnedBytes.set((double) memory.pinnedBytes());
+  }
+}

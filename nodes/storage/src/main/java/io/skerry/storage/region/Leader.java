@@ -1,0 +1,173 @@
+package io.skerry.storage.region;
+
+import io.skerry.logclient.Log;
+import io.skerry.logclient.RegionState;
+import io.skerry.storage.data.RegionData;
+import io.skerry.storage.files.Checkpointer;
+import io.skerry.storage.intake.Intake;
+import io.skerry.storage.services.Services;
+import io.skerry.write.WriteMessage;
+import org.jspecify.annotations.Nullable;
+
+/** The role of a node that has won an epoch, and knows of no later one. */
+public final class Leader implements Role {
+  private final int region;
+  private final RegionData data;
+  private final RegionState claimed;
+  private final Log.RegionWriter writer;
+  private final Role.Claiming claim;
+  private final Intake intake;
+  private final Checkpointer checkpointer;
+  private final Sealer sealer;
+  private final Services services;
+  private final Workers workers;
+  private @Nullable Inheritance inheritance;
+  private boolean open;
+  private long pauseNanos;
+  private long flushWantedThrough;
+
+  Leader(
+      int region,
+      RegionData data,
+      Role.Claiming claim,
+      Log.ClaimResult.Won won,
+      Services services,
+      Workers workers) {
+    this.region = region;
+    this.data = data;
+    this.claim = claim;
+    this.workers = workers;
+    this.services = services;
+    claimed = won.state();
+    writer = won.writer();
+    intake =
+        new Intake(
+            region,
+            data,
+            writer,
+            claimed.nextSequence() - 1,
+            services,
+            workers.writes().gateways());
+    sealer = new Sealer(this, claimed.checkpoint().sealed(), services, workers.writes());
+    checkpointer =
+        new Checkpointer(region, data, writer, intake, sealer, services, workers.files());
+  }
+
+  public int region() {
+    return region;
+  }
+
+  public RegionData data() {
+    return data;
+  }
+
+  /** The memory that a flush begun now would free. */
+  public long liveBytes() {
+    return data.liveBytes() + intake.numberingBytes();
+  }
+
+  public long epoch() {
+    return claimed.epoch();
+  }
+
+  /** Tells gateways that the region is here. */
+  WriteMessage.Leader announcement() {
+    return new WriteMessage.Leader(
+        region, epoch(), claimed.owner().node(), claimed.owner().address());
+  }
+
+  /** The region as the earlier epochs left it. */
+  RegionState claimed() {
+    return claimed;
+  }
+
+  Role.Claiming claim() {
+    return claim;
+  }
+
+  public Intake intake() {
+    return intake;
+  }
+
+  public Checkpointer checkpointer() {
+    return checkpointer;
+  }
+
+  public Sealer sealer() {
+    return sealer;
+  }
+
+  /** Whether it takes writes, which needs the last manifest but none of the entries after it. */
+  boolean open() {
+    return open;
+  }
+
+  /** The time from the claim until it took writes. */
+  long pauseNanos() {
+    return pauseNanos;
+  }
+
+  /** For a child, runs {@code onInherited} once it has its parent's data. */
+  void open(long nowNanos, Runnable onInherited) {
+    open = true;
+    pauseNanos = nowNanos - claim.sinceNanos();
+    checkpointer.start();
+    // After a move the old leader deletes its own leftovers, and the node's round finds the rest.
+    if (epoch() > 1 && claim.from().isEmpty()) {
+      workers.files().janitor().sweepLater(checkpointer);
+    }
+    if (data.awaitsParent()) {
+      inheritance =
+          new Inheritance(
+              region, services, manifest -> checkpointer.inherit(manifest, onInherited));
+    }
+  }
+
+  /** Flushes every entry up to this one, once it is applied. */
+  public void flushThrough(long sequence) {
+    flushWantedThrough = Math.max(flushWantedThrough, Math.min(sequence, intake.logged()));
+    afterReplay();
+  }
+
+  /**
+   * Flushes all that is logged, once it is applied. A region that is behind the log needs the room
+   * sooner, so it also flushes what is applied now.
+   */
+  public void flush() {
+    if (!open) {
+      return;
+    }
+    if (!data.awaitsFreeze()) {
+      data.freezeAfter(intake.endNumbering());
+    }
+    if (intake.behind()) {
+      data.freeze();
+    }
+    workers.files().flusher().offer(checkpointer);
+  }
+
+  /** Goes on with whatever waited for entries to be applied. */
+  void afterReplay() {
+    if (!open) {
+      return;
+    }
+    intake.applyRecent();
+    if (data.frozenThrough() < flushWantedThrough
+        && (data.applied() >= flushWantedThrough || !intake.behind())) {
+      flush();
+    } else if (!data.frozen().isEmpty()) {
+      workers.files().flusher().offer(checkpointer);
+    }
+  }
+
+  @Override
+  public void end() {
+    writer.close();
+    if (inheritance != null) {
+      inheritance.close();
+    }
+    intake.close();
+    data.cancelFreeze();
+    checkpointer.close();
+  }
+}

@@ -1,0 +1,30 @@
+package io.skerry.storage.region;
+
+import io.skerry.base.codec.Tag;
+import io.skerry.base.env.Protocol;
+import io.skerry.logclient.RegionState;
+
+/** Messages between storage nodes. They only save time: losing any of them is safe. */
+public sealed interface PeerMessage {
+  Protocol<PeerMessage> PROTOCOL = Protocol.of(6, PeerMessage.class);
+
+  int region();
+
+  /**
+   * From a move's target to the leader, as it begins to catch up and as it claims {@code epoch}.
+   */
+  @Tag(1)
+  record Taking(int region, long epoch) implements PeerMessage {}
+
+  /** From a move's target, once it takes writes, and in answer to {@link StillThere}. */
+  @Tag(2)
+  record Took(int region, RegionState state) implements PeerMessage {}
+
+  /** From a deposed leader to a target that it has not heard from since its claim. */
+  @Tag(3)
+  record StillThere(int region) implements PeerMessage {}
+
+  /** From a follower that is short of memory, to the leader. */
+  @Tag(4)
+  record PleaseFlush(int region, long sequence) implements PeerMessage {}
+}

@@ -1,0 +1,43 @@
+package io.skerry.storage.region;
+
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
+
+/** This node's end of the messages between storage nodes. */
+public final class Peers {
+  private final Regions regions;
+  private final Network.Channel<PeerMessage> channel;
+
+  public Peers(Network network, Regions regions) {
+    this.regions = regions;
+    channel = network.open(PeerMessage.PROTOCOL, this::receive);
+  }
+
+  void send(Address to, PeerMessage message) {
+    channel.send(to, message);
+  }
+
+  private void receive(Address from, PeerMessage message) {
+    Region region = regions.get(message.region());
+    if (region == null) {
+      if (message instanceof PeerMessage.Took took) {
+        regions.rememberLeader(took.region(), took.state());
+      }
+      return;
+    }
+    switch (message) {
+      case PeerMessage.Taking taking -> region.onTaking(from, taking.epoch());
+      case PeerMessage.Took took -> region.onTook(took.state());
+      case PeerMessage.StillThere _ -> {
+        if (region.role() instanceof Leader leader && leader.open()) {
+          send(from, new PeerMessage.Took(region.id(), leader.claimed()));
+        }
+      }
+      case PeerMessage.PleaseFlush please -> {
+        if (region.role() instanceof Leader leader) {
+          leader.flushThrough(please.sequence());
+        }
+      }
+    }
+  }
+}

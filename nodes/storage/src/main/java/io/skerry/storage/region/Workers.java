@@ -1,0 +1,13 @@
+package io.skerry.storage.region;
+
+import io.skerry.control.wire.RegionReport;
+import io.skerry.storage.files.FileWorkers;
+import java.util.function.Consumer;
+
+/** The node-wide queues that regions hand work to, and their ways of reaching other nodes. */
+public record Workers(
+    WriteService writes,
+    Peers peers,
+    Consumer<RegionReport> controller,
+    ReplaySlots replays,
+    FileWorkers files) {}

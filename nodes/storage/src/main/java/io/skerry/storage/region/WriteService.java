@@ -1,0 +1,131 @@
+package io.skerry.storage.region;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.logclient.Log;
+import io.skerry.logclient.Recipient;
+import io.skerry.storage.intake.Arrival;
+import io.skerry.storage.intake.Gateways;
+import io.skerry.storage.intake.Intake;
+import io.skerry.storage.intake.RelayedFrames;
+import io.skerry.storage.services.MemoryBudget;
+import io.skerry.storage.services.Services;
+import io.skerry.storage.services.StorageMetrics;
+import io.skerry.write.FrameReader;
+import io.skerry.write.WriteMessage;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes gateways' frames apart, and hands each part to its region. */
+public final class WriteService {
+  private static final Logger LOG = LoggerFactory.getLogger(WriteService.class);
+
+  /** Regions keep arrays by slot. */
+  private static final int MAX_SLOTS = 1 << 16;
+
+  private final NodeContext context;
+  private final Regions regions;
+  private @Nullable Intake[] intakes;
+  private final StorageMetrics metrics;
+  private final Gateways gateways;
+  private final Runnable onFirstFrame;
+  private final MemoryBudget memory;
+  private final Log log;
+  private final Arrival arrival;
+
+  /** Keeps the reads that warm the cache from being dropped. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmed;
+
+  /** Calls {@code onFirstFrame} when a frame comes after a lull. */
+  public WriteService(Services services, Regions regions, Runnable onFirstFrame) {
+    context = services.context();
+    metrics = services.metrics();
+    memory = services.memory();
+    log = services.log();
+    arrival = new Arrival(context.loop().random().nextLong());
+    intakes = new Intake[context.cluster().regions()];
+    this.regions = regions;
+    this.onFirstFrame = onFirstFrame;
+    gateways =
+        new Gateways(
+            context,
+            services.memory(),
+            context.network().open(WriteMessage.PROTOCOL, this::receive));
+    RelayedFrames.listen(context, this::receive);
+  }
+
+  public Gateways gateways() {
+    return gateways;
+  }
+
+  /** Sends a region's parts to an open leader's intake, or with null back to their gateways. */
+  void route(int region, @Nullable Intake intake) {
+    if (region >= intakes.length) {
+      intakes = Arrays.copyOf(intakes, 2 * region);
+    }
+    intakes[region] = intake;
+  }
+
+  private void receive(Address from, WriteMessage message) {
+    if (message instanceof WriteMessage.Frame frame && validSlot(frame.slot())) {
+      takeApart(from, frame);
+    } else if (message instanceof WriteMessage.Probe probe && validSlot(probe.slot())) {
+      Gateways.Session session = heardFrom(from, probe.slot(), probe.generation());
+      session.oweReply();
+      for (int region : probe.regions()) {
+        session.tell(regions.whoLeads(region, session));
+      }
+    }
+  }
+
+  private static boolean validSlot(int slot) {
+    return slot >= 0 && slot < MAX_SLOTS;
+  }
+
+  private Gateways.Session heardFrom(Address from, int slot, long generation) {
+    Gateways.Session session = gateways.heardFrom(from, slot, generation);
+    if (!gateways.anyActive()) {
+      onFirstFrame.run();
+    }
+    return session;
+  }
+
+  private void takeApart(Address from, WriteMessage.Frame frame) {
+    Gateways.Session session = heardFrom(from, frame.slot(), frame.generation());
+    try {
+      Recipient recipient = memory.mayHearLate() ? session.recipient() : null;
+      arrival.begin(frame, session, recipient, frame.deadline().hasPassed(context));
+    } catch (MalformedException e) {
+      LOG.warn("dropped a frame from {}: {}", from, e.getMessage());
+      return;
+    }
+    FrameReader parts = arrival.parts();
+    // A shuffled frame brings each region a row or two. Here their cache misses overlap.
+    long sum = 0;
+    for (int part = 0; part < parts.parts(); part++) {
+      Intake intake = intakeOf(parts.region(part));
+      sum += intake == null ? 0 : intake.warm(parts, part);
+    }
+    warmed = sum;
+    for (int part = 0; part < parts.parts(); part++) {
+      Intake intake = intakeOf(parts.region(part));
+      if (intake == null) {
+        metrics.partsDropped.increment();
+        session.tell(regions.redirection(parts.region(part), session));
+      } else {
+        intake.accept(arrival, part);
+      }
+    }
+    log.expectMore(frame.aligned() && gateways.someYetToSend());
+    session.onFrame(frame.parts().length());
+    arrival.end();
+  }
+
+  private @Nullable Intake intakeOf(int region) {
+    return region >= 0 && region < intakes.length ? intakes[region] : null;
+  }
+}

@@ -1,0 +1,171 @@
+package io.skerry.storage.services;
+
+/**
+ * The node's one account of write memory, and the levels at which it acts.
+ *
+ * <p>As memory fills: buffers are flushed, replay waits and large regions are slowed, those regions
+ * leave new entries in the log, and then credit ends. What was admitted before that is still logged
+ * and acknowledged, but past the budget it is not applied: the region reads it back from the log
+ * once there is room.
+ */
+public final class MemoryBudget {
+  private static final int MIN_PAGE_BYTES = 1 << 10;
+
+  /**
+   * Applying this much holds up the loop, and so other regions' writes, for about a millisecond.
+   */
+  private static final int MAX_PAGE_BYTES = 256 << 10;
+
+  private static final long MIN_IN_FLIGHT_BYTES = 4 << 20;
+
+  private static final long MAX_UNHEARD_BYTES = 2 << 20;
+
+  private final long limit;
+  private final Runnable onDrift;
+  private long bufferBytes;
+  private long numberBytes;
+  private long inFlightBytes;
+  private long pinnedBytes;
+  private long deferredBytes;
+  private long driftBytes;
+
+  /** Calls {@code onDrift} each time that buffers have changed by a small part of the limit. */
+  public MemoryBudget(long limit, Runnable onDrift) {
+    this.limit = limit;
+    this.onDrift = onDrift;
+  }
+
+  public long limit() {
+    return limit;
+  }
+
+  /**
+   * Live and frozen buffers, of leaders and followers, and the numbers of their keys. A region in
+   * mid-replay cannot free its numbers, so they never count for so much that replays would stop.
+   */
+  public long bufferBytes() {
+    return bufferBytes + Math.min(numberBytes, limit / 4);
+  }
+
+  /** Parts that wait for their commit, or for their turn to be applied. */
+  public long inFlightBytes() {
+    return inFlightBytes;
+  }
+
+  /** Buffers that only readers still hold. They have an allowance of their own. */
+  public long pinnedBytes() {
+    return pinnedBytes;
+  }
+
+  public long used() {
+    return bufferBytes() + inFlightBytes;
+  }
+
+  public void addBuffered(long bytes) {
+    bufferBytes += bytes;
+    driftBytes += Math.abs(bytes);
+    if (driftBytes > limit >> 6) {
+      driftBytes = 0;
+      onDrift.run();
+    }
+  }
+
+  public void addNumbers(long bytes) {
+    numberBytes += bytes;
+  }
+
+  public void addInFlight(long bytes) {
+    inFlightBytes += bytes;
+  }
+
+  public void addPinned(long bytes) {
+    pinnedBytes += bytes;
+  }
+
+  /** Sets how much is acknowledged but only in the log, for which memory will be needed. */
+  public void setDeferredBytes(long bytes) {
+    deferredBytes = bytes;
+  }
+
+  /** What gateways may still be promised; not positive if nothing. */
+  public long creditBytes() {
+    return creditLevel() - used() - deferredBytes;
+  }
+
+  /** Buffers that are not on their way to files are kept below this. */
+  public long flushLevel() {
+    return limit / 2;
+  }
+
+  public long slowLevel() {
+    return limit * 6 / 10;
+  }
+
+  public long closeLevel() {
+    return limit * 78 / 100;
+  }
+
+  /** How much later than the large regions the small ones are slowed and closed. */
+  public long smallRegionGraceBytes() {
+    return limit / 5;
+  }
+
+  /**
+   * How much a slowed region may still grow before it is closed. Its share also shrinks as its
+   * neighbours grow, and closing it then would save next to nothing.
+   */
+  public long slowedGrowthBytes() {
+    return limit / 64;
+  }
+
+  /** A slowed region that grows by this much is judged at once, or it would soon be closed. */
+  public long floodBytes() {
+    return limit / 32;
+  }
+
+  public long creditLevel() {
+    return limit * 9 / 10;
+  }
+
+  /** Followers cannot flush, so above this they ask their leaders to. */
+  public long followerAskLevel() {
+    return limit * 35 / 100;
+  }
+
+  public long followerStopLevel() {
+    return limit * 45 / 100;
+  }
+
+  /** A buffer this large is flushed at once, so a hot region flushes several in parallel. */
+  public long chunkBytes() {
+    return limit / 8;
+  }
+
+  /** A region starts its numbers again once it has given them to this much text. */
+  public long definitionsPerRegionBytes() {
+    return Math.min(limit / 16, 64 << 20);
+  }
+
+  /** Whether commits may go unheard of for a while, which hides how much memory they will take. */
+  public boolean mayHearLate() {
+    return used() < slowLevel() && inFlightBytes < Math.min(limit / 32, MAX_UNHEARD_BYTES);
+  }
+
+  /** How much of the log one read asks for. */
+  public int pageBytes() {
+    return Math.clamp(limit / 128, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+  }
+
+  public boolean mayApply() {
+    return used() < limit;
+  }
+
+  /** False only while the log is slow and gateways have overrun their credit. */
+  public boolean mayLog() {
+    return inFlightBytes < Math.max(limit / 2, MIN_IN_FLIGHT_BYTES);
+  }
+
+  public boolean readersHoldTooMuch() {
+    return pinnedBytes > limit;
+  }
+}

@@ -1,0 +1,47 @@
+package io.skerry.storage.services;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.lsm.LsmSettings;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.Retention;
+import java.time.Duration;
+
+/**
+ * What the cluster's settings tell this node to hide and drop. Its own clock and flags have no say,
+ * and until it has the settings it keeps everything.
+ */
+public final class Removals {
+  private Policy policy = Policy.KEEP_ALL;
+  private Deletes deletes = Deletes.NONE;
+  private Cutoffs visible = Cutoffs.NONE;
+  private Cutoffs purgeable = Cutoffs.NONE;
+
+  public void update(ClusterSettings settings) {
+    Retention retention = settings.get(Retention.SETTING);
+    deletes = settings.get(Deletes.SETTING);
+    policy = retention.policy();
+    visible = retention.visible();
+    purgeable = retention.purgeable();
+  }
+
+  public Deletes deletes() {
+    return deletes;
+  }
+
+  /** For reads. */
+  public Cutoffs visible() {
+    return visible;
+  }
+
+  /** For compaction. */
+  public Cutoffs purgeable() {
+    return purgeable;
+  }
+
+  /** Fits compaction's windows to the retention period. */
+  public LsmSettings adjust(LsmSettings settings) {
+    return settings.forRetention(Duration.ofMillis(policy.periodMillis()));
+  }
+}

@@ -1,0 +1,121 @@
+package io.skerry.storage.services;
+
+import io.skerry.base.env.Metrics;
+import io.skerry.base.env.Metrics.Counter;
+import io.skerry.base.env.Metrics.Durations;
+import io.skerry.base.env.Metrics.Gauge;
+
+/** What a storage node tells its operators. */
+public final class StorageMetrics {
+  public final Counter partsDropped;
+  public final Counter repeatsSkipped;
+  public final Counter entriesDeferred;
+  public final Counter replayedBytes;
+  public final Counter claims;
+  public final Counter claimsBack;
+  public final Counter fenced;
+  public final Counter flushes;
+  public final Counter flushedBytes;
+  public final Counter compactions;
+  public final Counter compactedBytes;
+  public final Counter storeFailures;
+  public final Counter objectsDeleted;
+  public final Counter readsRevoked;
+  public final Gauge leading;
+  public final Gauge following;
+  public final Gauge replaying;
+  public final Gauge slowed;
+  public final Gauge closed;
+  private final Gauge files;
+  private final Gauge fileBytes;
+  private long fileCount;
+  private long fileByteCount;
+  public final Gauge limitBytes;
+  public final Gauge liveBytes;
+  public final Gauge frozenBytes;
+  public final Gauge followerBytes;
+  public final Gauge inFlightBytes;
+  public final Gauge pinnedBytes;
+  public final Durations takeOver;
+  public final Durations splitPause;
+  public final Durations flushTime;
+
+  private final Metrics metrics;
+  private final Counter parts;
+  private final Counter partBytes;
+  private long newParts;
+  private long newPartBytes;
+
+  public StorageMetrics(Metrics metrics) {
+    this.metrics = metrics;
+    parts = counter("parts", "Parts appended to the log");
+    partBytes = counter("part_bytes", "Bytes appended to the log");
+    partsDropped = counter("parts_dropped", "Parts that their gateway must send again");
+    repeatsSkipped = counter("repeats_skipped", "Log entries that repeated an applied part");
+    entriesDeferred = counter("entries_deferred", "Parts acknowledged before they were applied");
+    replayedBytes = counter("replayed_bytes", "Bytes read back from the log");
+    claims = counter("claims", "Epochs won");
+    claimsBack = counter("claims_back", "Claims made because a move's target went silent");
+    fenced = counter("fenced", "Epochs lost to a later claim");
+    flushes = counter("flushes", "Buffers written to files");
+    flushedBytes = counter("flushed_bytes", "Bytes of files written by flushes");
+    compactions = counter("compactions", "Compactions finished");
+    compactedBytes = counter("compacted_bytes", "Bytes of files written by compactions");
+    storeFailures = counter("store_failures", "Jobs that failed on the object store");
+    objectsDeleted = counter("objects_deleted", "Files and manifests deleted");
+    readsRevoked = counter("reads_revoked", "Reads ended for holding too much flushed memory");
+    leading = regions("leading");
+    following = regions("following");
+    replaying = regions("replaying");
+    slowed = regions("slowed");
+    closed = regions("closed");
+    files = metrics.gauge("skerry_storage_files", "Files of the regions led");
+    fileBytes = metrics.gauge("skerry_storage_file_bytes", "Size of the regions' files");
+    limitBytes = metrics.gauge("skerry_storage_memory_limit_bytes", "The write buffer budget");
+    liveBytes = memory("live");
+    frozenBytes = memory("frozen");
+    followerBytes = memory("follower");
+    inFlightBytes = memory("in_flight");
+    pinnedBytes = memory("pinned");
+    takeOver = metrics.durations("skerry_storage_take_over_seconds", "From claim to taking writes");
+    splitPause =
+        metrics.durations("skerry_storage_split_pause_seconds", "The write pause of splits");
+    flushTime = metrics.durations("skerry_storage_flush_seconds", "Writing one buffer to a file");
+  }
+
+  public void addFiles(long count, long bytes) {
+    fileCount += count;
+    fileByteCount += bytes;
+    files.set((double) fileCount);
+    fileBytes.set((double) fileByteCount);
+  }
+
+  /** Counts a committed part, more cheaply than a counter that other threads read. */
+  public void countPart(int bytes) {
+    newParts++;
+    newPartBytes += bytes;
+  }
+
+  public void publishParts() {
+    parts.add(newParts);
+    partBytes.add(newPartBytes);
+    newParts = 0;
+    newPartBytes = 0;
+  }
+
+  private Counter counter(String name, String help) {
+    return metrics.counter("skerry_storage_" + name + "_total", help);
+  }
+
+  private Gauge regions(String state) {
+    return metrics.gauge(
+        "skerry_storage_regions",
+        "Regions by state; replaying, slowed and closed ones are also leading",
+        "state",
+        state);
+  }
+
+  private Gauge memory(String use) {
+    return metrics.gauge("skerry_storage_memory_bytes", "Write memory by use", "use", use);
+  }
+}

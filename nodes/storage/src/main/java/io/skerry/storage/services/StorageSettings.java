@@ -1,0 +1,60 @@
+package io.skerry.storage.services;
+
+import io.skerry.lsm.LsmSettings;
+import io.skerry.query.ReadSettings;
+import java.time.Duration;
+
+/**
+ * What an operator may set on a storage node.
+ *
+ * @param writeBufferBytes the budget for live and frozen buffers, replay and parts in flight
+ * @param lsm caches, file layout and compaction
+ * @param reads the limits of queries
+ * @param flushAge the longest that an entry stays only in the log
+ * @param deletionDelay how long readers have to finish with a file that is no longer listed
+ */
+public record StorageSettings(
+    long writeBufferBytes,
+    LsmSettings lsm,
+    ReadSettings reads,
+    Duration flushAge,
+    Duration deletionDelay) {
+  public static StorageSettings defaults() {
+    return new StorageSettings(
+        256L << 20,
+        LsmSettings.defaults(),
+        ReadSettings.defaults(),
+        Duration.ofMinutes(30),
+        Duration.ofMinutes(5));
+  }
+
+  /** So small that flushes, compactions and deletions all happen within seconds, for tests. */
+  public static StorageSettings tiny() {
+    return new StorageSettings(
+        256 << 10,
+        LsmSettings.tiny(),
+        ReadSettings.tiny(),
+        Duration.ofSeconds(4),
+        Duration.ofSeconds(2));
+  }
+
+  public StorageSettings withLsm(LsmSettings newLsm) {
+    return new StorageSettings(writeBufferBytes, newLsm, reads, flushAge, deletionDelay);
+  }
+
+  public StorageSettings withWriteBufferBytes(long bytes) {
+    return new StorageSettings(bytes, lsm, reads, flushAge, deletionDelay);
+  }
+
+  public StorageSettings withReads(ReadSettings newReads) {
+    return new StorageSettings(writeBufferBytes, lsm, newReads, flushAge, deletionDelay);
+  }
+
+  public StorageSettings withFlushAge(Duration age) {
+    return new StorageSettings(writeBufferBytes, lsm, reads, age, deletionDelay);
+  }
+
+  public StorageSettings withDeletionDelay(Duration delay) {
+    return new StorageSettings(writeBufferBytes, lsm, reads, flushAge, delay);
+  }
+}
