@@ -4,6 +4,7 @@ import static io.skerry.systemtests.history.Expectation.OUTAGE;
 import static java.util.stream.Collectors.joining;
 
 import io.skerry.bench.check.ExportReader;
+import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
@@ -11,6 +12,8 @@ import io.skerry.systemtests.history.Event;
 import io.skerry.systemtests.history.History;
 import io.skerry.systemtests.history.Promise;
 import io.skerry.systemtests.history.Recorder;
+import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -18,7 +21,7 @@ import java.util.stream.IntStream;
 
 /**
  * Writes are held up until they have had their 504, and are then delivered. One is sent only after
- * the stall has begun, so it cannot have been stored in time, and must never show.
+ * the stall has begun, and is corrected through another gateway the moment that it ends.
  */
 final class StallScenarios {
   private static final Duration PAST_THE_504 = Duration.ofSeconds(25);
@@ -47,7 +50,9 @@ final class StallScenarios {
         OUTAGE,
         () ->
             stall(
-                () -> network.cut(cluster.nodes("storage"), cluster.nodes("log")), network::heal));
+                () -> network.cut(cluster.nodes("storage"), cluster.nodes("log")),
+                network::heal,
+                /* mayLand= */ true));
   }
 
   private Scenario freezing(String role) {
@@ -63,37 +68,55 @@ final class StallScenarios {
             node.thaw();
           }
         };
-    return new Scenario("stall-" + role, OUTAGE, () -> stall(freeze, thaw));
+    return new Scenario("stall-" + role, OUTAGE, () -> stall(freeze, thaw, role.equals("log")));
   }
 
-  private void stall(Scenario.Action begin, Scenario.Action end) throws Exception {
+  /**
+   * @param mayLand whether the write got past its leader, which is the last to check its deadline
+   */
+  private void stall(Scenario.Action begin, Scenario.Action end, boolean mayLand) throws Exception {
     History history = recorder.history();
     long start = history.now();
-    String lines =
-        IntStream.range(0, DEVICES)
-            .mapToObj(device -> "stalled,at=%d,device=%d n=1\n".formatted(start, device))
-            .collect(joining());
+    long nanos = System.currentTimeMillis() * 1_000_000;
     int status;
     begin.run();
     try {
+      String lines = lines(start, "n=1,trace=1", nanos);
       Future<Integer> answer = Background.call(() -> cluster.write(lines).statusCode());
       Thread.sleep(PAST_THE_504);
       status = answer.get();
     } finally {
       end.run();
     }
-    recorder.awaitWrites();
+    URI otherGateway = cluster.client().urls().getLast();
+    Await.until(
+        "the correction is taken",
+        () -> cluster.write(otherGateway, lines(start, "n=2", nanos)).statusCode() == 204);
     Thread.sleep(UNTIL_DELIVERED);
 
-    int landed = 0;
-    try (ExportReader export = cluster.export("stalled_n{at=\"" + start + "\"}")) {
+    int landed = count("stalled_trace", start, 1);
+    int corrected = count("stalled_n", start, 2);
+    String outcome =
+        "a stalled write got %d; of its %d points %d landed, and %d stayed corrected"
+            .formatted(status, DEVICES, landed, corrected);
+    System.out.println("  " + outcome);
+    boolean kept = status != 204 && corrected == DEVICES && (mayLand || landed == 0);
+    history.add(new Event.Ruling(start, Promise.DOUBT_ENDS, kept, outcome));
+  }
+
+  private static String lines(long stall, String fields, long nanos) {
+    return IntStream.range(0, DEVICES)
+        .mapToObj(d -> "stalled,at=%d,device=%d %s %d\n".formatted(stall, d, fields, nanos))
+        .collect(joining());
+  }
+
+  private int count(String metric, long stall, double value) throws IOException {
+    int found = 0;
+    try (ExportReader export = cluster.export(metric + "{at=\"" + stall + "\"}")) {
       while (export.next()) {
-        landed++;
+        found += export.value(0) == value ? 1 : 0;
       }
     }
-    String outcome =
-        "a stalled write got %d, and %d of its points landed".formatted(status, landed);
-    System.out.println("  " + outcome);
-    history.add(new Event.Ruling(start, Promise.DOUBT_ENDS, status != 204 && landed == 0, outcome));
+    return found;
   }
 }

@@ -156,8 +156,13 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Posts line protocol to the first gateway. */
   public HttpResponse<String> write(String lines) throws IOException, InterruptedException {
+    return write(url(), lines);
+  }
+
+  public HttpResponse<String> write(URI gateway, String lines)
+      throws IOException, InterruptedException {
     HttpRequest request =
-        HttpRequest.newBuilder(url().resolve("/write"))
+        HttpRequest.newBuilder(gateway.resolve("/write"))
             .POST(HttpRequest.BodyPublishers.ofString(lines, UTF_8))
             .build();
     return HTTP.send(request, HttpResponse.BodyHandlers.ofString());

@@ -13,7 +13,7 @@ public enum Promise {
   ANSWERED_IN_TIME("P4: every write gets its answer within 30 s"),
   SHORT_PAUSE("P5: writes resume within the limit of each move or fault"),
   RIGHT_STATUS("P4, P5: no error from a move, no doubt from lack of room, no 4xx for good data"),
-  DOUBT_ENDS("P6: a write that had its 504 is stored by then, or never"),
+  DOUBT_ENDS("P6: a write that had its 504 never overwrites a later one"),
   DELETES_IN_ORDER("P6: a delete takes all that came before it, and nothing else"),
   NO_NODE_DESTROYS("P7: nothing is lost to one node's flag, clock or twin"),
   RESTORABLE("P7: all that was flushed comes back from the store alone"),

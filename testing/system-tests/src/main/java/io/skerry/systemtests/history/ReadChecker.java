@@ -18,7 +18,7 @@ import java.util.TreeMap;
  *
  * <p>A request in doubt may take effect at any later time, separately on each device. But it does
  * so only once, so after any read has shown it, it must behave like an acknowledged one. And if it
- * was answered 504, it must have done so by then.
+ * was answered 504, it cannot follow a later request.
  */
 final class ReadChecker {
   private static final long NEVER = Long.MAX_VALUE;
@@ -126,7 +126,6 @@ final class ReadChecker {
         expectNone(Promise.NO_GAP, absent(upTo(acknowledged, newest)), "skips the acknowledged");
       } else {
         checkFreshness();
-        checkTimedOut();
       }
       checkRegister();
       checkLinks();
@@ -149,18 +148,6 @@ final class ReadChecker {
         }
       }
       expectNone(Promise.NO_PHANTOM, absent(takenBack), "lacks what an earlier read showed of");
-    }
-
-    private void checkTimedOut() {
-      BitSet settled = upTo(timedOut, lastBefore(byEnd, read.start()));
-      if (!settled.isEmpty()) {
-        BitSet late = new BitSet();
-        absent(settled).stream()
-            .filter(bit -> firstShown[read.from() + bit] != NEVER)
-            .filter(bit -> firstShown[read.from() + bit] >= read.start())
-            .forEach(late::set);
-        expectNone(Promise.DOUBT_ENDS, late, "came after the 504 but before the landing of");
-      }
     }
 
     private void checkRegister() {

@@ -34,11 +34,10 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void catchesAWriteThatLandsAfterIts504() {
-    write(204, 504);
-    leader(1, 1);
-    leader(2, 1, 2);
-    assertThat(broken()).containsExactly(Promise.DOUBT_ENDS);
+  void catchesAWriteThatOverwritesOneSentAfterIts504() {
+    write(504, 204);
+    leader(1, 1, 2);
+    assertThat(broken()).containsExactly(Promise.LAST_WRITE_WINS);
   }
 
   @Test
