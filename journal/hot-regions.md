@@ -50,3 +50,13 @@ each mixed request is for the hot region. Every point was read back.
 | --: | --: | --: | --: | --: |
 | 50 lines | 24 lines | 600 of 5,735 | 0 of 96 | 17 ms |
 | 1,000 lines | 60 lines | 404 of 702 | 0 of 39 | 33 ms |
+
+## Moving a hot region
+
+The fault suite then moved the hot region, on a store that takes 256 KiB/s. The target's replay stopped at 60% of its buffer with 621
+entries left, it claimed the region after 6 s all the same, and every new write piled up behind those entries: the node had no
+room for other regions, and reads stopped, for 33 s. Three changes followed, and the scenario passed after the first two.
+
+- A leader within 100 entries of level may finish its replay up to 90% of the buffer.
+- What a region has deferred counts toward its share.
+- A target whose catch-up ran out of memory declines the move unless it gets level.

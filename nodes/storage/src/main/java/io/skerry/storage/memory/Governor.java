@@ -21,6 +21,8 @@ import java.util.List;
 public final class Governor {
   private static final long ASK_PERIOD_NANOS = 200_000_000;
 
+  private static final int NEARLY_LEVEL_ENTRIES = 100;
+
   private final Services services;
   private final Workers workers;
   private final Regions regions;
@@ -103,7 +105,10 @@ public final class Governor {
     }
   }
 
-  /** A small region may replay even under pressure, or a hot one would hold up its reads. */
+  /**
+   * A small region may replay even under pressure, or a hot one would hold up its reads. So may one
+   * that is nearly level, or all its new writes would pile up behind the last few entries.
+   */
   private void rationReplay() {
     boolean calm = memory.used() < memory.slowLevel();
     boolean followersFit = followerBytes < memory.followerStopLevel();
@@ -112,8 +117,14 @@ public final class Governor {
       region.allowReplay(
           region.role() instanceof Role.Following
               ? followersFit && memory.used() < memory.creditLevel()
-              : calm || region.data().bytes() < smallBytes);
+              : calm || region.data().bytes() < smallBytes || mayFinishReplay(region));
     }
+  }
+
+  private boolean mayFinishReplay(Region region) {
+    return region.role() instanceof Leader
+        && region.wantedSequence() - region.data().applied() <= NEARLY_LEVEL_ENTRIES
+        && memory.used() < memory.creditLevel();
   }
 
   private List<Room.Limit> limits() {

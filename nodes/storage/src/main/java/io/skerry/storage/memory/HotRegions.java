@@ -1,5 +1,6 @@
 package io.skerry.storage.memory;
 
+
 import io.skerry.base.env.Loop;
 import io.skerry.storage.intake.Intake;
 import io.skerry.storage.region.Leader;
@@ -82,7 +83,7 @@ final class HotRegions {
 
   /** What gateways are to be told of a region, if anything. */
   Room.@Nullable Limit limit(Leader leader) {
-    long bytes = leader.data().bytes();
+    long bytes = leader.data().bytes() + leader.intake().deferredBytes();
     Hot region = hot.isEmpty() ? null : hot.get(leader);
     if (region == null && bytes > slowAboveBytes) {
       region = new Hot();

@@ -41,6 +41,10 @@ public final class Region {
   private RegionState known = RegionState.INITIAL;
   private boolean described;
   private boolean mayReplay = true;
+
+  /** Then the rest would have to wait for this node's flushes, and new writes with it. */
+  private boolean catchUpOutranMemory;
+
   private boolean held;
   private boolean reportedReplaying;
   private @Nullable ClaimBack claimBack;
@@ -247,6 +251,7 @@ public final class Region {
   /** Replay waits for memory. A flush by the leader frees some, and shortens what is to replay. */
   void onOutOfRoom() {
     if (role instanceof Role.CatchingUp) {
+      catchUpOutranMemory = true;
       askLeaderToFlush();
     } else if (role instanceof Leader leader && data.frozen().isEmpty()) {
       leader.flush();
@@ -275,7 +280,8 @@ public final class Region {
 
   /** A move must not turn a region that works into one that cannot be written or read. */
   private void endCatchUp(long epoch, Optional<Address> from) {
-    if (loaded() && (mayReplay() || data.awaitsParent()) && takesWrites()) {
+    boolean hasRoom = (mayReplay() && !catchUpOutranMemory) || data.awaitsParent();
+    if (loaded() && hasRoom && takesWrites()) {
       claim(epoch, from);
       return;
     }
@@ -306,6 +312,7 @@ public final class Region {
       // Said again at the claim. A first message waits for a handshake, which a dead node never
       // ends.
       workers.peers().send(from.get(), new PeerMessage.Taking(id, epoch));
+      catchUpOutranMemory = false;
       var patience = services.loop().after(CATCH_UP_PATIENCE, () -> endCatchUp(epoch, from));
       become(new Role.CatchingUp(epoch, from.get(), patience));
       onReplayed();

@@ -184,6 +184,7 @@ public final class Remover {
   private void jumpClocks() {
     List<SimHost> hosts = world.chance(0.5) ? world.hosts() : List.of(world.pick(world.hosts()));
     for (SimHost host : hosts) {
+      cluster.history().disturb(host.id());
       history.disturb(host.id());
       host.jumpClock(Duration.ofDays(365));
     }

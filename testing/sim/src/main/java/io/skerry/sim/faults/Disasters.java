@@ -145,14 +145,22 @@ public final class Disasters {
     world.hosts().forEach(cluster::start);
   }
 
-  /** Files are merged and deleted between its calls. */
+  /**
+   * Files are merged and deleted between its calls. It speeds up after a minute, since a backup
+   * that copies more slowly than the cluster flushes takes longer at each attempt.
+   */
   private void backUpSlowly(SimStore backups) throws IOException {
     LOG.info("BACK UP");
     int longestMillis = world.pick(List.of(5, 50, 200));
+    long slowUntilNanos = world.nowNanos() + Duration.ofMinutes(1).toNanos();
     ObjectStore slow =
         new WatchedStore(
             world.store(),
-            _ -> world.runFor(Duration.ofMillis(world.random().nextInt(longestMillis))));
+            _ -> {
+              if (world.nowNanos() < slowUntilNanos) {
+                world.runFor(Duration.ofMillis(world.random().nextInt(longestMillis)));
+              }
+            });
     Backup backup = new Backup(new Copier(slow, backups, Workforce.SERIAL));
     backup.run(0);
     backup.prune(world.random().nextInt(1, 3));
