@@ -1,6 +1,5 @@
 package io.skerry.storage.memory;
 
-
 import io.skerry.base.env.Loop;
 import io.skerry.storage.intake.Intake;
 import io.skerry.storage.region.Leader;
