@@ -157,3 +157,51 @@ All on d1556db, with seeds that had not been used. The points are those of the b
 
 A first try of the last row failed, because its `--only` also matched `upgrade-log`. That is a rolling upgrade, which
 the changelog rules out, and the new node refused its old peers as it should.
+
+## The check before 0.4.0
+
+The write path was new, and P7 and P8 had no rule at all. Added were stalls past the 504, twins, wrong flags and
+clocks, deletes and splits amid seven older faults, a restore from the store alone, and `--neighbours`.
+
+### What it found
+
+**A hot region stopped every reader.** In `hot-region-move` a flood fills one region on a store that takes 256 KiB/s.
+A full region then left new entries in the log, and its reads waited for them. That looked local, but a query that does not
+pin every partition label reads all regions: all eight clients' reads stopped for 19 s, in both of two runs. A unit test
+had required such a region to stay readable, and had been changed to require the opposite. 5ab7aa3 closed the region
+instead. The reads then stopped for 33 s, and a writer of another region was refused: the move had claimed
+with 621 entries still to replay, on a node that then had no room.
+
+**A write can land after its 504.** The first rule said that it cannot, as the deadlines were meant. Of 200 points
+that were sent into a stall of 25 s and answered 504, none landed when the storage nodes were frozen, 200 when the log
+nodes were, and 143 when the two were cut apart. Only the leader checks a deadline. What is promised is less:
+that such a write never overwrites a later one. The scenarios now send a correction through the other gateway as the stall ends.
+
+**The limit of 5 s in `dead-log-*` includes a JVM's start.** At a load of 88 on 32 cores one pause was 6.4 s, of which the start took 3.9.
+At a load of 30 the three took 1.3 to 1.6 s. The limit stayed.
+
+### Can the new rules fail?
+
+| Planted bug | One run on real processes |
+| --- | --- |
+| `expiry-by-own-clock` | Caught by `wrong-clock-storage`: 4.8M points missing |
+| `no-deadline` | Missed at first: the late writes landed before any read could find them absent. Caught once a write was sent into the stall on purpose: 147 points landed |
+| `delete-answered-early` | Missed, in 7 deletes |
+
+### Where the check was wrong
+
+- `wrong-clock-*` first set retention to 3 hours, and 87,140 points went missing. They were the load's late data, which is 3 hours old.
+- A pause of 25 s was charged to the scenario before a stall, because a request in flight belonged to both. Requests now end between scenarios.
+
+### Tests that had been changed after they failed
+
+| Test | As strict as before? |
+| --- | --- |
+| `MemoryTest`, the hot region | No: see above. Two cases are as they were again, and the third only adds traffic for a rate to be measured |
+| `TopicKeeperTest` | No: the leaders began gathered, so doing nothing passed. They now begin spread, and must come to rest |
+| `WriteBufferTest`, allocation | No: the look-up of keys had moved out of the measured loop. It is back, under the same limit |
+| The simulator's `POISONED_REGION` | It bounded deaths, but did not require that other regions go on, or that any node die. Both are now required |
+| `PinnedLogTest` | It failed, because it padded rows with a label, which the log now holds once. It pads with a field |
+| `BalanceTest`, now `ChurnTest` | The limit on imbalance stays, and one on moves is new. That on topics a node went with regrouping |
+| `RollingUpgradeTest`, for `RollingRestartTest` | It requires more, but its small size has half the load and 16 connections |
+| `GatewayNodeTest`, `ReplayTest`, `ResendTest`, `ReplicaRulesTest`, `StaleSnapshotTest`, `FidelityTest`, `MemoryTest`'s credit | Yes |
