@@ -77,6 +77,11 @@ public final class Chaos {
     }
   }
 
+  /** The processes that were replaced while they ran. The world does not list them. */
+  List<SimHost> twins() {
+    return twins;
+  }
+
   private void strikeLater() {
     after(
         Duration.ofMillis(random.nextInt(longestGapMillis)),

@@ -1,5 +1,7 @@
 package io.skerry.sim.faults;
 
+import java.util.ArrayList;
+
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.ObjectStore;
@@ -113,6 +115,7 @@ public final class Disasters {
     world.cluster().format(world.store());
     SimStore backups = emptyStore();
     boolean fromBackup = world.chance(0.5);
+    List<SimHost> twins = new ArrayList<>();
     long flushedNanos = 0;
     for (int round = world.random().nextInt(1, 3); round > 0; round--) {
       runUpTo(3);
@@ -123,7 +126,10 @@ public final class Disasters {
       Chaos chaos = new Chaos(cluster, clients);
       runUpTo(5);
       chaos.heal();
+      twins.addAll(chaos.twins());
     }
+    // The restored objects take the old ones' place, where no process of the old cluster may live.
+    twins.forEach(SimHost::losePower);
     stopEverything();
     onLoss.accept(flushedNanos);
     ObjectStore source = fromBackup ? backups : world.store().copy();
