@@ -13,7 +13,7 @@ together: it woke 260 times a second, against 130 at 150 nodes.
 | --- | --- | --- |
 | Direct | gateways × nodes | Measured below |
 | Cells, as tried before: a storage node relays for 32 | gateways × cells, and one a node | Not built again. It puts one storage node's pauses in the path of 31 others |
-| Gateways share out the nodes and relay | gateways², and one a node | Built in 533412f6, and on past 200 nodes |
+| Gateways share out the nodes and relay | gateways², and one a node | Built in 533412f6. Off unless `--relay-past` is given |
 | Keep a region's moves among nodes that share its log leaders | As direct | Not built. The log's loops were under 40% busy |
 
 The relay wraps the gateway's channel, so the write protocol is unchanged. It may lose or reorder frames, as the network may,

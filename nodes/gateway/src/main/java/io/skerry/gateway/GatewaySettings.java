@@ -32,7 +32,7 @@ public record GatewaySettings(
         Duration.ofSeconds(4),
         Duration.ofMillis(400),
         Duration.ofSeconds(22),
-        200);
+        Integer.MAX_VALUE);
   }
 
   /** For how long after it is cut a storage node may log a part. The rest is for its commit. */

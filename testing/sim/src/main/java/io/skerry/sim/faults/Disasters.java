@@ -1,7 +1,5 @@
 package io.skerry.sim.faults;
 
-import java.util.ArrayList;
-
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.ObjectStore;
@@ -22,6 +20,7 @@ import io.skerry.testkit.SimWorld;
 import io.skerry.testkit.WatchedStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
