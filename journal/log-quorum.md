@@ -162,3 +162,10 @@ process. Nobody had thought of the reader being that process: it noted its own s
 nothing from such a reading, and ends. Either the twin's recovery saw the promotion and asked the learner, or the promotion came
 later and whoever reads it sees the twin. For the same reason a replica that knows of a promotion only from the log reads the store
 before it stands. `TwinTest` scripts the first case, and fails without the change; the second is argued, and has no test.
+
+## A learner that the next leader never heard of
+
+Seed 6632743 left a log node unready for good. A leader stored a new learner and was deposed before another voter had read that
+or taken it from the log. The next controller did not ask for the move, so nothing made the next leader read the store. A learner
+with no leader already told the voters to read it, but this one still remembered the old leader. Now it does so whenever its
+leader has been silent for 2 s. We first suspected that `Backfill` searched too seldom; the learner had no gaps.

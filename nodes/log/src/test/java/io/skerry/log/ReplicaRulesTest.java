@@ -281,4 +281,25 @@ class ReplicaRulesTest {
     assertThat(second.getsVote(PEERS_TERM + 1, new Position(PEERS_TERM, 8))).isFalse();
     assertThat(third.getsVote(PEERS_TERM + 1, committed)).isTrue();
   }
+
+  /** The next leader may not have read the membership that added the learner. */
+  @Test
+  void aLearnerWhoseLeaderFallsSilentTellsTheVotersToReadTheStore() throws IOException {
+    host.kill();
+    Membership members = new Membership(7, List.of("l2", "l3", "l4"), Optional.of("l1"), false);
+    new StoredMembership(members, PEERS_TERM, Position.START, 0, List.of()).store(world.store(), 0);
+    node = host.start(context -> new LogNode(context, LogSettings.tiny()));
+    world.runFor(Duration.ofSeconds(1));
+    third.heard.clear();
+    for (int beat = 0; beat < 10; beat++) {
+      second.say(
+          new PeerMessage.AppendEntries(PEERS_TERM, 1, 0, Position.START, 0, 0, true, List.of()));
+      world.runFor(Duration.ofMillis(3 * Replica.TICK_MILLIS));
+    }
+    assertThat(second.heard).hasAtLeastOneElementOfType(PeerMessage.AppendEntriesResponse.class);
+    assertThat(third.heard).doesNotHaveAnyElementsOfTypes(PeerMessage.MembershipChanged.class);
+
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(third.heard).hasAtLeastOneElementOfType(PeerMessage.MembershipChanged.class);
+  }
 }

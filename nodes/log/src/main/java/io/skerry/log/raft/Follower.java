@@ -83,11 +83,16 @@ final class Follower implements Phase {
     if (++silentTicks % TICKS_PER_REFRESH == 0) {
       replica.host().directory().refresh();
     }
-    if (leader == null && silentTicks % TICKS_PER_REFRESH == 1 && !isVoter()) {
-      // A learner asks nobody anything, and the leader may still send to its last address.
+    if (leaderless() && silentTicks % TICKS_PER_REFRESH == 1 && !isVoter()) {
+      // A learner asks nobody anything. The leader may still send to its last address, or be a new
+      // one that has not read of this learner.
       replica.peers().forEach(peer -> replica.send(peer, new PeerMessage.MembershipChanged()));
     }
     standIfDue();
+  }
+
+  private boolean leaderless() {
+    return leader == null || silentTicks >= timeoutTicks;
   }
 
   private boolean isVoter() {
@@ -244,7 +249,7 @@ final class Follower implements Phase {
 
   @Override
   public String waiting() {
-    if (leader == null || silentTicks >= timeoutTicks) {
+    if (leaderless()) {
       return "no leader";
     }
     return caughtUp ? "" : "catching up with " + leader;
