@@ -32,6 +32,17 @@ and the move turned a region that worked into one that took no writes until the 
 was found by reading the code against that case. A target now claims only if it has the manifest and
 room to replay; otherwise it asks the leader to flush, and in the end declines.
 
+## A claim that only the gateways heard of
+
+In simulator seed 6584375 a target, cut off from the controller and the old leader, won its epoch and
+told the gateway. The controller aborted the move and had it let go. The gateway kept the higher epoch's
+route, so the old leader got no write that would show it the fence, and the region took no writes for good.
+
+Now a gateway whose route is ahead of the controller's probes the leader that the controller names,
+and a probed leader asks the log. That also covers a target that dies, and needs no new message. Two
+others were argued, not built. A new claim at every abort pauses writes, and is lost if the controller
+fails just then. Falling back to the controller's route loses a good hint while the controller is down.
+
 ## Followers drop their buffers at a checkpoint
 
 A follower's buffer does not end where the leader's flush did. It could keep the buffer until the next

@@ -1,6 +1,7 @@
 package io.skerry.gateway;
 
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
@@ -157,6 +158,12 @@ final class Frames {
 
   void probe(Peer peer) {
     send(peer, new WriteMessage.Probe(identity.slot(), identity.generation(), peer.unconfirmed()));
+  }
+
+  /** Asks a node about regions that are routed elsewhere. */
+  void probe(Address node, int[] regions) {
+    channel.send(node, new WriteMessage.Probe(identity.slot(), identity.generation(), regions));
+    framesSent.increment();
   }
 
   private void send(Peer peer, WriteMessage message) {

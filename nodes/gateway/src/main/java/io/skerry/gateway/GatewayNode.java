@@ -51,6 +51,7 @@ public final class GatewayNode implements Node {
   private final WriteMeters meters;
   private final GatewayLink link;
   private final Relay relay;
+  private final UnconfirmedRoutes unconfirmedRoutes;
   private final List<Runnable> beforeTick = new ArrayList<>();
   private @Nullable Sender sender;
   private boolean superseded;
@@ -86,6 +87,7 @@ public final class GatewayNode implements Node {
     ticks = new TickTimer(loop, settings.coalesce(), this::tick);
     relay = new Relay(context, context.network().open(WriteMessage.PROTOCOL, new Replies()));
     context.network().open(Receipts.PROTOCOL, (_, receipts) -> onReceipts(receipts));
+    unconfirmedRoutes = new UnconfirmedRoutes(loop, routes(), this::probe);
     link.routes().onChange(this::rerouted);
     link.routes().onSplit(this::onSplit);
   }
@@ -283,8 +285,15 @@ public final class GatewayNode implements Node {
     retryWaiting();
   }
 
+  private void probe(Address node, int[] regions) {
+    if (sender != null) {
+      sender.frames.probe(node, regions);
+    }
+  }
+
   private void rerouted(int region) {
     resize();
+    unconfirmedRoutes.watch(region);
     Peer leader = destinations.route(region, Objects.requireNonNull(routes().leader(region)));
     if (sender != null) {
       sender.retransmitter.resendSoon(region);

@@ -23,6 +23,7 @@ public final class RouteTable {
   private final List<IntConsumer> splitListeners = new ArrayList<>();
   private final RegionTree tree;
   private @Nullable Address[] leaders;
+  private @Nullable Address[] namedByController;
   private long[] epochs;
   private long[] confirmedEpochs;
   private final List<List<Address>> followers;
@@ -32,6 +33,7 @@ public final class RouteTable {
     tree = new RegionTree(regions);
     unrouted = regions;
     leaders = new Address[regions];
+    namedByController = new Address[regions];
     epochs = new long[regions];
     confirmedEpochs = new long[regions];
     followers = new ArrayList<>(Collections.nCopies(regions, List.of()));
@@ -53,6 +55,16 @@ public final class RouteTable {
 
   public long epoch(int region) {
     return epochs[region];
+  }
+
+  /** False while the route rests on a {@link #hint} that is ahead of the controller's word. */
+  public boolean confirmed(int region) {
+    return tree.isSplit(region) || confirmedEpochs[region] >= epochs[region];
+  }
+
+  /** The leader that the controller last named, whatever hints have said; null if none. */
+  public @Nullable Address namedByController(int region) {
+    return namedByController[region];
   }
 
   /** The followers that have caught up. */
@@ -112,6 +124,7 @@ public final class RouteTable {
       int length = region + 1 + region / 4;
       followers.addAll(Collections.nCopies(length - leaders.length, List.of()));
       leaders = Arrays.copyOf(leaders, length);
+      namedByController = Arrays.copyOf(namedByController, length);
       epochs = Arrays.copyOf(epochs, length);
       confirmedEpochs = Arrays.copyOf(confirmedEpochs, length);
     }
@@ -138,6 +151,7 @@ public final class RouteTable {
         int region = route.region();
         makeRoom(region);
         followers.set(region, route.followers().stream().map(this::address).toList());
+        namedByController[region] = address(route.leader());
         if (route.epoch() >= epochs[region]) {
           confirmedEpochs[region] = route.epoch();
           set(region, route.epoch(), address(route.leader()));

@@ -27,6 +27,16 @@ class RouteTableTest {
   }
 
   @Test
+  void remembersWhomTheControllerNamesWhileAHintIsAhead() {
+    routes.hint(0, 6, TARGET);
+    confirm(5, OLD);
+    assertThat(routes.confirmed(0)).isFalse();
+    assertThat(routes.namedByController(0)).isEqualTo(OLD);
+    confirm(6, TARGET);
+    assertThat(routes.confirmed(0)).isTrue();
+  }
+
+  @Test
   void aConfirmedEpochOutlivesHints() {
     routes.hint(0, 6, TARGET);
     confirm(6, OLD);

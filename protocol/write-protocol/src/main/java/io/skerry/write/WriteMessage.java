@@ -56,7 +56,10 @@ public sealed interface WriteMessage {
       int slot, long generation, Slice done, List<Notice> notices, Room room, long clockNanos)
       implements WriteMessage {}
 
-  /** To a storage node, which replies at once with its room and a notice for each region named. */
+  /**
+   * To a storage node, which replies at once with its room and a notice for each region named. It
+   * then checks with the log that it still leads those that it believes it does.
+   */
   @Tag(3)
   record Probe(int slot, long generation, int[] regions) implements WriteMessage {}
 

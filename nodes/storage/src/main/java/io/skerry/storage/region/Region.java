@@ -32,6 +32,9 @@ public final class Region {
   /** A target that is still not level then claims anyway, if it can go on with its replay. */
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(6);
 
+  /** Probes make a leader ask the log at most this often, however many gateways send them. */
+  private static final Duration PROBE_CHECK_GAP = Duration.ofSeconds(1);
+
   private final int id;
   private final Services services;
   private final Workers workers;
@@ -47,6 +50,7 @@ public final class Region {
 
   private boolean held;
   private boolean reportedReplaying;
+  private boolean checkingAfterProbe;
   private @Nullable ClaimBack claimBack;
 
   /** The furthest that the data has been while level with the log; -1 if it never was. */
@@ -101,6 +105,21 @@ public final class Region {
   public void checkEpoch() {
     if (role instanceof Leader) {
       services.log().describe(id, this::learn);
+    }
+  }
+
+  /** A gateway may probe because it knows of a later epoch, which an idle leader would not meet. */
+  void onProbed() {
+    if (role instanceof Leader && !checkingAfterProbe) {
+      checkingAfterProbe = true;
+      services
+          .log()
+          .describe(
+              id,
+              state -> {
+                services.loop().after(PROBE_CHECK_GAP, () -> checkingAfterProbe = false);
+                learn(state);
+              });
     }
   }
 

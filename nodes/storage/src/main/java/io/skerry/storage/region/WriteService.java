@@ -78,6 +78,10 @@ public final class WriteService {
       session.oweReply();
       for (int region : probe.regions()) {
         session.tell(regions.whoLeads(region, session));
+        Region open = regions.get(region);
+        if (open != null) {
+          open.onProbed();
+        }
       }
     }
   }
