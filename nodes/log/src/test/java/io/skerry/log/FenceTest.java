@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.logclient.Log;
 import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,17 @@ class FenceTest {
   private final Client old = new Client(cluster, history, "s1");
   private final Client successor = new Client(cluster, history, "s2");
   private final Client.Lease lease = old.claim(0);
+
+  @Test
+  void aReadThatIsRepeatedWhileTheDiskIsSlowIsServedOnce() {
+    lease.flushesWhenAsked = false;
+    old.write(lease, 100, 1000);
+    world.setSlowJobChance(1);
+    world.network().setFaults(new SimNetwork.Faults(0, 1, 0, 1));
+    assertThat(successor.readAll(0, 1 << 20)).isEqualTo(100);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.sum("skerry_log_replayed_bytes_total")).isBetween(100_000.0, 150_000.0);
+  }
 
   @Test
   void anOldAppendIsRefusedByTheReplicaThatMissedTheFence() {

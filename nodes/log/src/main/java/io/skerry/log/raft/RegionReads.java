@@ -8,8 +8,10 @@ import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.RegionState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** A leader's replay of single regions, for readers that catch up and readers that tail. */
@@ -36,6 +38,11 @@ final class RegionReads {
           Math.clamp(Math.ceilDiv(read.waitMillis(), Replica.TICK_MILLIS), 0, MAX_WAIT_TICKS);
     }
   }
+
+  private record Asker(Address client, long id) {}
+
+  /** The reads that wait for the disk. Clients repeat slow ones, which must not add to its work. */
+  private final Set<Asker> reading = new HashSet<>();
 
   private final Replica replica;
   private final Leader leader;
@@ -91,6 +98,10 @@ final class RegionReads {
   }
 
   private void replay(Waiting reader, RegionIndex region, RegionState state) {
+    Asker asker = new Asker(reader.client, reader.read.id());
+    if (!reading.add(asker)) {
+      return;
+    }
     replica
         .host()
         .store()
@@ -100,13 +111,14 @@ final class RegionReads {
             state.nextSequence() - 1,
             Math.min(reader.read.maxBytes(), MAX_PAGE_BYTES),
             entries -> {
+              reading.remove(asker);
               if (entries.length() > 0) {
                 answer(reader, state, entries);
               } else if (!replica.closed()) {
-                // A gap is never skipped: the reader waits until a peer has filled it.
+                // A gap is never skipped: the reader waits until a peer has filled it, or for
+                // room in the queue.
                 reader.awaitsRepair = true;
                 waiting.add(reader);
-                replica.backfill().search();
               }
             });
   }
