@@ -313,6 +313,12 @@ public final class PromiseCheck implements Callable<Integer> {
     }
     try {
       cluster.awaitHealthy();
+      // One that has just woken refuses writes for a moment, while the others take them.
+      for (URI gateway : cluster.client().urls()) {
+        Await.until(
+            gateway + " takes writes",
+            () -> cluster.write(gateway, "recovered n=1").statusCode() == 204);
+      }
       recorder.awaitWrites();
     } finally {
       Event.Fault fault =
