@@ -1,7 +1,7 @@
 # The baseline
 
-Commit `e15cfd5`, tagged `baseline`, is the first on which the whole main job ran at full size. Later
-speed is measured against it; [the benchmarks](../docs/benchmarks.md) have that comparison.
+Commit `e15cfd5`, the baseline, is the first on which the whole main job ran at full size. Later
+speed is measured against it; [the first benchmarks](benchmarks-at-24-regions.md) have that comparison.
 
 `DurableIngestTest -Dskerry.full` on it: 3 log and 6 storage nodes, 600 regions on 3 topics, 1M series
 in shuffled batches, 500,000 points/s for five minutes. The 32-core machine was shared with other work

@@ -17,7 +17,7 @@ Skerry's runs were so short that its compilers took 14 to 24% of its CPU. Back-f
 job without the look-ups, so it got no change of its own.
 
 Both of QuestDB's wide runs failed their row count, which I overlooked until the same happened in the
-[published table](../docs/benchmarks.md#other-shapes). There, with warm nodes, wide rows are well ahead and one-field rows are the only
+[published table](benchmarks-at-24-regions.md#other-shapes). There, with warm nodes, wide rows are well ahead and one-field rows are the only
 shape behind. So these short runs pointed at the wrong shape.
 
 A first pass had QuestDB at 0.14M for one field and 0.83M for back-fill. Those runs used the tables that the wide rows

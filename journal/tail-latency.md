@@ -13,7 +13,7 @@ clock. We laid that beside every process's safepoint log.
 
 Figures below are single runs of 40 to 50 s, with the store's 14 processes on 11 cores of a machine that
 had other work: good for choosing the next step. There were ten moves a second, unless said otherwise.
-[The benchmarks](../docs/benchmarks.md#the-whole-peak) have the alternating runs on a quiet machine.
+[The benchmarks](benchmarks-at-24-regions.md#the-whole-peak) have the alternating runs on a quiet machine.
 
 ## Every region flushed at once
 
