@@ -169,3 +169,17 @@ Seed 6632743 left a log node unready for good. A leader stored a new learner and
 or taken it from the log. The next controller did not ask for the move, so nothing made the next leader read the store. A learner
 with no leader already told the voters to read it, but this one still remembered the old leader. Now it does so whenever its
 leader has been silent for 2 s. We first suspected that `Backfill` searched too seldom; the learner had no gaps.
+
+## A whole zone, on separate machines
+
+The first loss of a zone at the full shape stopped all writes for 75 s, until the zone came back. It was the zone with the log's leaders, and
+the regions had a deep unflushed backlog. A third of 12,000 regions replayed at once, a reader that got no answer in time asked again, and a log
+node served each repeat afresh, with its own search of the index. Since 8658b147 a repeat joins the read that is under way. We have no profile of the
+stall, so that cause is inferred from the code and the logs.
+
+| After the change, under shuffled load | Longest wait at the loss | When another zone's log node then restarts |
+| --- | --: | --: |
+| A zone of followers | 1.8 s | 4.5 s |
+| The leaders' zone | 4.2 s | 5.0 s |
+
+Every write got 204. The backlog was shallower than in the failed run, so that run has not been repeated as it was.

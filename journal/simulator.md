@@ -79,6 +79,20 @@ thousand after changing deciding code.
 After the deadlock's fix (`52828b1`), `sim/simulate 2000000 100000` passed every seed: 394 simulated
 hours, 34M acknowledged writes, 11M reads and 2.3M moves.
 
+## The long runs of 0.4.0
+
+| Run | Failed | Why |
+| --- | --: | --- |
+| 50,000 seeds at e5b7f75a | 3 | A learner that never became ready (35bc34df), a fenced leader that nobody noticed (47a26a6f), and a twin that the scenario let outlive a restore |
+| About 59,000 seeds with splits | 3 | All `ROLLED_BACK_LOG`: one waits for an operator that the script never sends, and two are the case below |
+| 50,000 seeds at 43049664 | 1 | 6593740, the case below |
+
+**Open:** every log disk goes back by under 10 s, with no flush in between, while the other nodes run on. The store has no trace of that, so
+the topic serves. A writer then finds that the log refuses its checkpoint, and stops on an invariant. The fault model excludes the case, but
+the writer is a witness that the topic could use: it should report its committed sequence, and the topic should hold itself as it does for the store's mark.
+
+Of 68 planted bugs, 67 were caught at 8554556b. `backup-gives-up-on-merge` survived 1,920 seeds; only `BackupTest` covers it.
+
 ## Known kinds of fault
 
 These have shipped in similar systems. Each has a scripted test beside the random runs.

@@ -8,7 +8,7 @@ shape. The target was three times its full-shape figures, with a p99 of 50 ms.
 All runs here are single runs of the full shape on 29 virtual machines with 2 ms round trips: 150 storage nodes, ten to
 a machine, 14 log nodes, 3 gateways, ten moves a second. The host is shared and took up to a fifth of a gateway's
 time, and the phases differ in how far the JIT had come, so read a difference of under 15% as none.
-[The sizing guide](../docs/sizing.md) has the final runs.
+[The final runs](#the-final-runs) are below.
 
 ## Roofline
 
@@ -99,6 +99,35 @@ much as the loops. Each row is five times what a fifth of the nodes used, side b
 
 Even cold code is 40% cheaper from C2, so it stays. The last row saves half a core for a few minutes after a start, and we did not
 measure what it costs a busy node for good. The ahead-of-time cache was not tried: it moves compilation earlier, and does not lessen it.
+
+## The final runs
+
+0.3.0 and 8554556b ran one after the other on the same machines, with the same seeds and CUBIC. The generator is `skerry bench`, in three
+shards, with `--moves-per-second` and `--queries-per-second`. Grouped traffic is `--batch 100`, warm for 180 s and measured for 120;
+shuffled is warm for 60 and measured for 90. Cores are the processes' user and system time, without MinIO and the generators. A range
+is over the three shards. `tools/bench/tidewire/` has scripts for such a grid.
+
+| Traffic | 0.3.0: cores, M per CPU-second, p99 | 8554556b | Gain | An earlier, quieter run of nearly that build |
+| --- | --- | --- | --: | --- |
+| A site to a request, 5M/s | 12.0, 0.42, 71 ms | 10.3, 0.49, 108 to 124 ms | 1.16 | 8.6, 0.58, 64 ms |
+| Shuffled gzip, 2.3M/s | 13.2, 0.175, 101 ms | 8.8, 0.26, 142 to 148 ms | 1.5 | 0.265M, 70 ms |
+| Remote write, 3M/s | 19.0, 0.158, 603 ms | 18.1, 0.166, 930 to 1,030 ms | 1.05 | 0.19M, 124 ms |
+| Remote write, 5M/s | Not run | 22.4, 0.22, 630 to 870 ms, no refusal | | |
+
+The targets were a gain of 3 and a p99 of 50 ms. Both are missed in every row, and in this pair of runs the p99 is worse than 0.3.0's.
+During the new build's run one log leader's machine lost more time to its host than it used. That may explain the waits, since every request
+now depends on four log nodes where it used to depend on a few of fourteen. It also shows a gap: nothing takes leadership from a log node
+that is slow but alive. Part of the gain is the balancer's, as the cluster made 10.4 to 11 moves a second where 0.3.0 made 25 to 27.
+A move's pause had a p99 of 42 to 52 ms, and 310 ms under remote write.
+
+Every point of these runs was read back. A real vmagent sent 1.5M samples of 20,000 series with 15 labels beside the load, and none was wrong.
+
+| Beside the load | Result | Target |
+| --- | --- | --- |
+| 300 queries over 1.96M series, at once | All finish in 18 s, no node dies, write p99 7.8 s | Write p99 100 ms |
+| 1,500 gzip requests of 28 MB at one gateway | The slowest takes 4.9 s, and the slowest one-line write 1.7 s | 30 s and 1 s |
+
+Ten storage nodes share six cores there, and each sizes its query threads as if it were alone. We did not profile that run.
 
 ## Wrong guesses
 
