@@ -1,6 +1,6 @@
 # What separate machines showed
 
-[The sizing guide](../docs/sizing.md) has the current figures, and [the write path](write-path.md#the-final-runs) their method. These are the runs of 0.3.0 and before.
+[Benchmarks](../docs/benchmarks.md#on-separate-machines) has the current figures, and [the write path](write-path.md#the-final-runs) their method. These are the runs of 0.3.0 and before.
 
 ## One machine first
 
