@@ -231,3 +231,8 @@ crash with both formats in the log, and again after a split. The commands in tha
 
 The simulator's slow backup now speeds up after a minute, because one seed ran for ever. No assertion changed, but the
 case that it avoids is real: a backup that copies more slowly than the cluster flushes takes longer at each attempt.
+
+### The last run, on 205f8fb9
+
+The log, storage and gateway had changed again, so all 77 scenarios and the restore ran once more, shared among four
+clusters with seeds 4301 to 4304. All four passed, and 179.2M points read back. The other modes were not run again.
