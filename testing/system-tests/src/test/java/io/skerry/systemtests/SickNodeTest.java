@@ -36,7 +36,9 @@ class SickNodeTest {
       throws Exception {
     Path store = cluster.dataDir().resolve("store");
     Path away = store.resolveSibling("away");
-    NodeProcess leader = cluster.regionLeader(0);
+    // Its regions may fail over for good once the store is back, so the slow node is another.
+    NodeProcess leader = cluster.node("s2");
+    assertThat(cluster.regionsLedBy(leader)).isNotEmpty();
     Files.move(store, away);
     leader.freeze();
     Await.until("it is down", () -> anyNode(cluster, node -> is(node, leader, "down")));
