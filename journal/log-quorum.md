@@ -181,5 +181,8 @@ stall, so that cause is inferred from the code and the logs.
 | --- | --: | --: |
 | A zone of followers | 1.8 s | 4.5 s |
 | The leaders' zone | 4.2 s | 5.0 s |
+| The leaders' zone, straight after 1.37G points at 5M/s (43049664) | 4.5 s | 3.7 s |
 
-Every write got 204. The backlog was shallower than in the failed run, so that run has not been repeated as it was.
+In the first two runs every write got 204, but the backlog was shallower than in the failed one. In the third, the zone's log and storage machines were cut
+off, and not its gateway. 33 of 14,985 attempts got 503, and all 1.53G points read back with the zone still away. Some refusals said that a node had
+no room. Others said that the log fails to serve an entry, of regions that later read back whole: the replayer seems to take a slow log for a damaged one.

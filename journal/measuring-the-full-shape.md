@@ -61,3 +61,7 @@ ran out. Both were run again at 1b6ffa8, one store at a time, on six cores of a 
 
 With 12,000 regions, each 12 s of writing was followed by 8 to 13 s of flushing, all of it charged. VictoriaMetrics did far
 less than it has on a quiet machine, so we draw no ratio from its column.
+
+Remote write at 24 regions looked slower than the 1.1M once measured for 0.3.0, so the two builds then alternated on six cores,
+with 20 s of warm-up and 15 s measured. 0.3.0 did 0.34, 0.42 and 0.54M, and 43049664 did 0.28, 0.54 and 0.66M. The machine's load fell from 130 to 25
+meanwhile, which favours the later run of each pair. So they show neither a gain nor a loss.

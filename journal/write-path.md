@@ -114,7 +114,10 @@ is over the three shards. `tools/bench/tidewire/` has scripts for such a grid.
 | Remote write, 3M/s | 19.0, 0.158, 603 ms | 18.1, 0.166, 930 to 1,030 ms | 1.05 | 0.19M, 124 ms |
 | Remote write, 5M/s | Not run | 22.4, 0.22, 630 to 870 ms, no refusal | | |
 
-The targets were a gain of 3 and a p99 of 50 ms. Both are missed in every row, and in this pair of runs the p99 is worse than 0.3.0's.
+The first row was run once more at 43049664, on a new cluster and measured for 100 s: 9.0 cores, 0.56M and a p99 of 61 to 62 ms.
+Compilers still had 2.9 of those cores, and the storage loops 3.0.
+
+The targets were a gain of 3 and a p99 of 50 ms. Both are missed in every row, and in the table's pair of runs the p99 is worse than 0.3.0's.
 During the new build's run one log leader's machine lost more time to its host than it used. That may explain the waits, since every request
 now depends on four log nodes where it used to depend on a few of fourteen. It also shows a gap: nothing takes leadership from a log node
 that is slow but alive. Part of the gain is the balancer's, as the cluster made 10.4 to 11 moves a second where 0.3.0 made 25 to 27.
