@@ -64,6 +64,23 @@ public record RoutedRows(
     return offsets[row + 1] - offsets[row];
   }
 
+  /** A copy of some rows, by ascending index. It keeps the whole request's count of points. */
+  public RoutedRows only(int[] rows) {
+    ByteWriter kept = new ByteWriter();
+    int[] starts = new int[rows.length + 1];
+    for (int index = 0; index < rows.length; index++) {
+      kept.write(bodies, offsets[rows[index]], bytes(rows[index]));
+      starts[index + 1] = kept.size();
+    }
+    return new RoutedRows(
+        kept.toArray(),
+        starts,
+        Arrays.stream(rows).map(row -> partitions[row]).toArray(),
+        Arrays.stream(rows).map(row -> schemaIndexes[row]).toArray(),
+        schemas,
+        points);
+  }
+
   /** Collects rows that a parser writes in place. It can be used again after {@link #reset}. */
   public static final class Builder {
     /** The most that a row needs besides body and schema: a version byte and two varints. */

@@ -107,9 +107,9 @@ final class Admission {
         .forEach(write -> write.blocker = Write.NO_REGION);
   }
 
-  /** Frees the memory of an admitted write. */
-  void release(Write write) {
-    admittedBytes -= write.bytes;
+  /** Frees memory of admitted writes. */
+  void release(long bytes) {
+    admittedBytes -= bytes;
   }
 
   private boolean fits(Write write) {
@@ -149,8 +149,15 @@ final class Admission {
     return peer != null
         && peer.reachable
         && !destinations.stalled[region]
-        && hasRoom(peer.heldBytes, peer.creditBytes(), small)
+        && hasRoom(peer, small)
         && !(peer.restricts() && peer.closes(region));
+  }
+
+  /** No one node, and no set of lagging ones, can take the room that the others need. */
+  private boolean hasRoom(Peer peer, boolean small) {
+    long roomBytes = settings.memoryBytes() / 2;
+    return hasRoom(peer.heldBytes, Math.min(peer.creditBytes(), roomBytes / 4), small)
+        && (!peer.lagging || hasRoom(admittedBytes, roomBytes / 4 * 3, small));
   }
 
   private @Nullable RegionLimit limitOf(int region) {

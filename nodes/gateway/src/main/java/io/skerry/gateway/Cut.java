@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,10 +130,13 @@ final class Cut {
     }
   }
 
-  /** Drops the closed parts if they are most, since a stuck part may keep this for a long time. */
-  void shrink() {
+  /**
+   * Drops the closed parts and their rows if they are most, so that a slow node's backlog holds
+   * little more than its own rows. Returns the memory that the writes no longer hold.
+   */
+  long shrink() {
     if (2 * openParts > parts()) {
-      return;
+      return 0;
     }
     int[] open = IntStream.range(0, parts()).filter(this::isOpen).toArray();
     int[] starts = new int[open.length + 1];
@@ -148,6 +152,31 @@ final class Cut {
     firstRows = starts;
     regions = Arrays.stream(open).map(this::region).toArray();
     bytes = Arrays.stream(open).map(this::bytes).toArray();
+    return shrinkWrites();
+  }
+
+  private long shrinkWrites() {
+    // A row is its index in its write, above its place in this cut.
+    Map<Integer, LongStream.Builder> rowsByWrite = new TreeMap<>();
+    for (int row = 0; row < firstRows[parts()]; row++) {
+      if (2 * write(row).openRows <= write(row).rows.count()) {
+        rowsByWrite
+            .computeIfAbsent(rows[row * ROW_INTS + WRITE], _ -> LongStream.builder())
+            .add((long) indexInWrite(row) << Integer.SIZE | row);
+      }
+    }
+    long freedBytes = 0;
+    for (LongStream.Builder ofWrite : rowsByWrite.values()) {
+      long[] open = ofWrite.build().sorted().toArray();
+      Write write = write((int) open[0]);
+      freedBytes +=
+          write.keepOnly(
+              Arrays.stream(open).mapToInt(row -> (int) (row >>> Integer.SIZE)).toArray());
+      for (int index = 0; index < open.length; index++) {
+        rows[(int) open[index] * ROW_INTS + BODY] = write.rows.offsets()[index];
+      }
+    }
+    return freedBytes;
   }
 
   /** Replaces the open part of a region that has been split with parts for its children. */

@@ -50,14 +50,14 @@ public final class GatewayNode implements Node {
   private final Pauses pauses;
   private final WriteMeters meters;
   private final GatewayLink link;
-  private final Relay relay;
+  private final Network.Channel<WriteMessage> channel;
   private final UnconfirmedRoutes unconfirmedRoutes;
   private final List<Runnable> beforeTick = new ArrayList<>();
   private @Nullable Sender sender;
   private boolean superseded;
   private boolean sweeping;
   private boolean gathering;
-  private int nodesReached;
+
   private long writesBegun;
   private long writesOpen;
 
@@ -85,7 +85,7 @@ public final class GatewayNode implements Node {
             (write, why) -> end(write, new WriteResult.Refused(why)));
     pauses = new Pauses(loop);
     ticks = new TickTimer(loop, settings.coalesce(), this::tick);
-    relay = new Relay(context, context.network().open(WriteMessage.PROTOCOL, new Replies()));
+    channel = context.network().open(WriteMessage.PROTOCOL, new Replies());
     context.network().open(Receipts.PROTOCOL, (_, receipts) -> onReceipts(receipts));
     unconfirmedRoutes = new UnconfirmedRoutes(loop, routes(), this::probe);
     link.routes().onChange(this::rerouted);
@@ -188,14 +188,10 @@ public final class GatewayNode implements Node {
     Sender current = sender;
     List<Write> admitted = admission.admit(nowNanos, current != null && !superseded);
     if (current != null && !admitted.isEmpty()) {
-      List<Cut> cuts = cutter.cut(admitted, nowNanos);
-      Runnable send = () -> cuts.forEach(cut -> current.retransmitter.send(cut, ticks.aligned()));
-      if (ticks.aligned() && nodesReached > settings.relayPastNodes()) {
-        relay.tick(routes().leader(routes().tree().regionOf(0)), send);
-      } else {
-        send.run();
+      for (Cut cut : cutter.cut(admitted, nowNanos)) {
+        current.retransmitter.send(cut, ticks.aligned());
       }
-      nodesReached = destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS);
+      int nodesReached = destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS);
       ticks.ticked(nowNanos, writesOpen, nodesReached);
     }
   }
@@ -211,12 +207,11 @@ public final class GatewayNode implements Node {
     sweeping = false;
     Sender current = sender;
     if (current != null) {
-      current.retransmitter.sweep(loop.nowNanos());
+      admission.release(current.retransmitter.sweep(loop.nowNanos()));
       for (Peer peer : destinations.peers()) {
         peer.wanted |= peer.isOverdue(loop.nowNanos());
         if ((peer.wanted || peer.heldBytes > 0) && ++peer.silentSweeps >= SWEEPS_UNTIL_COMPLAINT) {
           link.complainOfSilence();
-          relay.cannotReach(peer.address);
         }
         if (peer.wanted || (!peer.reachable && peer.heldBytes > 0)) {
           peer.wanted = false;
@@ -238,7 +233,7 @@ public final class GatewayNode implements Node {
   }
 
   private void endAdmitted(Write write) {
-    admission.release(write);
+    admission.release(write.bytes);
     end(write, write.doubt == null ? STORED : new WriteResult.InDoubt(write.doubt));
   }
 
@@ -252,7 +247,7 @@ public final class GatewayNode implements Node {
   }
 
   private void identified(GatewayIdentity identity) {
-    Frames frames = new Frames(context, relay, identity, settings.partLifetime());
+    Frames frames = new Frames(context, channel, identity, settings.partLifetime());
     sender =
         new Sender(
             identity,

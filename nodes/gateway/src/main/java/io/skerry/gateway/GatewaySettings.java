@@ -13,7 +13,6 @@ import java.time.Duration;
  * @param resendAfter the first wait for a region that says nothing; it doubles up to four times
  *     this
  * @param doubtAfter the time from sending a write until it is answered as in doubt
- * @param relayPastNodes gateways relay for each other when their ticks reach more nodes than this
  */
 public record GatewaySettings(
     long memoryBytes,
@@ -21,8 +20,7 @@ public record GatewaySettings(
     Duration coalesce,
     Duration admissionDeadline,
     Duration resendAfter,
-    Duration doubtAfter,
-    int relayPastNodes) {
+    Duration doubtAfter) {
 
   public static GatewaySettings defaults() {
     return new GatewaySettings(
@@ -31,8 +29,7 @@ public record GatewaySettings(
         Duration.ofMillis(10),
         Duration.ofSeconds(4),
         Duration.ofMillis(400),
-        Duration.ofSeconds(22),
-        Integer.MAX_VALUE);
+        Duration.ofSeconds(22));
   }
 
   /** For how long after it is cut a storage node may log a part. The rest is for its commit. */
@@ -42,26 +39,15 @@ public record GatewaySettings(
 
   public GatewaySettings withMemory(long bytes, int smallBytes) {
     return new GatewaySettings(
-        bytes, smallBytes, coalesce, admissionDeadline, resendAfter, doubtAfter, relayPastNodes);
+        bytes, smallBytes, coalesce, admissionDeadline, resendAfter, doubtAfter);
   }
 
   public GatewaySettings withMemoryBytes(long bytes) {
     return withMemory(bytes, smallWriteBytes);
   }
 
-  public GatewaySettings withRelayPastNodes(int nodes) {
-    return new GatewaySettings(
-        memoryBytes, smallWriteBytes, coalesce, admissionDeadline, resendAfter, doubtAfter, nodes);
-  }
-
   public GatewaySettings withCoalesce(Duration longest) {
     return new GatewaySettings(
-        memoryBytes,
-        smallWriteBytes,
-        longest,
-        admissionDeadline,
-        resendAfter,
-        doubtAfter,
-        relayPastNodes);
+        memoryBytes, smallWriteBytes, longest, admissionDeadline, resendAfter, doubtAfter);
   }
 }

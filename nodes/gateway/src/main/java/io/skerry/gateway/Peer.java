@@ -29,6 +29,9 @@ final class Peer {
   /** False from a broken connection until the next reply. */
   boolean reachable = true;
 
+  /** Whether the last sweep found one of its parts overdue. */
+  boolean lagging;
+
   /** Whether a write waits for news from this node. */
   boolean wanted;
 

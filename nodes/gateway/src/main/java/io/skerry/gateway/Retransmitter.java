@@ -179,17 +179,22 @@ final class Retransmitter {
     }
   }
 
-  /** Acts on the parts that have had no answer for too long. */
-  void sweep(long nowNanos) {
+  /** Acts on the parts that have had no answer for too long. Returns the memory that this frees. */
+  long sweep(long nowNanos) {
     sweeps++;
+    long freedBytes = 0;
+    destinations.peers().forEach(peer -> peer.lagging = false);
     long doubtNanos = settings.doubtAfter().toNanos();
     long resendNanos = settings.resendAfter().toNanos();
     for (Cut cut : cuts.values()) {
       long ageNanos = nowNanos - cut.nanos;
-      if (ageNanos < resendNanos) {
+      if (ageNanos < resendNanos / 4) {
         break;
       }
-      cut.shrink();
+      freedBytes += cut.shrink();
+      if (ageNanos < resendNanos) {
+        continue;
+      }
       for (int part = 0; part < cut.parts(); part++) {
         if (cut.isOpen(part) && ageNanos >= doubtNanos) {
           close(cut, part, "region " + cut.region(part) + " did not answer in time");
@@ -199,6 +204,7 @@ final class Retransmitter {
       }
     }
     cuts.values().removeIf(Cut::isDone);
+    return freedBytes;
   }
 
   private void judgeIfOldest(Cut cut, int region, long nowNanos) {
@@ -207,6 +213,7 @@ final class Retransmitter {
       return;
     }
     delay.sweep = sweeps;
+    leaderOf(region).lagging = true;
     if (delay.oldestCut != cut.number) {
       delay.oldestCut = cut.number;
       delay.resends = 0;

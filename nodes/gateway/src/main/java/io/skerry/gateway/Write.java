@@ -15,12 +15,14 @@ final class Write {
   /** Rises with the order of arrival. */
   final long number;
 
-  final RoutedRows rows;
+  /** Once it is overdue, only those that are still open. */
+  RoutedRows rows;
+
   final WriteListener listener;
   final long arrivedNanos;
 
   /** The memory that it holds, its connection's state included. */
-  final long bytes;
+  long bytes;
 
   /** While it waits: the region that last held it back. */
   int blocker = NO_REGION;
@@ -40,7 +42,20 @@ final class Write {
     this.listener = listener;
     this.arrivedNanos = arrivedNanos;
 
-    bytes = OVERHEAD_BYTES + rows.heapBytes() + (long) BYTES_PER_ROW * rows.count();
+    bytes = weigh(rows);
     openRows = rows.count();
+  }
+
+  /** Lets go of all rows but these, and returns the memory that this frees. */
+  long keepOnly(int[] indexes) {
+    long before = bytes;
+    rows = rows.only(indexes);
+    bytes = weigh(rows);
+    listener.onOverdue();
+    return before - bytes;
+  }
+
+  private static long weigh(RoutedRows rows) {
+    return OVERHEAD_BYTES + rows.heapBytes() + (long) BYTES_PER_ROW * rows.count();
   }
 }

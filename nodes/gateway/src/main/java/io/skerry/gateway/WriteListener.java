@@ -6,6 +6,9 @@ public interface WriteListener {
   /** Called exactly once, and never inside the call that began the write. */
   void onResult(WriteResult result);
 
+  /** The write is sent, but some of it is slow. Its rows no longer count, so let go of them. */
+  default void onOverdue() {}
+
   /** Whether the sender has given up. Its write is then refused, unless it is already admitted. */
   default boolean hasLeft() {
     return false;

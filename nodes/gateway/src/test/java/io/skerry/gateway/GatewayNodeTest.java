@@ -8,6 +8,7 @@ import io.skerry.gateway.Rig.Sent;
 import io.skerry.gateway.WriteResult.InDoubt;
 import io.skerry.gateway.WriteResult.Refused;
 import io.skerry.gateway.WriteResult.Stored;
+import io.skerry.testkit.SimHost;
 import io.skerry.write.Room;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,12 +156,45 @@ class GatewayNodeTest {
   }
 
   @Test
-  void isSaturatedWhileUnansweredWritesFillItsMemory() {
+  void aStoppedNodesBacklogLeavesRoomForTheOthers() {
     rig.hosts.getFirst().pause();
     Stream.generate(() -> rig.writeMany(0, 1650)).limit(20).forEach(_ -> {});
+    rig.world.runFor(ofMillis(600));
+
+    assertThat(rig.gateway.isSaturated()).isFalse();
+
+    Sent healthy = rig.writeMany(1, 1650);
+    assertThat(rig.await(healthy)).isInstanceOf(Stored.class);
+    assertThat(healthy.took).isLessThan(ofMillis(20));
+  }
+
+  @Test
+  void aWriteThatWaitsForOneNodeHoldsOnlyItsRowsForThatNode() {
+    rig.hosts.getFirst().pause();
+    int[] regions =
+        IntStream.range(0, 1650).map(row -> row % 100 == 0 ? 0 : 1 + 2 * (row % 4)).toArray();
+    List<Sent> all = new ArrayList<>();
+    for (int write = 0; write < 30; write++) {
+      all.add(rig.write(regions));
+      rig.world.runFor(ofMillis(60));
+    }
+    assertThat(all).allMatch(sent -> sent.result == null && rig.rowsStored(sent, 3) > 0);
+
+    rig.hosts.getFirst().resume();
+    all.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(Stored.class));
+    assertThat(all).allMatch(sent -> rig.rowsStored(sent, 0) == 17);
+  }
+
+  @Test
+  void isSaturatedWhileUnansweredWritesFillItsMemory() {
+    rig.hosts.forEach(SimHost::pause);
+    Stream.generate(() -> rig.write(IntStream.range(0, 1650).map(row -> row % 2).toArray()))
+        .limit(20)
+        .forEach(_ -> {});
     rig.world.runFor(ofMillis(200));
     assertThat(rig.gateway.isSaturated()).isTrue();
-    rig.hosts.getFirst().resume();
+
+    rig.hosts.forEach(SimHost::resume);
     rig.world.runFor(ofSeconds(3));
     assertThat(rig.gateway.isSaturated()).isFalse();
   }

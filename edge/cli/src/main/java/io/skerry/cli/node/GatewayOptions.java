@@ -21,7 +21,6 @@ import io.skerry.runtime.security.Caller;
 import io.skerry.runtime.security.Tokens;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -46,17 +45,6 @@ public final class GatewayOptions implements RoleOptions {
       paramLabel = "N",
       description = "A gateway's threads for parsing (default: half the cores, up to 4).")
   @Nullable Integer httpThreads;
-
-  /**
-   * Relaying halves storage nodes' wake-ups, but one slow gateway then delays all. It is off, since
-   * it won one run of 1,000 nodes and lost another. Try it with many gateways on machines of their
-   * own. See journal/relay.md.
-   */
-  @Option(
-      names = "--relay-past",
-      paramLabel = "N",
-      description = "Gateways relay for each other past this many storage nodes (default: never).")
-  @Nullable Integer relayPastNodes;
 
   @Option(
       names = "--query-memory",
@@ -93,11 +81,7 @@ public final class GatewayOptions implements RoleOptions {
   @Override
   public Built build(NodeContext context, Tokens tokens) {
     GatewaySettings settings =
-        DEFAULTS
-            .withMemoryBytes(buffer.bytes())
-            .withCoalesce(coalesce.duration())
-            .withRelayPastNodes(
-                Objects.requireNonNullElse(relayPastNodes, DEFAULTS.relayPastNodes()));
+        DEFAULTS.withMemoryBytes(buffer.bytes()).withCoalesce(coalesce.duration());
     GatewayNode gateway = new GatewayNode(context, settings);
     List<Route> routes = new ArrayList<>();
     Limiter limiter =

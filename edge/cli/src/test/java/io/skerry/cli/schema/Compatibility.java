@@ -6,11 +6,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Finds the changes that would keep two releases from running together. Classes may be renamed. */
 final class Compatibility {
   private record Visit(String before, String after, boolean stored) {}
+
+  /**
+   * What the last release can do without. Its gateways relayed only on request, and resent directly
+   * whatever a relay lost.
+   */
+  private static final Set<String> RETIRED = Set.of("protocol 14");
 
   private final Schema released;
   private final Schema current;
@@ -24,7 +31,9 @@ final class Compatibility {
 
   static List<String> breaks(Schema released, Schema current) {
     Compatibility check = new Compatibility(released, current);
-    check.compareMembers("messages", released.messages(), current.messages(), false);
+    Map<String, String> spoken = new TreeMap<>(released.messages());
+    spoken.keySet().removeAll(RETIRED);
+    check.compareMembers("messages", spoken, current.messages(), false);
     check.compareMembers("stored formats", released.stored(), current.stored(), true);
     current
         .stored()

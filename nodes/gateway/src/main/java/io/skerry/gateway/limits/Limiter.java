@@ -11,6 +11,7 @@ import io.skerry.rows.RoutedRows;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in front of a gateway's admission, and refuses whole the writes that are over their
@@ -98,7 +99,7 @@ public final class Limiter {
       grow(account, growth);
       return true;
     }
-    usePoints(account, -write.rows.points());
+    usePoints(account, -write.points);
     account.refuseSeries(growth.newSeries(), loop.nowNanos());
     countRefusal(account, Limit.NEW_SERIES_PER_HOUR);
     String cause =
@@ -139,28 +140,40 @@ public final class Limiter {
   /** A write whose points have been charged. */
   private final class Charged implements WriteListener {
     final Account account;
-    final RoutedRows rows;
+    final int points;
     final Sender sender;
-    private final boolean checked;
+
+    /** The rows, if the sampler has yet to see them. A checked write needs no sampling. */
+    private @Nullable RoutedRows unsampled;
 
     Charged(Account account, RoutedRows rows, Sender sender) {
       this.account = account;
-      this.rows = rows;
+      points = rows.points();
       this.sender = sender;
-      checked = account.newSeries.isSet();
+      unsampled = account.newSeries.isSet() ? null : rows;
     }
 
     @Override
     public void onResult(WriteResult result) {
       if (result instanceof WriteResult.Refused) {
-        usePoints(account, -rows.points());
+        usePoints(account, -points);
       } else if (result instanceof WriteResult.Stored) {
-        account.pointsStoredHere.add(rows.points());
-        if (!checked) {
-          sampler.offer(account, rows, sender);
-        }
+        account.pointsStoredHere.add(points);
+        sample();
       }
       sender.onResult(result);
+    }
+
+    @Override
+    public void onOverdue() {
+      sample();
+    }
+
+    private void sample() {
+      if (unsampled != null) {
+        sampler.offer(account, unsampled, sender);
+        unsampled = null;
+      }
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.skerry.logclient.Recipient;
 import io.skerry.storage.intake.Arrival;
 import io.skerry.storage.intake.Gateways;
 import io.skerry.storage.intake.Intake;
-import io.skerry.storage.intake.RelayedFrames;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StorageMetrics;
@@ -55,7 +54,6 @@ public final class WriteService {
             context,
             services.memory(),
             context.network().open(WriteMessage.PROTOCOL, this::receive));
-    RelayedFrames.listen(context, this::receive);
   }
 
   public Gateways gateways() {

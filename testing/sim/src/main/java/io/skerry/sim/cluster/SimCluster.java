@@ -54,10 +54,7 @@ public final class SimCluster {
             .withReplaceLogAfter(Duration.ofSeconds(world.random().nextInt(1, 5)))
             .withMoveCooldown(Duration.ofSeconds(2))
             .withSnapshotEvery(world.random().nextInt(3, 50));
-    // Real gateways relay for each other only in clusters far larger than these.
-    boolean relaying = shape.gateways() > 1 && seed % 2 == 1;
-    gatewaySettings =
-        relaying ? GatewaySettings.defaults().withRelayPastNodes(0) : GatewaySettings.defaults();
+    gatewaySettings = GatewaySettings.defaults();
     addHosts(Role.LOG, "l", shape.log());
     addHosts(Role.CONTROLLER, "c", shape.controllers());
     addHosts(Role.STORAGE, "s", shape.storage());
