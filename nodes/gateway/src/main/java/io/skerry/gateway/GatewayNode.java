@@ -252,7 +252,8 @@ public final class GatewayNode implements Node {
         new Sender(
             identity,
             frames,
-            new Retransmitter(context, settings, destinations, frames, this::endAdmitted));
+            new Retransmitter(
+                context, settings, destinations, frames, link.waits(), this::endAdmitted));
     destinations.peers().forEach(frames::probeSoon);
     link.setReady(ready());
     retryWaiting();

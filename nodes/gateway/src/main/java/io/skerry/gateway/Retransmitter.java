@@ -1,10 +1,12 @@
 package io.skerry.gateway;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.RegionTree;
+import io.skerry.control.timing.WaitMeter;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.write.WriteMessage;
 import java.util.Arrays;
@@ -39,6 +41,8 @@ final class Retransmitter {
   private final GatewaySettings settings;
   private final Destinations destinations;
   private final Frames frames;
+  private final WaitMeter waits;
+  private final ClusterSpec cluster;
   private final Consumer<Write> onEnd;
   private final Metrics.Counter resends;
   private final ReceiptRecords receipts = new ReceiptRecords();
@@ -63,11 +67,14 @@ final class Retransmitter {
       GatewaySettings settings,
       Destinations destinations,
       Frames frames,
+      WaitMeter waits,
       Consumer<Write> onEnd) {
     this.loop = context.loop();
     this.settings = settings;
     this.destinations = destinations;
     this.frames = frames;
+    this.waits = waits;
+    cluster = context.cluster();
     this.onEnd = onEnd;
     resize(destinations.regions());
     resends =
@@ -102,13 +109,20 @@ final class Retransmitter {
   void acknowledge(Slice records) {
     long nowNanos = loop.nowNanos();
     Cut cut = null;
+    Peer timed = null;
     for (receipts.reset(records); receipts.next(); ) {
       if (cut == null || cut.number != receipts.part()) {
         cut = cuts.get(receipts.part());
+        timed = null;
       }
       int part = cut == null ? -1 : cut.partOf(receipts.region());
       if (cut != null && part >= 0 && cut.isOpen(part)) {
-        leaderOf(receipts.region()).acknowledged(cut.number, nowNanos);
+        Peer leader = leaderOf(receipts.region());
+        leader.acknowledged(cut.number, nowNanos);
+        if (!leader.equals(timed)) {
+          timed = leader;
+          waits.record(leader.address, cluster.topicOf(receipts.region()), nowNanos - cut.nanos);
+        }
         close(cut, part, null);
         if (cut.isDone()) {
           cuts.remove(cut.number);

@@ -6,6 +6,7 @@ import io.skerry.base.env.Address;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.admin.Problem;
+import io.skerry.control.timing.WaitMeter;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.Delta;
 import io.skerry.control.wire.GatewayIdentity;
@@ -46,6 +47,7 @@ public final class GatewayLink extends ControlLink {
   private final Consumer<GatewayIdentity> onIdentity;
   private final Map<Long, PendingCall> calls = new LinkedHashMap<>();
   private final RollCaller rollCaller;
+  private final WaitMeter waits = new WaitMeter();
   private boolean identified;
   private boolean complaining;
   private volatile ControlMessage.@Nullable Outage outage;
@@ -67,6 +69,11 @@ public final class GatewayLink extends ControlLink {
 
   public RouteTable routes() {
     return routes;
+  }
+
+  /** Where the gateway records how long its writes wait. */
+  public WaitMeter waits() {
+    return waits;
   }
 
   /**
