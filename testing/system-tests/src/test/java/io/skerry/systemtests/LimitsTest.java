@@ -70,6 +70,7 @@ class LimitsTest {
         InfluxDBClientFactory.create(cluster.url().toString(), secret("south").toCharArray())) {
       var api = influx.getWriteApiBlocking();
       api.writeRecord("south", "org", WritePrecision.S, "scope_s v=1 5");
+      api.writeRecord("south/autogen", "org", WritePrecision.S, "scope_s v=1 5");
       assertThatThrownBy(() -> api.writeRecord("north", "org", WritePrecision.S, "scope_s v=1 5"))
           .isInstanceOf(InfluxException.class)
           .hasMessageContaining("only for the db south");
@@ -104,7 +105,12 @@ class LimitsTest {
     assertThat(send(1, "south", "/query?q=SHOW+DATABASES", "").body()).contains("[[\"south\"]]");
     assertThat(send(1, "north", "/api/v1/export?extra_label=db=south&match=" + all, "").body())
         .isEmpty();
-    for (String path : List.of("/admin/flush", "/admin/limits", "/api/v2/delete?bucket=south")) {
+    for (String path :
+        List.of(
+            "/admin/flush",
+            "/admin/limits",
+            "/api/v2/delete?bucket=south",
+            "/api/v2/delete?bucket=northern/raw")) {
       assertThat(send(0, "north", path, "").statusCode()).as(path).isEqualTo(403);
     }
     StoreClient north = new StoreClient(cluster.client().urls(), secret("north"));

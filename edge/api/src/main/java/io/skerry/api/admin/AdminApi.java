@@ -1,6 +1,7 @@
 package io.skerry.api.admin;
 
 import io.skerry.api.read.Lookback;
+import io.skerry.api.read.ReadApi;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.format.LevelStore;
@@ -21,8 +22,11 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Serves {@code /admin}. A request goes on when its caller leaves. */
 public final class AdminApi {
+  private static final String TSDB = "/api/v1/admin/tsdb/";
+
   private final NodeContext context;
   private final GatewayLink link;
+  private final ReadApi reads;
 
   /** Built on first use, since that takes longer than the rest of a gateway's start. */
   private static final class Json {
@@ -32,13 +36,14 @@ public final class AdminApi {
 
   record MoveResult(long epoch, double pauseMs) {}
 
-  public AdminApi(NodeContext context, GatewayLink link) {
+  public AdminApi(NodeContext context, GatewayLink link, ReadApi reads) {
     this.context = context;
     this.link = link;
+    this.reads = reads;
   }
 
   public List<Route> routes() {
-    DeleteApi deletes = new DeleteApi(context.cluster());
+    DeleteApi deletes = new DeleteApi(context.cluster(), reads, this::call);
     return List.of(
         listing("/admin/regions", new AdminRequest.ListRegions()),
         listing("/admin/nodes", new AdminRequest.ListNodes()),
@@ -50,28 +55,23 @@ public final class AdminApi {
         action("/admin/nodes/{id}/drain", http -> new AdminRequest.Drain(http.pathVariable("id"))),
         action(
             "/admin/nodes/{id}/undrain", http -> new AdminRequest.Undrain(http.pathVariable("id"))),
-        action(
-            "/admin/nodes/{id}/forget", http -> new AdminRequest.Forget(http.pathVariable("id"))),
+        action("/admin/nodes/{id}/forget", AdminApi::forget),
         listing(RetentionApi.PATH, RetentionApi.SHOW),
-        action(RetentionApi.PATH, RetentionApi::change),
+        Route.postOrPutForm(
+            RetentionApi.PATH, Access.ADMIN, http -> call(RetentionApi.change(http), http)),
         Route.get("/admin/lookback", Access.ADMIN, this::showLookback),
         action("/admin/lookback", AdminApi::setLookback),
         Route.get(
             "/admin/deletes", Access.DELETE, http -> call(new AdminRequest.ListDeletes(), http)),
-        prometheusAction("delete_series", Access.DELETE, deletes::prometheus),
-        prometheusAction("clean_tombstones", Access.ADMIN, _ -> new AdminRequest.Purge()),
-        Route.post("/api/v2/delete", Access.DELETE, http -> call(deletes.influx(http), http)),
+        Route.postOrPutForm("/admin/deletes/dry-run", Access.DELETE, deletes::dryRun),
+        Route.postOrPutForm(TSDB + "delete_series", Access.DELETE, deletes::prometheus),
+        Route.postOrPutForm(TSDB + "clean_tombstones", Access.ADMIN, this::purge),
+        Route.post("/api/v2/delete", Access.DELETE, deletes::influx),
         action("/admin/flush", _ -> new AdminRequest.FlushAll()));
   }
 
   private Route listing(String path, AdminRequest request) {
     return Route.get(path, Access.ADMIN, exchange -> call(request, exchange));
-  }
-
-  private Route prometheusAction(
-      String name, Access access, Function<HttpExchange, AdminRequest> request) {
-    return Route.postOrPutForm(
-        "/api/v1/admin/tsdb/" + name, access, exchange -> call(request.apply(exchange), exchange));
   }
 
   private Route action(String path, Function<HttpExchange, AdminRequest> request) {
@@ -81,6 +81,16 @@ public final class AdminApi {
   private static AdminRequest move(HttpExchange exchange) {
     String to = required(exchange, "to", "the storage node to move the region to");
     return new AdminRequest.Move(regionOf(exchange), to);
+  }
+
+  private static AdminRequest forget(HttpExchange exchange) {
+    RemovalParameters.takeOnly(exchange);
+    return new AdminRequest.Forget(exchange.pathVariable("id"));
+  }
+
+  private void purge(HttpExchange exchange) {
+    RemovalParameters.takeOnly(exchange);
+    call(new AdminRequest.Purge(), exchange);
   }
 
   private static int regionOf(HttpExchange exchange) {
@@ -142,7 +152,7 @@ public final class AdminApi {
             && failed.kind() == AdminReply.Failed.Kind.UNKNOWN);
   }
 
-  private static void answer(AdminRequest request, HttpExchange exchange, AdminReply reply) {
+  private void answer(AdminRequest request, HttpExchange exchange, AdminReply reply) {
     switch (reply) {
       case AdminReply.Done()
           when request instanceof AdminRequest.Delete || request instanceof AdminRequest.Purge ->
@@ -159,7 +169,7 @@ public final class AdminApi {
       case AdminReply.Problems(var problems) -> respond(exchange, problems);
       case AdminReply.Moves(var moves) -> respond(exchange, moves);
       case AdminReply.RetentionState state ->
-          RetentionApi.answer((AdminRequest.ChangeRetention) request, state, exchange);
+          RetentionApi.answer((AdminRequest.ChangeRetention) request, state, reads, exchange);
       case AdminReply.Failed(var kind, String cause) -> exchange.fail(status(kind), cause);
     }
   }

@@ -1,6 +1,9 @@
 package io.skerry.api.admin;
 
+import io.skerry.api.read.PointCount;
 import io.skerry.api.read.PointSelection;
+import io.skerry.api.read.ReadApi;
+import io.skerry.api.read.StoredPoints;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -14,14 +17,21 @@ import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that delete points, and the listing of deletes. */
-record DeleteApi(ClusterSpec cluster) {
+/**
+ * The requests that delete points, and the listing of deletes.
+ *
+ * @param controller sends a request to the controller, and answers with its reply
+ */
+record DeleteApi(
+    ClusterSpec cluster, ReadApi reads, BiConsumer<AdminRequest, HttpExchange> controller) {
   /**
    * One delete.
    *
@@ -39,16 +49,68 @@ record DeleteApi(ClusterSpec cluster) {
       @Nullable String purgeBy,
       int regionsLeft) {}
 
-  AdminRequest prometheus(HttpExchange exchange) {
+  void prometheus(HttpExchange exchange) {
+    List<ReadTask.Filter> filters = selection(exchange);
+    if (RemovalParameters.isDryRun(exchange)) {
+      reads.inspect(exchange, true, points -> count(filters, points, exchange));
+    } else {
+      controller.accept(request(filters), exchange);
+    }
+  }
+
+  /**
+   * A dry run under a path of its own. A gateway of 0.4.0 ignores {@code dry_run} and deletes, so
+   * the command, which may be newer than the gateway, asks here.
+   */
+  void dryRun(HttpExchange exchange) {
+    List<ReadTask.Filter> filters = selection(exchange);
+    reads.inspect(exchange, true, points -> count(filters, points, exchange));
+  }
+
+  void influx(HttpExchange exchange) {
+    InfluxDelete delete = InfluxDelete.of(exchange);
+    boolean dryRun = RemovalParameters.isDryRun(exchange);
+    reads.inspect(
+        exchange,
+        dryRun,
+        points -> {
+          List<ReadTask.Filter> filters = delete.resolve(points);
+          if (dryRun) {
+            count(filters, points, exchange);
+          } else if (filters.isEmpty()) {
+            exchange.respond(204);
+          } else {
+            controller.accept(request(filters), exchange);
+          }
+        });
+  }
+
+  private static List<ReadTask.Filter> selection(HttpExchange exchange) {
+    RemovalParameters.takeOnly(
+        exchange,
+        "match[]",
+        "match",
+        "start",
+        "end",
+        "precision",
+        "extra_label",
+        "extra_filters[]",
+        "extra_filters",
+        "dry_run",
+        "timeout");
+    RemovalParameters.refuseEmpty(exchange, "start", "end");
     try {
-      return request(PointSelection.of(exchange));
+      return PointSelection.of(exchange);
     } catch (QueryException bad) {
       throw new HttpException(400, String.valueOf(bad.getMessage()));
     }
   }
 
-  AdminRequest influx(HttpExchange exchange) {
-    return request(List.of(InfluxDelete.filter(exchange)));
+  private static void count(
+      List<ReadTask.Filter> filters, StoredPoints points, HttpExchange exchange)
+      throws IOException {
+    AdminApi.respond(
+        exchange, filters.isEmpty() ? PointCount.NONE : points.count(filters, _ -> true));
   }
 
   private AdminRequest request(List<ReadTask.Filter> filters) {

@@ -1,40 +1,54 @@
 package io.skerry.api.admin;
 
+import io.skerry.api.params.Database;
 import io.skerry.api.params.ExtraLabel;
+import io.skerry.api.read.StoredPoints;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
+import io.skerry.series.Condition;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Reads InfluxDB's form of a delete: a bucket, a range of time and a predicate. */
-final class InfluxDelete {
-  private static final String QUOTED = "\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\.)*+'";
-  private static final String WORD = QUOTED + "|[^\\s=!\"'()<>~/]++";
-  private static final Pattern COMPARISON =
-      Pattern.compile(
-          "\\G\\s*(" + WORD + ")\\s*(!?=)\\s*(" + WORD + ")\\s*+(?:(?i:and)\\s++(?=\\S)|$)");
+/**
+ * InfluxDB's form of a delete: a bucket, a range of time and a predicate. It takes only what every
+ * version of InfluxDB would. Where the stored series leave that open, it is refused.
+ *
+ * @param places the conditions that the parameters set, for each name that the bucket is stored by
+ * @param policyNamed whether the request says which retention policy it means
+ */
+record InfluxDelete(
+    List<List<Condition>> places,
+    boolean policyNamed,
+    InfluxPredicate predicate,
+    long startNanos,
+    long stopNanos) {
   private static final Set<String> MEMBERS = Set.of("start", "stop", "predicate");
-  private static final int PREDICATE_LENGTH_MAX = 8192;
+  private static final int CANDIDATES_SHOWN = 100;
 
-  private InfluxDelete() {}
-
-  static ReadTask.Filter filter(HttpExchange exchange) {
-    String bucket = exchange.parameter("bucket");
-    if (bucket == null || bucket.isEmpty()) {
+  static InfluxDelete of(HttpExchange exchange) {
+    RemovalParameters.takeOnly(
+        exchange, "bucket", "db", "rp", "org", "orgID", "extra_label", "dry_run", "timeout");
+    Database database = Database.of(exchange);
+    if (database.name().isEmpty()) {
       throw new HttpException(400, "the parameter bucket is missing");
     }
     JsonNode body = body(exchange);
@@ -43,15 +57,98 @@ final class InfluxDelete {
     if (stop < start) {
       throw new HttpException(400, "stop is before start");
     }
-    JsonNode predicate = body.path("predicate");
-    if (!predicate.isString() && !predicate.isMissingNode() && !predicate.isNull()) {
+    JsonNode text = body.path("predicate");
+    if (!text.isString() && !text.isMissingNode() && !text.isNull()) {
       throw new HttpException(400, "predicate must be a string");
     }
-    List<Matcher> matchers = matchers(predicate.stringValue("").strip());
-    matchers.add(Matcher.equal("db", bucket));
-    ExtraLabel.of(exchange)
-        .forEach(label -> matchers.add(Matcher.equal(label.name(), label.value())));
-    return ReadTask.Filter.of(new Selection(matchers, start, stop, Selection.Need.ALL_POINTS));
+
+    List<Condition> extra =
+        ExtraLabel.of(exchange).stream().map(label -> equal(label.name(), label.value())).toList();
+    List<Condition> place = with(extra, equal("db", database.name()));
+    if (!database.policy().isEmpty()) {
+      place = with(place, equal("rp", database.policyLabel()));
+    }
+    Map<String, String> given = new HashMap<>();
+    place.forEach(label -> given.put(label.label(), label.value()));
+    given.values().removeIf(String::isEmpty);
+    var predicate = InfluxPredicate.parse(text.stringValue("").strip(), given);
+    boolean policyNamed =
+        Stream.concat(place.stream(), predicate.tags().stream())
+            .anyMatch(condition -> condition.label().equals("rp"));
+
+    List<List<Condition>> places = new ArrayList<>(List.of(place));
+    String bucket = Objects.requireNonNullElse(exchange.parameter("bucket"), "");
+    if (!bucket.isEmpty() && !bucket.equals(database.name())) {
+      // Up to 0.4.0 a write to the bucket db/rp stored that whole name as the db.
+      places.add(with(extra, equal("db", bucket)));
+    }
+    return new InfluxDelete(places, policyNamed, predicate, start, stop);
+  }
+
+  /**
+   * The points to delete, or no filter if there can be none. The filters leave out whatever would
+   * have had the request refused, so a series that begins after this look is safe too.
+   */
+  List<ReadTask.Filter> resolve(StoredPoints points) throws IOException {
+    List<ReadTask.Filter> certain = filters(predicate.certain());
+    List<ReadTask.Filter> ambiguous = filters(predicate.ambiguous());
+    if (!policyNamed) {
+      // A bucket without a policy is every policy to InfluxDB 1, but only its own to InfluxDB 2.
+      var inPolicy = new Condition(Matcher.Type.NOT_EQUAL, "rp", "");
+      refuseIfAny(
+          points,
+          narrow(Stream.concat(certain.stream(), ambiguous.stream()).toList(), inPolicy),
+          "rp",
+          "the bucket names no retention policy, and points of these match: %s. Delete from each"
+              + " with bucket=DB/RP, and from the default one with bucket=DB/autogen");
+      certain = narrow(certain, equal("rp", ""));
+    }
+    refuseIfAny(
+        points,
+        ambiguous,
+        Labels.METRIC_NAME,
+        "a metric is named measurement_field, so these may be of another measurement or field: %s."
+            + " Give both _measurement and _field for each that you mean, or select them by name"
+            + " with skerry delete --match");
+    return certain;
+  }
+
+  private static void refuseIfAny(
+      StoredPoints points, List<ReadTask.Filter> filters, String label, String cause)
+      throws IOException {
+    Set<String> found =
+        filters.isEmpty() ? Set.of() : points.values(filters, label, CANDIDATES_SHOWN + 1);
+    if (!found.isEmpty()) {
+      String candidates =
+          String.join(", ", found.stream().limit(CANDIDATES_SHOWN).toList())
+              + (found.size() > CANDIDATES_SHOWN ? " and more" : "");
+      throw new HttpException(400, "nothing was deleted: " + cause.formatted(candidates));
+    }
+  }
+
+  private List<ReadTask.Filter> filters(Optional<List<Condition>> series) {
+    return series.stream()
+        .flatMap(
+            own ->
+                places.stream().map(place -> Stream.concat(place.stream(), own.stream()).toList()))
+        .map(this::filter)
+        .toList();
+  }
+
+  private List<ReadTask.Filter> narrow(List<ReadTask.Filter> filters, Condition more) {
+    return filters.stream().map(filter -> filter(with(filter.conditions(), more))).toList();
+  }
+
+  private ReadTask.Filter filter(List<Condition> conditions) {
+    return new ReadTask.Filter(conditions, startNanos, stopNanos, Selection.Need.ALL_POINTS);
+  }
+
+  private static List<Condition> with(List<Condition> conditions, Condition more) {
+    return Stream.concat(conditions.stream(), Stream.of(more)).toList();
+  }
+
+  private static Condition equal(String label, String value) {
+    return new Condition(Matcher.Type.EQUAL, label, value);
   }
 
   /** A misspelt predicate must not pass for a missing one, which deletes the whole bucket. */
@@ -89,55 +186,5 @@ final class InfluxDelete {
       throw new HttpException(
           400, name + " must be an RFC 3339 time, such as 2026-01-31T00:00:00Z");
     }
-  }
-
-  /** Comparisons joined by AND. A series is named {@code measurement_field}. */
-  static List<Matcher> matchers(String predicate) {
-    if (predicate.length() > PREDICATE_LENGTH_MAX) {
-      throw new HttpException(400, "predicate is over " + PREDICATE_LENGTH_MAX + " characters");
-    }
-    List<Matcher> matchers = new ArrayList<>();
-    List<String> measurements = new ArrayList<>();
-    List<String> fields = new ArrayList<>();
-    int end = 0;
-    for (var found = COMPARISON.matcher(predicate); end < predicate.length(); end = found.end()) {
-      if (!found.find()) {
-        throw new HttpException(
-            400,
-            "predicate takes only name=\"value\" joined by AND, unlike "
-                + Labels.quote(predicate.substring(end)));
-      }
-      String name = unquote(found.group(1));
-      String value = unquote(found.group(3));
-      boolean equal = found.group(2).equals("=");
-      if (!Set.of("_measurement", "_field", "_time", "_value").contains(name)) {
-        matchers.add(new Matcher(equal ? Matcher.Type.EQUAL : Matcher.Type.NOT_EQUAL, name, value));
-      } else if (equal && (name.equals("_measurement") || name.equals("_field"))) {
-        (name.equals("_field") ? fields : measurements).add(literal(value));
-      } else {
-        throw new HttpException(400, "predicate cannot have " + name + found.group(2));
-      }
-    }
-    if (measurements.size() > 1 || fields.size() > 1) {
-      throw new HttpException(400, "predicate can have one _measurement and one _field");
-    } else if (!measurements.isEmpty() || !fields.isEmpty()) {
-      String metric = firstOrAny(measurements) + "_" + firstOrAny(fields);
-      matchers.add(new Matcher(Matcher.Type.REGEX, Labels.METRIC_NAME, metric));
-    }
-    return matchers;
-  }
-
-  private static String firstOrAny(List<String> patterns) {
-    return patterns.isEmpty() ? ".+" : patterns.getFirst();
-  }
-
-  private static String unquote(String word) {
-    return word.startsWith("\"") || word.startsWith("'")
-        ? word.substring(1, word.length() - 1).replaceAll("\\\\([\\\\\"'])", "$1")
-        : word;
-  }
-
-  private static String literal(String text) {
-    return text.replaceAll("[\\\\.+*?()|\\[\\]{}^$]", "\\\\$0");
   }
 }

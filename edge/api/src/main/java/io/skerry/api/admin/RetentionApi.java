@@ -1,5 +1,8 @@
 package io.skerry.api.admin;
 
+import io.skerry.api.read.PointCount;
+import io.skerry.api.read.ReadApi;
+import io.skerry.api.read.StoredPoints;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.model.QueryException;
@@ -11,7 +14,10 @@ import io.skerry.series.Labels;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.Selector;
+import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The requests and answers of {@code /admin/retention}. */
@@ -25,13 +31,23 @@ final class RetentionApi {
   private RetentionApi() {}
 
   static AdminRequest change(HttpExchange exchange) {
+    RemovalParameters.takeOnly(
+        exchange,
+        "period",
+        "match",
+        "remove",
+        "grace",
+        "accept_clock",
+        "confirm",
+        "dry_run",
+        "timeout");
     Optional<Selector> selector = single(exchange, "match").map(RetentionApi::selector);
     Optional<Long> period =
         single(exchange, "period")
             .map(text -> text.equals("forever") ? Policy.FOREVER : millis("period", text));
     Optional<Long> grace = single(exchange, "grace").map(text -> millis("grace", text));
-    boolean remove = flag(exchange, "remove");
-    boolean acceptClock = flag(exchange, "accept_clock");
+    boolean remove = RemovalParameters.flag(exchange, "remove");
+    boolean acceptClock = RemovalParameters.flag(exchange, "accept_clock");
     if (remove && (selector.isEmpty() || period.isPresent())) {
       throw new HttpException(400, "remove takes a match and no period");
     } else if (selector.isPresent() && !remove && period.isEmpty()) {
@@ -39,21 +55,42 @@ final class RetentionApi {
     }
     var change = new RetentionChange(selector, period, remove, grace, acceptClock);
     if (change.equals(RetentionChange.NONE)) {
-      throw new HttpException(400, "give a period, a grace or accept_clock in the URL");
+      throw new HttpException(400, "give a period, a grace or accept_clock");
     }
     return new AdminRequest.ChangeRetention(
-        change, flag(exchange, "confirm"), flag(exchange, "dry_run"));
+        change, RemovalParameters.flag(exchange, "confirm"), RemovalParameters.isDryRun(exchange));
   }
 
   static void answer(
       AdminRequest.ChangeRetention request,
       AdminReply.RetentionState state,
+      ReadApi reads,
       HttpExchange exchange) {
-    RetentionView view = RetentionView.of(request.change(), state);
-    if (state.applied() || request.dryRun()) {
+    RetentionView view = RetentionView.of(request.change(), state, Map.of(), null);
+    if (request.dryRun() && !view.drops().isEmpty()) {
+      reads.inspect(
+          exchange,
+          false,
+          points -> AdminApi.respond(exchange, counted(request.change(), state, points)));
+    } else if (state.applied() || request.dryRun()) {
       AdminApi.respond(exchange, view);
     } else {
       exchange.fail(409, view.warning());
+    }
+  }
+
+  /** A failed count still shows the change, since a sick cluster may be the one that needs it. */
+  private static RetentionView counted(
+      RetentionChange change, AdminReply.RetentionState state, StoredPoints points)
+      throws IOException {
+    Map<RetentionDrop, PointCount> counts = new HashMap<>();
+    try {
+      for (RetentionDrop drop : RetentionDrop.between(state.before(), state.after())) {
+        counts.put(drop, points.count(List.of(drop.filter()), drop.owns()));
+      }
+      return RetentionView.of(change, state, counts, null);
+    } catch (QueryException failure) {
+      return RetentionView.of(change, state, counts, failure.getMessage());
     }
   }
 
@@ -76,20 +113,7 @@ final class RetentionApi {
     return millis;
   }
 
-  private static boolean flag(HttpExchange exchange, String name) {
-    String value = single(exchange, name).orElse("false");
-    if (!value.equals("true") && !value.equals("false")) {
-      throw new HttpException(400, name + " must be true or false");
-    }
-    return value.equals("true");
-  }
-
   private static Optional<String> single(HttpExchange exchange, String name) {
-    List<String> values = exchange.parameters(name);
-    // Left unread, a selector under the query API's name would make a rule apply to everything.
-    if (values.size() > 1 || !exchange.parameters(name + "[]").isEmpty()) {
-      throw new HttpException(400, "give " + name + " once, and without []");
-    }
-    return values.stream().findFirst();
+    return Optional.ofNullable(exchange.parameter(name));
   }
 }

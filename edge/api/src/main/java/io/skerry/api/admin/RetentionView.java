@@ -1,5 +1,6 @@
 package io.skerry.api.admin;
 
+import io.skerry.api.read.PointCount;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.promql.syntax.Durations;
 import io.skerry.series.retention.Cutoffs;
@@ -8,11 +9,9 @@ import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.Selector;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param recoverableFrom a longer period would bring back every point from this time on
  * @param heldBack how far the clock lags, if only an operator can make that up
  * @param drops what the change removes
+ * @param countError why a dry run has left some of them without a count
  */
 record RetentionView(
     String period,
@@ -32,23 +32,45 @@ record RetentionView(
     @Nullable String clock,
     @Nullable String heldBack,
     boolean needsConfirming,
-    List<Drop> drops) {
+    List<Drop> drops,
+    @Nullable String countError) {
 
   record Rule(String match, String period, @Nullable String cutoff) {}
 
-  /** Points from one time up to another. With no match, those of series that match no rule. */
-  record Drop(@Nullable String match, @Nullable String from, String before, String text) {
-    static Drop of(@Nullable String match, @Nullable String from, String before) {
+  /**
+   * Points from one time up to another.
+   *
+   * @param match null for every series
+   * @param except the series that match one of these are left out
+   * @param count of the points that are stored now, in a dry run
+   */
+  record Drop(
+      @Nullable String match,
+      List<String> except,
+      @Nullable String from,
+      String before,
+      String text,
+      @Nullable PointCount count) {
+    static Drop of(RetentionDrop drop, @Nullable PointCount count) {
+      String match = drop.match().conditions().isEmpty() ? null : drop.match().toString();
+      List<String> except = drop.except().stream().map(Selector::toString).toList();
+      String from = time(drop.fromNanos());
+      String before = Instant.EPOCH.plusNanos(drop.beforeNanos()).toString();
       String text =
           (match == null ? "the points " : "the points of " + match + " ")
               + (from == null ? "" : "from " + from + " and ")
               + "before "
-              + before;
-      return new Drop(match, from, before, text);
+              + before
+              + (except.isEmpty() ? "" : ", but for those of " + String.join(" or ", except));
+      return new Drop(match, except, from, before, text, count);
     }
   }
 
-  static RetentionView of(RetentionChange change, AdminReply.RetentionState state) {
+  static RetentionView of(
+      RetentionChange change,
+      AdminReply.RetentionState state,
+      Map<RetentionDrop, PointCount> counts,
+      @Nullable String countError) {
     Retention after = state.after();
     Cutoffs visible = after.visible();
     boolean running = after.clock().started();
@@ -71,7 +93,10 @@ record RetentionView(
             ? period(lagMillis / 1000 * 1000)
             : null,
         !state.applied() && change.needsConfirming(state.before(), after),
-        drops(state.before(), after));
+        RetentionDrop.between(state.before(), after).stream()
+            .map(drop -> Drop.of(drop, counts.get(drop)))
+            .toList(),
+        countError);
   }
 
   /** Why a change was not made. */
@@ -81,32 +106,6 @@ record RetentionView(
             ? "remove points sooner"
             : drops.stream().map(Drop::text).collect(Collectors.joining(", and ", "drop ", ""));
     return "this would " + effect + "; to go ahead, add confirm=true";
-  }
-
-  private static List<Drop> drops(Retention before, Retention after) {
-    List<Drop> drops = new ArrayList<>();
-    Stream<Optional<Selector>> selectors =
-        Stream.concat(before.policy().rules().stream(), after.policy().rules().stream())
-            .map(rule -> Optional.of(rule.selector()));
-    for (Optional<Selector> selector :
-        Stream.concat(Stream.of(Optional.<Selector>empty()), selectors).distinct().toList()) {
-      long from = cutoff(before, selector);
-      long to = cutoff(after, selector);
-      if (to > from) {
-        String match = selector.map(Selector::toString).orElse(null);
-        drops.add(Drop.of(match, time(from), Instant.EPOCH.plusNanos(to).toString()));
-      }
-    }
-    return drops;
-  }
-
-  private static long cutoff(Retention retention, Optional<Selector> selector) {
-    Policy policy = retention.policy();
-    long period =
-        selector
-            .map(rule -> policy.periodOf(rule).orElse(policy.periodMillis()))
-            .orElse(policy.periodMillis());
-    return retention.visible().nanosFor(period);
   }
 
   private static String period(long millis) {

@@ -5,6 +5,7 @@ import io.skerry.query.protocol.ReadTask;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.Selection;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
 
@@ -29,10 +30,11 @@ public final class PointSelection {
   }
 
   static List<ReadTask.Filter> of(Parameters parameters) {
-    long start = bound(parameters, "start").orElse(Long.MIN_VALUE);
-    long end = bound(parameters, "end").orElse(Long.MAX_VALUE);
-    // The bounds include every point whose timestamp is shown as equal to one of them.
-    long last = inNanos(parameters) ? end : Math.max(end, Grid.lastNano(Grid.toMillis(end)));
+    long start = nanos(parameters, "start", RoundingMode.CEILING).orElse(Long.MIN_VALUE);
+    long end = nanos(parameters, "end", RoundingMode.FLOOR).orElse(Long.MAX_VALUE);
+    // An end in milliseconds includes every point whose timestamp is shown as equal to it.
+    boolean exact = inNanos(parameters) || isFinerThanMillis(parameters, "end");
+    long last = exact ? end : Math.max(end, Grid.lastNano(Grid.toMillis(end)));
     return parameters.filters(start, last, Selection.Need.ALL_POINTS, false);
   }
 
@@ -40,11 +42,24 @@ public final class PointSelection {
     return parameters.choice("precision", "ms", "ns").equals("ns");
   }
 
-  /** A bound in nanoseconds. Only a number can be in another unit than seconds. */
-  private static Optional<Long> bound(Parameters parameters, String name) {
+  /** Goes by the digits that were written, zeros included. */
+  private static boolean isFinerThanMillis(Parameters parameters, String name) {
+    return parameters.isNumber(name)
+        ? seconds(parameters, name).orElseThrow().scale() > 3
+        : parameters.text(name).filter(date -> date.matches(".*\\.\\d{4}.*")).isPresent();
+  }
+
+  private static Optional<Long> nanos(Parameters parameters, String name, RoundingMode inwards) {
+    return seconds(parameters, name)
+        .map(time -> time.movePointRight(9).min(LONG_MAX).max(LONG_MIN).setScale(0, inwards))
+        .map(BigDecimal::longValue);
+  }
+
+  /** Only a number can be in another unit than seconds. */
+  private static Optional<BigDecimal> seconds(Parameters parameters, String name) {
     return parameters
         .seconds(name)
-        .map(time -> toNanos(parameters.isNumber(name) ? scaleToSeconds(time) : time));
+        .map(time -> parameters.isNumber(name) ? scaleToSeconds(time) : time);
   }
 
   private static BigDecimal scaleToSeconds(BigDecimal time) {
@@ -55,9 +70,5 @@ public final class PointSelection {
       time = time.movePointLeft(3);
     }
     return time;
-  }
-
-  private static long toNanos(BigDecimal seconds) {
-    return seconds.movePointRight(9).min(LONG_MAX).max(LONG_MIN).longValue();
   }
 }

@@ -39,11 +39,24 @@ public final class ReadApi {
     void serve(Request request, JsonResponse response) throws IOException;
   }
 
+  /** The part of another API's request that reads. It may block, and sees to the answer itself. */
+  @FunctionalInterface
+  public interface Inspection {
+    void run(StoredPoints points) throws IOException;
+  }
+
+  /** What a request's thread does. */
+  @FunctionalInterface
+  private interface Job {
+    void run(Request request) throws IOException;
+  }
+
   private final NodeContext context;
   private final GatewayLink link;
   private final ClusterReader reader;
   private final QueryMemory memory;
   private final RunningQueries running;
+  private final Metrics.Durations inspections;
   private volatile long lookbackMillis;
   private final Semaphore queries = new Semaphore(QUERIES_MAX);
   private final Semaphore exports = new Semaphore(EXPORTS_MAX);
@@ -59,6 +72,7 @@ public final class ReadApi {
     this.link = link;
     reader = new ClusterReader(context, link.routes(), settings);
     running = new RunningQueries(context);
+    inspections = durations(context, "removal");
     lookbackMillis = link.settings().get(Lookback.SETTING);
     link.watchSettings(changed -> lookbackMillis = changed.get(Lookback.SETTING));
     memory = new QueryMemory(settings.memoryBytes());
@@ -109,50 +123,71 @@ public final class ReadApi {
     return Route.getOrForm("/api/v1/" + path, Access.READ, handler(path, endpoint));
   }
 
-  private HttpHandler handler(String path, Endpoint endpoint) {
-    boolean export = path.equals("export");
-    Semaphore permits = export ? exports : queries;
-    Metrics.Durations durations =
-        context
-            .metrics()
-            .durations("skerry_gateway_read_seconds", "Time to answer a read", "endpoint", path);
-    return exchange -> {
-      if (!permits.tryAcquire()) {
-        String running = export ? EXPORTS_MAX + " exports" : QUERIES_MAX + " queries";
-        fail(
-            exchange,
-            new QueryException(
-                QueryException.Kind.UNAVAILABLE, "the gateway is already running " + running));
-        return;
-      }
-      long startNanos = context.loop().nowNanos();
-      threads.execute(
-          () -> {
-            try {
-              serve(exchange, endpoint, export);
-            } finally {
-              permits.release();
-              durations.recordNanos(context.loop().nowNanos() - startNanos);
-            }
-          });
-    };
+  /**
+   * Runs an inspection on a read's thread, and answers only if it throws.
+   *
+   * @param export whether it has an export's limits, and so no deadline of its own, or a query's
+   */
+  public void inspect(HttpExchange exchange, boolean export, Inspection inspection) {
+    start(exchange, export, inspections, request -> inspection.run(new StoredPoints(request)));
   }
 
-  private void serve(HttpExchange exchange, Endpoint endpoint, boolean export) {
+  private HttpHandler handler(String path, Endpoint endpoint) {
+    boolean export = path.equals("export");
+    String type = export ? "application/stream+json" : HttpExchange.JSON;
+    Metrics.Durations durations = durations(context, path);
+    return exchange ->
+        start(
+            exchange,
+            export,
+            durations,
+            request -> {
+              try (var response = new JsonResponse(exchange, type, request.budget())) {
+                endpoint.serve(request, response);
+                response.finish();
+              } catch (QueryException e) {
+                throw request.explain(e);
+              }
+            });
+  }
+
+  private static Metrics.Durations durations(NodeContext context, String endpoint) {
+    return context
+        .metrics()
+        .durations("skerry_gateway_read_seconds", "Time to answer a read", "endpoint", endpoint);
+  }
+
+  private void start(HttpExchange exchange, boolean export, Metrics.Durations durations, Job job) {
+    Semaphore permits = export ? exports : queries;
+    if (!permits.tryAcquire()) {
+      String running = export ? EXPORTS_MAX + " exports" : QUERIES_MAX + " queries";
+      fail(
+          exchange,
+          new QueryException(
+              QueryException.Kind.UNAVAILABLE, "the gateway is already running " + running));
+      return;
+    }
+    long startNanos = context.loop().nowNanos();
+    threads.execute(
+        () -> {
+          try {
+            serve(exchange, job, export);
+          } finally {
+            permits.release();
+            durations.recordNanos(context.loop().nowNanos() - startNanos);
+          }
+        });
+  }
+
+  private void serve(HttpExchange exchange, Job job, boolean export) {
     var request = new Request(exchange, context, reader, memory.newBudget(), lookbackMillis);
     try (request;
-        var _ = running.add(exchange, request, export);
-        var response =
-            new JsonResponse(
-                exchange,
-                export ? "application/stream+json" : HttpExchange.JSON,
-                request.budget())) {
+        var _ = running.add(exchange, request, export)) {
       request.parameters().refuseUnsupported();
       request.startDeadline(deadlines, export);
-      endpoint.serve(request, response);
-      response.finish();
+      job.run(request);
     } catch (QueryException e) {
-      fail(exchange, request.explain(e));
+      fail(exchange, e);
     } catch (HttpException e) {
       fail(exchange, QueryException.badRequest(String.valueOf(e.getMessage())));
     } catch (IOException e) {
@@ -181,10 +216,15 @@ public final class ReadApi {
       LOG.warn("Broke off the answer to {}: {}", exchange.path(), failure.getMessage());
       return;
     }
+    String message = String.valueOf(failure.getMessage());
+    String cause = outcome.status == 503 ? link.explain(message) : message;
+    if (exchange.isOfInflux2()) {
+      exchange.fail(outcome.status, cause);
+      return;
+    }
     var json = new JsonWriter();
     json.raw("{\"status\":\"error\",\"errorType\":").string(outcome.type);
-    String cause = String.valueOf(failure.getMessage());
-    json.raw(",\"error\":").string(outcome.status == 503 ? link.explain(cause) : cause).raw("}\n");
+    json.raw(",\"error\":").string(cause).raw("}\n");
     exchange.respond(outcome.status, HttpExchange.JSON, json.bytes().toArray());
   }
 }

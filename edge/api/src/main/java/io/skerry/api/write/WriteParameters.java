@@ -1,5 +1,6 @@
 package io.skerry.api.write;
 
+import io.skerry.api.params.Database;
 import io.skerry.api.params.ExtraLabel;
 import io.skerry.ingest.OtlpEncoding;
 import io.skerry.ingest.Precision;
@@ -23,14 +24,12 @@ record WriteParameters(HttpExchange exchange) {
   /** From {@code db}, {@code bucket}, {@code rp} and {@code extra_label}. */
   RequestLabels labels() {
     Map<String, String> labels = new HashMap<>();
-    for (String database : new String[] {text("db"), text("bucket")}) {
-      if (!database.isEmpty()) {
-        add(labels, "db", database);
-      }
+    Database database = Database.of(exchange);
+    if (!database.name().isEmpty()) {
+      add(labels, "db", database.name());
     }
-    String policy = text("rp");
-    if (!policy.isEmpty() && !policy.equals("autogen")) {
-      add(labels, "rp", policy);
+    if (!database.policyLabel().isEmpty()) {
+      add(labels, "rp", database.policyLabel());
     }
     ExtraLabel.of(exchange).forEach(label -> add(labels, label.name(), label.value()));
     return RequestLabels.of(labels);

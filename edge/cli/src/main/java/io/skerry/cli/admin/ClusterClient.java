@@ -29,6 +29,7 @@ import tools.jackson.databind.node.MissingNode;
 
 /** Calls nodes' HTTP endpoints. Each failure is an exception whose message names the cause. */
 public final class ClusterClient {
+  private static final String FORM = "application/x-www-form-urlencoded";
   private static final Duration CONNECT_TIME = Duration.ofSeconds(5);
   private static final Duration GET_TIME = Duration.ofSeconds(30);
   private static final Duration POST_TIME = Duration.ofHours(1);
@@ -53,6 +54,18 @@ public final class ClusterClient {
 
     NoAnswer(String url, Exception cause) {
       super("no answer from " + url + ": " + cause.getMessage(), cause);
+    }
+  }
+
+  /** The node answered with an error. */
+  static final class Refused extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final int status;
+
+    Refused(int status, String message) {
+      super(message);
+      this.status = status;
     }
   }
 
@@ -94,6 +107,11 @@ public final class ClusterClient {
     return json(url, call("POST", url, POST_TIME));
   }
 
+  /** The same, with parameters that may be too long for a URL. */
+  JsonNode post(String url, String form) throws IOException {
+    return json(url, send(url, FORM, form.getBytes(StandardCharsets.UTF_8), POST_TIME));
+  }
+
   /** Whether the node at this URL says that it has caught up. */
   public boolean isReady(String nodeUrl) {
     try {
@@ -105,8 +123,13 @@ public final class ClusterClient {
 
   /** Posts a body. The answer may have any status. */
   Answer upload(String url, byte[] body) throws NoAnswer {
+    return send(url, "application/octet-stream", body, TRANSFER_TIME);
+  }
+
+  private Answer send(String url, String type, byte[] body, Duration patience) throws NoAnswer {
     try {
-      HttpURLConnection connection = open("POST", url, TRANSFER_TIME);
+      HttpURLConnection connection = open("POST", url, patience);
+      connection.setRequestProperty("Content-Type", type);
       connection.setDoOutput(true);
       try (OutputStream out = connection.getOutputStream()) {
         out.write(body);
@@ -142,7 +165,8 @@ public final class ClusterClient {
   private static IOException failure(String url, Answer answer) {
     String cause = answer.json().path("error").asString(url + " failed");
     boolean login = answer.status() == 401 || answer.status() == 403;
-    return new IOException(cause + (login ? "; give --token" : " (HTTP " + answer.status() + ")"));
+    return new Refused(
+        answer.status(), cause + (login ? "; give --token" : " (HTTP " + answer.status() + ")"));
   }
 
   private static JsonNode json(String url, Answer answer) throws IOException {

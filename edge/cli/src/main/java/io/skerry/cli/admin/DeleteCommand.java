@@ -16,13 +16,18 @@ import tools.jackson.databind.JsonNode;
 /** {@code skerry delete}. With no options it lists the recent deletes. */
 @Command(name = "delete", description = "Delete points by selector and time, or list deletes.")
 public final class DeleteCommand extends AdminCommand {
+  private static final int SELECTORS_SHOWN = 10;
+
+  /** How long a prompt waits for its count. */
+  private static final String COUNT_TIME = "30s";
+
   @Option(names = "--match", paramLabel = "SELECTOR", description = "The series. May be repeated.")
   List<String> selectors = new ArrayList<>();
 
   @Option(names = "--start", paramLabel = "TIME", description = "RFC 3339, or Unix seconds.")
   @Nullable String start;
 
-  @Option(names = "--end", paramLabel = "TIME", description = "The last time to delete.")
+  @Option(names = "--end", paramLabel = "TIME", description = "The last instant to delete.")
   @Nullable String end;
 
   @Option(
@@ -30,24 +35,28 @@ public final class DeleteCommand extends AdminCommand {
       description = "Purge all deleted points from the store now, and wait for that.")
   boolean purge;
 
+  @Option(names = "--dry-run", description = "Only count the series and points that would go.")
+  boolean dryRun;
+
   @Mixin Confirmation confirmation = new Confirmation();
 
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
     String tsdb = gateway() + "/api/v1/admin/tsdb";
     String listing = admin + "/deletes";
-    if (!selectors.isEmpty()) {
-      String query = query();
-      confirmation.ask(
-          "This deletes for good the points of %s from %s to %s; %s."
-              .formatted(
-                  String.join(" and ", selectors),
-                  Objects.requireNonNullElse(start, "the beginning"),
-                  Objects.requireNonNullElse(end, "the end"),
-                  Confirmation.metrics(client, gateway(), query)));
-      postWithProgress(client, tsdb + "/delete_series?" + query, () -> newest(client.get(listing)));
-    } else if (start != null || end != null) {
-      throw new StartupException("--start and --end need --match");
+    if (selectors.isEmpty() && (start != null || end != null || dryRun)) {
+      throw new StartupException("--start, --end and --dry-run need --match");
+    } else if (dryRun && purge) {
+      throw new StartupException("--dry-run cannot go with --purge");
+    } else if (dryRun) {
+      JsonNode count = withProgress(() -> count(client, admin, form()), () -> "counting");
+      return new Result(
+          count,
+          "This would delete %s. That is %s.".formatted(scope(), count.path("text").asString()));
+    } else if (!selectors.isEmpty()) {
+      confirmation.ask("This deletes for good %s. %s.".formatted(scope(), preview(client, admin)));
+      withProgress(
+          () -> client.post(tsdb + "/delete_series", form()), () -> newest(client.get(listing)));
     }
     if (purge) {
       postWithProgress(client, tsdb + "/clean_tombstones", () -> newest(client.get(listing)));
@@ -60,16 +69,52 @@ public final class DeleteCommand extends AdminCommand {
             : deletes.valueStream().map(DeleteCommand::describe).collect(Collectors.joining("\n")));
   }
 
-  private String query() {
-    // The endpoint takes an empty bound for none, which an unset shell variable must not mean.
+  private String scope() {
+    int hidden = Math.max(0, selectors.size() - SELECTORS_SHOWN);
+    return "the points of %s%s from %s to %s"
+        .formatted(
+            String.join(" and ", selectors.subList(0, selectors.size() - hidden)),
+            hidden > 0 ? " and " + hidden + " more selectors" : "",
+            Objects.requireNonNullElse(start, "the beginning"),
+            Objects.requireNonNullElse(end, "the end"));
+  }
+
+  /** A count that fails does not bar a delete, which may be what the cluster needs to recover. */
+  private String preview(ClusterClient client, String admin) throws IOException {
+    try {
+      JsonNode count = count(client, admin, form() + "&timeout=" + COUNT_TIME);
+      return "That is " + count.path("text").asString();
+    } catch (ClusterClient.Refused refusal) {
+      if (refusal.status == 400 || refusal.status == 401 || refusal.status == 403) {
+        throw refusal;
+      }
+      return "Warning: " + refusal.getMessage();
+    }
+  }
+
+  private static JsonNode count(ClusterClient client, String admin, String form)
+      throws IOException {
+    try {
+      return client.post(admin + "/deletes/dry-run", form);
+    } catch (ClusterClient.Refused refusal) {
+      throw refusal.status == 404
+          ? new ClusterClient.Refused(404, "the points cannot be counted by a gateway before 0.5.0")
+          : refusal;
+    }
+  }
+
+  private String form() {
+    // A gateway of 0.4.0 takes an empty bound for none, which an unset shell variable must not
+    // mean.
     if ((start != null && start.isBlank()) || (end != null && end.isBlank())) {
       throw new StartupException("--start and --end cannot be empty");
     }
-    StringJoiner query = new StringJoiner("&");
-    selectors.forEach(selector -> ClusterClient.addParameter(query, "match[]", selector));
-    ClusterClient.addParameter(query, "start", start);
-    ClusterClient.addParameter(query, "end", end);
-    return query.toString();
+    StringJoiner form = new StringJoiner("&");
+    selectors.forEach(selector -> ClusterClient.addParameter(form, "match[]", selector));
+    ClusterClient.addParameter(form, "start", start);
+    ClusterClient.addParameter(form, "end", end);
+    ClusterClient.addParameter(form, "precision", "ns");
+    return form.toString();
   }
 
   private static String newest(JsonNode deletes) {

@@ -58,26 +58,39 @@ public final class RetentionCommand extends AdminCommand {
     JsonNode preview = client.post(url + "?" + query + "&dry_run=true");
     boolean removes = preview.path("needs_confirming").asBoolean();
     if (removes) {
-      confirmation.ask(effect(preview, client));
+      confirmation.ask(effect(preview));
     }
     JsonNode view = client.post(url + "?" + query + "&confirm=" + removes);
     return new Result(view, describe(view));
   }
 
-  private String effect(JsonNode preview, ClusterClient client) {
+  private static String effect(JsonNode preview) {
     List<String> lines = new ArrayList<>();
     for (JsonNode drop : preview.path("drops")) {
-      StringJoiner selection = new StringJoiner("&");
-      ClusterClient.addParameter(selection, "match[]", drop.path("match").stringValue(null));
-      ClusterClient.addParameter(selection, "start", drop.path("from").stringValue(null));
-      ClusterClient.addParameter(selection, "end", drop.path("before").asString());
-      lines.add(
-          "This drops %s; %s."
-              .formatted(
-                  drop.path("text").asString(),
-                  Confirmation.metrics(client, gateway(), selection.toString())));
+      JsonNode count = drop.path("count");
+      String text = "This drops " + drop.path("text").asString() + ".";
+      if (!count.isObject()) {
+        lines.add(text);
+      } else if (count.path("points").asLong() > 0) {
+        lines.add(text + " That is " + count.path("text").asString() + ".");
+      }
     }
-    lines.add("Expired points can be brought back for " + preview.path("grace").asString() + ".");
+    if (preview.hasNonNull("count_error")) {
+      lines.add("Warning: " + preview.path("count_error").asString() + ".");
+    } else if (!preview.has("count_error")) {
+      lines.add(
+          "Warning: a gateway before 0.5.0 counts no points, and may drop more than it says.");
+    } else if (lines.isEmpty()) {
+      lines.add("This drops no point that reads show now, but points will go sooner.");
+    }
+    lines.add(
+        "Expired points can be brought back for %s%s."
+            .formatted(
+                preview.path("grace").asString(),
+                preview.hasNonNull("recoverable_from")
+                    ? "; those before %s may go for good at once"
+                        .formatted(preview.path("recoverable_from").asString())
+                    : ""));
     return String.join("\n", lines);
   }
 

@@ -90,12 +90,13 @@ public final class GatewayOptions implements RoleOptions {
     routes.addAll(
         new LimitsApi(context.loop(), gateway.controlLink(), limiter, tokens.writers()).routes());
     routes.addAll(new StoreApi(context.store()).routes());
-    routes.addAll(new AdminApi(context, gateway.controlLink()).routes());
     ReadSettings reads =
         ReadSettings.defaults()
             .withMemoryBytes(
                 queryMemory != null ? queryMemory.bytes() : Runtime.getRuntime().maxMemory() / 4);
-    routes.addAll(new ReadApi(context, gateway.controlLink(), reads).routes());
+    ReadApi readApi = new ReadApi(context, gateway.controlLink(), reads);
+    routes.addAll(readApi.routes());
+    routes.addAll(new AdminApi(context, gateway.controlLink(), readApi).routes());
     routes.addAll(new UpgradeApi(context).routes());
     routes.addAll(ConsoleApi.routes());
     return new Built(gateway, routes);

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,13 @@ public final class HttpExchange {
     return path;
   }
 
+  /**
+   * Whether it is to InfluxDB 2's API, whose clients look for an error where {@link #fail} puts it.
+   */
+  public boolean isOfInflux2() {
+    return path.startsWith("/api/v2/");
+  }
+
   /** The decoded segment that matched {@code {name}} in the route's path. */
   public String pathVariable(String name) {
     String value = pathVariables.get(name);
@@ -110,6 +118,10 @@ public final class HttpExchange {
   /** Every value of a parameter, those of the URL before those of a form. */
   public List<String> parameters(String name) {
     return parameters.getOrDefault(name, List.of());
+  }
+
+  public Set<String> parameterNames() {
+    return Collections.unmodifiableSet(parameters.keySet());
   }
 
   /** The first value of a request header, whatever the case of its name. */
@@ -152,7 +164,7 @@ public final class HttpExchange {
   public void fail(int status, String message) {
     StringBuilder json = new StringBuilder("{\"status\":\"error\",\"error\":\"");
     JsonStringEncoder.getInstance().quoteAsString(message, json);
-    if (status == 401 || status == 403) {
+    if (status == 401 || status == 403 || isOfInflux2()) {
       // InfluxDB 2's clients show only this member.
       JsonStringEncoder.getInstance().quoteAsString(message, json.append("\",\"message\":\""));
     }

@@ -22,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Listens on one port and serves a list of routes on I/O threads of its own. */
@@ -213,11 +212,11 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
-  /** Whether the URL names no other db, under InfluxDB's old name for it or its new. */
+  /** Whether the URL names no other db, by itself or as a bucket, which may be {@code db/rp}. */
   private static boolean namesOnly(String db, HttpExchange exchange) {
-    return Stream.of("db", "bucket")
-        .flatMap(name -> exchange.parameters(name).stream())
-        .allMatch(named -> named.isEmpty() || named.equals(db));
+    return exchange.parameters("db").stream().allMatch(named -> named.isEmpty() || named.equals(db))
+        && exchange.parameters("bucket").stream()
+            .allMatch(named -> named.isEmpty() || named.equals(db) || named.startsWith(db + "/"));
   }
 
   HttpLimits limits() {

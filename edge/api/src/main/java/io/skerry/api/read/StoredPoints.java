@@ -1,0 +1,122 @@
+package io.skerry.api.read;
+
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.Slice;
+import io.skerry.promql.model.QueryException;
+import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.SeriesStreamReader;
+import io.skerry.series.SeriesKey;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * What a removal asks about the points that it would take. Each question blocks until the storage
+ * nodes have answered, or throws {@link QueryException}, after which no other may follow.
+ */
+public final class StoredPoints {
+  /** A generous share of the heap for an entry of a set, besides its characters. */
+  private static final int NAME_OVERHEAD_BYTES = 100;
+
+  private final Request request;
+
+  StoredPoints(Request request) {
+    this.request = request;
+  }
+
+  /**
+   * Counts exactly the points that an export would show, of the series that pass {@code wanted}.
+   *
+   * @param filters all with the same range of time
+   */
+  public PointCount count(List<ReadTask.Filter> filters, Predicate<SeriesKey> wanted)
+      throws IOException {
+    var counter = new Counter(wanted);
+    var reader = new SeriesStreamReader(counter);
+    try {
+      request.stream(
+          new ReadTask.StreamPoints(filters, true),
+          chunk -> {
+            for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
+              reader.readEntry(in);
+            }
+            return true;
+          });
+    } catch (QueryException failure) {
+      // A count that is too large to finish in time is the one that an operator most needs to see.
+      String soFar = counter.points == 0 ? "" : "; they are at least " + counter.count().text();
+      throw new QueryException(
+          request.explain(failure).kind(),
+          "the points could not all be counted: " + request.explain(failure).getMessage() + soFar);
+    }
+    return counter.count();
+  }
+
+  /**
+   * The lowest values of a label, or none if no series has a point that passes a filter. Unless it
+   * gives none, no other question may follow.
+   */
+  public SortedSet<String> values(List<ReadTask.Filter> filters, String label, int limit)
+      throws IOException {
+    var listing = new ReadTask.ListLabels(filters, Optional.of(label), limit);
+    SortedSet<String> values = Chunks.readTexts(request.fetch(listing), request.budget());
+    // A listing goes by each series' first and last time, so it may name one with a gap here.
+    return values.isEmpty() || hasPoint(filters) ? values : new TreeSet<>();
+  }
+
+  private boolean hasPoint(List<ReadTask.Filter> filters) throws IOException {
+    boolean[] found = {false};
+    request.stream(
+        new ReadTask.StreamPoints(filters, true),
+        chunk -> {
+          found[0] = chunk.length() > 0;
+          return !found[0];
+        });
+    return found[0];
+  }
+
+  private final class Counter implements SeriesStreamReader.Listener {
+    private final Predicate<SeriesKey> wanted;
+    private final SortedSet<String> metrics = new TreeSet<>();
+    private boolean counting;
+    private long series;
+    private long points;
+
+    Counter(Predicate<SeriesKey> wanted) {
+      this.wanted = wanted;
+    }
+
+    PointCount count() {
+      return PointCount.of(series, points, metrics);
+    }
+
+    @Override
+    public void begin(SeriesKey key) {
+      counting = wanted.test(key);
+      if (counting) {
+        series++;
+        if (metrics.add(key.metric())) {
+          request.budget().reserve(NAME_OVERHEAD_BYTES + 2L * key.metric().length());
+        }
+      }
+    }
+
+    @Override
+    public void timestamps(long[] nanos, int count, boolean repeated) {
+      points += counting ? count : 0;
+    }
+
+    @Override
+    public void numbers(byte kind, long[] bits, int count) {}
+
+    @Override
+    public void text(Slice utf8) {}
+
+    @Override
+    public void end() {}
+  }
+}
