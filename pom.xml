@@ -246,11 +246,6 @@
         <version>4.36.2</version>
       </dependency>
       <dependency>
-        <groupId>com.google.protobuf</groupId>
-        <artifactId>protobuf-java-util</artifactId>
-        <version>4.36.2</version>
-      </dependency>
-      <dependency>
         <groupId>io.opentelemetry.proto</groupId>
         <artifactId>opentelemetry-proto</artifactId>
         <version>1.11.0-alpha</version>

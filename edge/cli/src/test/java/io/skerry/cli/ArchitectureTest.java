@@ -61,8 +61,8 @@ class ArchitectureTest {
           entry("api", "control gateway ingest promql query rows runtime series"),
           entry(
               "cli",
-              "api bench control controller gateway log logclient lsm query runtime series"
-                  + " storage"));
+              "api bench control controller gateway ingest log logclient lsm query runtime"
+                  + " series storage"));
 
   private static final List<String> EDGE = List.of("runtime", "api", "cli", "bench");
 

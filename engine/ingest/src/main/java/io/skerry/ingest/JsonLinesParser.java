@@ -4,11 +4,8 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.PointWriter.Flaw;
-import io.skerry.rows.Rows;
-import io.skerry.rows.Schema;
 import io.skerry.rows.ValueReader;
-import io.skerry.rows.Values;
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +40,7 @@ final class JsonLinesParser {
   private final ByteWriter timestamps = new ByteWriter();
   private final ValueReader reader = new ValueReader();
   private int valueCount;
+  private boolean wholeIsInteger;
 
   JsonLinesParser(PointWriter points, Precision precision) {
     this.points = points;
@@ -58,6 +56,7 @@ final class JsonLinesParser {
       for (end = start; text[end] != '\n'; ) {
         end++;
       }
+      new BareInfinities().respell(text, start, end);
       try (JsonParser json =
           JSON.createParser(ObjectReadContext.empty(), text, start, end - start)) {
         while (json.nextToken() != null) {
@@ -90,10 +89,17 @@ final class JsonLinesParser {
     expect(
         json.isExpectedStartObjectToken(), "expected an object with metric, values and timestamps");
     int parts = 0;
-    for (String name; (name = json.nextName()) != null; parts++) {
+    wholeIsInteger = false;
+    for (String name; (name = json.nextName()) != null; ) {
       json.nextToken();
+      parts += name.equals("integers") ? 0 : 1;
       switch (name) {
         case "metric" -> readLabels(json);
+        case "integers" -> {
+          expect(json.currentToken().isBoolean(), "integers is not true or false");
+          expect(valueCount == 0, "integers must come before values");
+          wholeIsInteger = json.getBooleanValue();
+        }
         case "values" -> readValues(json);
         case "timestamps" -> readTimestamps(json);
         default -> throw new Flaw("'" + name + "' is none of metric, values and timestamps");
@@ -118,60 +124,21 @@ final class JsonLinesParser {
   private void readValues(JsonParser json) throws Flaw {
     expect(json.isExpectedStartArrayToken(), "values is not an array");
     for (; json.nextToken() != JsonToken.END_ARRAY; valueCount++) {
-      byte[] out = values.reserve(Values.MAX_NUMBER_BYTES);
-      int at = values.size();
-      switch (json.currentToken()) {
-        case VALUE_NUMBER_INT -> values.setSize(putWhole(json, out, at));
-        case VALUE_NUMBER_FLOAT -> {
-          expect(Double.isFinite(json.getDoubleValue()) || json.isNaN(), FieldParser.TOO_LARGE);
-          values.setSize(Values.putDouble(out, at, json.getDoubleValue()));
-        }
-        // Nearly every null in an export is a stale marker, which as a NaN would spoil sums.
-        case VALUE_NULL -> values.setSize(Values.putDouble(out, at, PointWriter.STALE));
-        case VALUE_TRUE, VALUE_FALSE ->
-            values.setSize(Values.putInteger(out, at, json.getBooleanValue() ? 1 : 0));
-        case VALUE_STRING -> putString(json.getString(), out, at);
-        default -> throw new Flaw("a value is not a number, a string or null");
-      }
+      JsonValues.read(json, wholeIsInteger, values);
     }
-  }
-
-  /** An export writes a whole float as it does an integer, so only what no float holds is one. */
-  private static int putWhole(JsonParser json, byte[] out, int at) throws Flaw {
-    if (json.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
-      BigInteger large = json.getBigIntegerValue();
-      expect(Double.isFinite(large.doubleValue()), FieldParser.TOO_LARGE);
-      return large.signum() > 0 && large.bitLength() == Long.SIZE
-          ? Values.putUnsigned(out, at, large.longValue())
-          : Values.putDouble(out, at, large.doubleValue());
-    }
-    long number = json.getLongValue();
-    if (number == 0 && json.getStringLength() > 1) {
-      return Values.putDouble(out, at, -0.0);
-    }
-    return number > -Values.MANTISSA_LIMIT && number < Values.MANTISSA_LIMIT
-        ? Values.putDecimal(out, at, number, 0)
-        : Values.putInteger(out, at, number);
-  }
-
-  private void putString(String text, byte[] out, int at) throws Flaw {
-    if (text.equals("Infinity") || text.equals("-Infinity")) {
-      values.setSize(Values.putDouble(out, at, Double.parseDouble(text)));
-      return;
-    }
-    byte[] utf8 = PointWriter.utf8(text);
-    int end = Values.putStringHead(out, at, utf8.length);
-    expect(end - at + utf8.length <= Rows.MAX_VALUES_BYTES, FieldParser.VALUES_TOO_LARGE);
-    values.setSize(end);
-    values.write(Slice.of(utf8));
   }
 
   private void readTimestamps(JsonParser json) throws Flaw {
     expect(json.isExpectedStartArrayToken(), "timestamps is not an array");
     while (json.nextToken() != JsonToken.END_ARRAY) {
-      expect(json.isExpectedNumberIntToken(), "a timestamp is not a whole number");
-      expect(json.getNumberType() != JsonParser.NumberType.BIG_INTEGER, Output.TIME_OUT_OF_RANGE);
-      long time = json.getLongValue();
+      boolean isWhole = json.isExpectedNumberIntToken();
+      expect(isWhole || isPlainDecimal(json), "a timestamp is not a number in plain digits");
+      expect(
+          isWhole
+              ? json.getNumberType() != JsonParser.NumberType.BIG_INTEGER
+              : json.getDecimalValue().toBigInteger().bitLength() < Long.SIZE,
+          Output.TIME_OUT_OF_RANGE);
+      long time = isWhole ? json.getLongValue() : json.getDecimalValue().longValue();
       long unit =
           precision == Precision.AUTO ? Precision.guessNanos(Math.abs(time)) : precision.nanos();
       expect(
@@ -179,12 +146,26 @@ final class JsonLinesParser {
           "a timestamp looks like seconds; give the precision as s, or as ms if it is in 1970");
       long bound = (Limits.TIMESTAMP - 1) / unit;
       expect(time >= -bound && time <= bound, Output.TIME_OUT_OF_RANGE);
-      timestamps.writeLong(time * unit);
+      timestamps.writeLong(isWhole ? time * unit : toNanos(json.getDecimalValue(), unit));
     }
   }
 
+  /** A time with an exponent has nearly always lost digits, as in a spreadsheet. */
+  private static boolean isPlainDecimal(JsonParser json) {
+    return json.currentToken().isNumeric()
+        && json.getString().chars().allMatch(next -> next <= '9');
+  }
+
+  private static long toNanos(BigDecimal time, long unit) throws Flaw {
+    BigDecimal nanos = time.multiply(BigDecimal.valueOf(unit));
+    expect(nanos.stripTrailingZeros().scale() <= 0, "a timestamp is finer than a nanosecond");
+    expect(
+        nanos.abs().compareTo(BigDecimal.valueOf(Limits.TIMESTAMP)) < 0, Output.TIME_OUT_OF_RANGE);
+    return nanos.longValue();
+  }
+
   private void addPoints() throws Flaw {
-    Schema schema = points.schema(Objects.requireNonNullElse(labels.remove("__name__"), ""));
+    String metric = Objects.requireNonNullElse(labels.remove("__name__"), "");
     Slice key = points.key(labels);
     byte[] encoded = values.reserve(Long.BYTES);
     reader.reset(encoded, 0);
@@ -194,7 +175,7 @@ final class JsonLinesParser {
       reader.next();
       long nanos = Bytes.getLong(timestamps.array(), index * Long.BYTES);
       try {
-        points.add(schema, key, nanos, encoded, from, reader.position());
+        points.add(metric, key, nanos, new Slice(encoded, from, reader.position() - from));
       } catch (Flaw flaw) {
         refused = flaw;
       }
@@ -204,7 +185,7 @@ final class JsonLinesParser {
     }
   }
 
-  private static void expect(boolean holds, String otherwise) throws Flaw {
+  static void expect(boolean holds, String otherwise) throws Flaw {
     if (!holds) {
       throw new Flaw(otherwise);
     }

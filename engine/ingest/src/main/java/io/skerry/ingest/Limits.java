@@ -5,7 +5,7 @@ public final class Limits {
   /** A body, both as sent and after decompression. */
   public static final int BODY_BYTES = 32 << 20;
 
-  /** An OTLP body after decompression. The library's objects take many times as much. */
+  /** An OTLP body after decompression, in which a point can take as little as two bytes. */
   public static final int OTLP_BODY_BYTES = 8 << 20;
 
   /** A request's rows, with labels and names spelled out in each. */
@@ -22,6 +22,9 @@ public final class Limits {
   public static final int REQUEST_LABELS = 32;
 
   public static final int FIELDS = 10_000;
+
+  /** The bounds of one OTLP histogram, or the quantiles of one summary. */
+  public static final int BUCKETS = 1000;
 
   /** Entries in the symbol table of a remote write 2.0 request. */
   public static final int SYMBOLS = 1 << 21;

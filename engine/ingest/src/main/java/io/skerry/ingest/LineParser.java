@@ -179,6 +179,7 @@ final class LineParser {
     position = LineText.skipBlanks(text, position);
     if (LineText.isLineEnd(text, position)) {
       fields.timestamp = defaultNanos;
+      output.noteUntimedLine();
       return position;
     }
     int next = fields.readTimestamp(text, position, unitNanos);

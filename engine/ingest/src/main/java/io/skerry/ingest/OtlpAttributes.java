@@ -1,37 +1,96 @@
 package io.skerry.ingest;
 
+import static io.skerry.ingest.Protobuf.SIZED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.opentelemetry.proto.common.v1.AnyValue;
 import io.opentelemetry.proto.common.v1.KeyValue;
+import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.LabelSet.Label;
+import io.skerry.ingest.PointWriter.Flaw;
+import io.skerry.rows.Rows;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import tools.jackson.core.io.JsonStringEncoder;
 
-/** Turns OpenTelemetry's typed attributes into labels, for one request. */
+/**
+ * Turns OpenTelemetry's typed attributes into labels, for one request. The attributes of a
+ * resource, scope or point are {@link #read} and then {@link #labels taken}.
+ */
 final class OtlpAttributes {
-  private final Map<String, String> labelNames = new HashMap<>();
+  private record Attribute(Slice key, Label label) {}
 
-  /**
-   * Attributes whose names become one label have their values joined, in the order of the names.
-   */
-  Map<String, String> labels(List<KeyValue> attributes) throws PointWriter.Flaw {
-    if (attributes.size() > Limits.LABELS) {
-      throw new PointWriter.Flaw(Output.TOO_MANY_LABELS);
+  private static final int KEY = KeyValue.KEY_FIELD_NUMBER << 3 | SIZED;
+  private static final int VALUE = KeyValue.VALUE_FIELD_NUMBER << 3 | SIZED;
+  private static final int STRING = AnyValue.STRING_VALUE_FIELD_NUMBER << 3 | SIZED;
+
+  /** No value of this size on the wire has a text that fits a key. */
+  private static final int VALUE_BYTES_MAX = 16 * Rows.MAX_KEY_BYTES;
+
+  private static final int NAMES_KEPT = 10_000;
+
+  private static final Comparator<Attribute> ORDER =
+      (left, right) -> {
+        int order = Arrays.compareUnsigned(left.label.name(), right.label.name());
+        return order != 0 ? order : Slice.compare(left.key, right.key);
+      };
+
+  private final byte[] text;
+  private final String prefix;
+  private final Protobuf in = new Protobuf();
+  private final Map<Slice, byte[]> names = new HashMap<>();
+  private final List<Attribute> attributes = new ArrayList<>();
+
+  /** The prefix goes before the name of each label. */
+  OtlpAttributes(byte[] text, String prefix) {
+    this.text = text;
+    this.prefix = prefix;
+    in.reset(text);
+  }
+
+  /** Reads the fields with a tag, among those of a message, in place of any read before. */
+  void read(Slice fields, int attributeTag) throws Flaw {
+    attributes.clear();
+    in.position = fields.offset();
+    while (in.seek(attributeTag, fields.end())) {
+      readAttribute(in.readEnd(fields.end()));
     }
-    Map<String, String> labels = new HashMap<>();
-    attributes.stream()
-        .sorted(Comparator.comparing(KeyValue::getKey))
-        .forEachOrdered(
-            attribute ->
-                labels.merge(
-                    labelNames.computeIfAbsent(attribute.getKey(), OtlpNames::label),
-                    text(attribute.getValue()),
-                    (first, second) -> first + ";" + second));
-    return labels;
+  }
+
+  /** Takes out the attribute with this key, and returns its value or else an empty text. */
+  String remove(Slice key) {
+    for (int index = 0; index < attributes.size(); index++) {
+      if (attributes.get(index).key.equals(key)) {
+        return string(attributes.remove(index).label.value());
+      }
+    }
+    return "";
+  }
+
+  /** Attributes that become one label have their distinct values joined, in the keys' order. */
+  LabelSet labels() {
+    attributes.sort(ORDER);
+    List<Label> labels = new ArrayList<>(attributes.size());
+    for (int from = 0, to; from < attributes.size(); from = to) {
+      Label first = attributes.get(from).label;
+      to = from + 1;
+      while (to < attributes.size()
+          && Arrays.equals(attributes.get(to).label.name(), first.name())) {
+        to++;
+      }
+      labels.add(to == from + 1 ? first : new Label(first.name(), join(from, to)));
+    }
+    return new LabelSet(labels);
   }
 
   /** A number as it appears in the labels {@code le} and {@code quantile}. */
@@ -40,6 +99,84 @@ final class OtlpAttributes {
       return Double.isNaN(number) ? "NaN" : number > 0 ? "+Inf" : "-Inf";
     }
     return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+  }
+
+  /** The text of a field, which must be UTF-8. */
+  static String checkedString(Slice utf8) throws Flaw {
+    return string(checked(utf8));
+  }
+
+  static String string(Slice utf8) {
+    return new String(utf8.array(), utf8.offset(), utf8.length(), UTF_8);
+  }
+
+  private static Slice checked(Slice utf8) throws Flaw {
+    if (!Words.isUtf8(utf8.array(), utf8.offset(), utf8.end())) {
+      throw new Flaw(Output.NOT_UTF8);
+    }
+    return utf8;
+  }
+
+  private Slice join(int from, int to) {
+    Set<String> values = new LinkedHashSet<>();
+    attributes.subList(from, to).forEach(each -> values.add(string(each.label.value())));
+    return Slice.of(String.join(";", values).getBytes(UTF_8));
+  }
+
+  private void readAttribute(int end) throws Flaw {
+    Slice key = Slice.EMPTY;
+    Slice value = Slice.EMPTY;
+    while (in.hasField(end)) {
+      int tag = in.readTag();
+      switch (tag) {
+        case KEY -> key = in.readSlice(end);
+        case VALUE -> value = readValue(in.readEnd(end));
+        default -> in.skip(tag, end);
+      }
+    }
+    if (attributes.size() == Limits.LABELS) {
+      throw new Flaw(Output.TOO_MANY_LABELS);
+    } else if (value.length() > 0) {
+      attributes.add(new Attribute(key, new Label(labelName(key), value)));
+    }
+  }
+
+  /** Nearly every value is a string, which is used where it lies. The library decodes the rest. */
+  private Slice readValue(int end) throws Flaw {
+    int start = in.position;
+    if (end - start > VALUE_BYTES_MAX) {
+      throw new Flaw(Output.KEY_TOO_LARGE);
+    } else if (start < end && in.readTag() == STRING) {
+      Slice string = in.readSlice(end);
+      if (in.position == end) {
+        return checked(string);
+      }
+    }
+    in.position = end;
+    try {
+      return Slice.of(text(AnyValue.parser().parseFrom(text, start, end - start)).getBytes(UTF_8));
+    } catch (InvalidProtocolBufferException broken) {
+      throw new Flaw("an attribute's value cannot be decoded: " + broken.getMessage());
+    }
+  }
+
+  private byte[] labelName(Slice key) throws Flaw {
+    byte[] name = names.get(key);
+    if (name == null) {
+      if (key.length() > Limits.NAME_BYTES) {
+        throw new Flaw(Output.NAME_TOO_LONG);
+      }
+      String label = OtlpNames.label(prefix + checkedString(key));
+      if (label.isEmpty() || label.equals("__name__")) {
+        throw new Flaw("a label cannot have the name '" + label + "'");
+      }
+      if (names.size() == NAMES_KEPT) {
+        names.clear();
+      }
+      name = label.getBytes(UTF_8);
+      names.put(key, name);
+    }
+    return name;
   }
 
   private static String text(AnyValue value) {
@@ -69,7 +206,7 @@ final class OtlpAttributes {
         : text.isEmpty() ? "null" : text;
   }
 
-  private static String quote(String text) {
+  static String quote(String text) {
     StringBuilder json = new StringBuilder("\"");
     JsonStringEncoder.getInstance().quoteAsString(text, json);
     return json.append('"').toString();

@@ -1,10 +1,8 @@
 package io.skerry.ingest;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /** Names OpenTelemetry's metrics and attributes as Prometheus does by default. */
 final class OtlpNames {
@@ -14,9 +12,6 @@ final class OtlpNames {
     GAUGE,
     OTHER
   }
-
-  private static final Pattern BETWEEN_WORDS = Pattern.compile("[^a-zA-Z0-9:]+");
-  private static final Pattern NOT_IN_LABEL = Pattern.compile("[^a-zA-Z0-9_]");
 
   private static final Map<String, String> UNITS =
       Map.ofEntries(
@@ -56,7 +51,7 @@ final class OtlpNames {
 
   /** The counter {@code http.sent} in {@code By} is {@code http_sent_bytes_total}. */
   static String metric(String name, String unit, Kind kind) {
-    List<String> words = new ArrayList<>(words(name));
+    List<String> words = words(name);
     if (words.isEmpty()) {
       return "";
     }
@@ -80,7 +75,11 @@ final class OtlpNames {
   }
 
   static String label(String attribute) {
-    String name = NOT_IN_LABEL.matcher(attribute).replaceAll("_");
+    StringBuilder replaced = new StringBuilder();
+    attribute
+        .codePoints()
+        .forEach(next -> replaced.append(isAlphanumeric(next) ? (char) next : '_'));
+    String name = replaced.toString();
     if (!name.isEmpty() && Character.isDigit(name.charAt(0))) {
       return "key_" + name;
     }
@@ -96,6 +95,19 @@ final class OtlpNames {
   }
 
   private static List<String> words(String text) {
-    return Arrays.stream(BETWEEN_WORDS.split(text)).filter(word -> !word.isEmpty()).toList();
+    List<String> words = new ArrayList<>();
+    for (int start = 0, end = 0; end <= text.length(); end++) {
+      if (end == text.length() || !(isAlphanumeric(text.charAt(end)) || text.charAt(end) == ':')) {
+        if (end > start) {
+          words.add(text.substring(start, end));
+        }
+        start = end + 1;
+      }
+    }
+    return words;
+  }
+
+  private static boolean isAlphanumeric(int character) {
+    return character < 0x80 && Character.isLetterOrDigit(character);
   }
 }

@@ -1,218 +1,250 @@
 package io.skerry.ingest;
 
+import static io.skerry.ingest.OtlpAttributes.checkedString;
+import static io.skerry.ingest.Protobuf.SIZED;
+import static io.skerry.ingest.Protobuf.VARINT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.opentelemetry.proto.collector.metrics.v1.ExportMetricsServiceRequest;
-import io.opentelemetry.proto.common.v1.KeyValue;
+import io.opentelemetry.proto.common.v1.InstrumentationScope;
 import io.opentelemetry.proto.metrics.v1.AggregationTemporality;
-import io.opentelemetry.proto.metrics.v1.DataPointFlags;
-import io.opentelemetry.proto.metrics.v1.HistogramDataPoint;
 import io.opentelemetry.proto.metrics.v1.Metric;
-import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
 import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
 import io.opentelemetry.proto.metrics.v1.ScopeMetrics;
-import io.opentelemetry.proto.metrics.v1.SummaryDataPoint;
+import io.opentelemetry.proto.metrics.v1.Sum;
+import io.opentelemetry.proto.resource.v1.Resource;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.OtlpNames.Kind;
+import io.skerry.ingest.OtlpSeries.Names;
 import io.skerry.ingest.PointWriter.Flaw;
 import io.skerry.rows.Rows;
-import io.skerry.rows.Values;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns one OTLP request into the series that Prometheus makes of it. A resource's service becomes
- * {@code job} and {@code instance}, and its other attributes the series {@code target_info}.
+ * Walks one OTLP request in protobuf, down to each data point. Fields may come in any order, so a
+ * message is searched for what describes it before its list is read.
  */
 final class OtlpParser {
-  private interface PointReader<T> {
-    void read(String name, T point) throws Flaw;
-  }
+  private record Naming(Slice name, Slice unit, Kind kind) {}
 
+  private static final int RESOURCES =
+      ExportMetricsServiceRequest.RESOURCE_METRICS_FIELD_NUMBER << 3 | SIZED;
+  private static final int RESOURCE = ResourceMetrics.RESOURCE_FIELD_NUMBER << 3 | SIZED;
+  private static final int RESOURCE_ATTRIBUTES = Resource.ATTRIBUTES_FIELD_NUMBER << 3 | SIZED;
+  private static final int SCOPES = ResourceMetrics.SCOPE_METRICS_FIELD_NUMBER << 3 | SIZED;
+
+  private static final int SCOPE = ScopeMetrics.SCOPE_FIELD_NUMBER << 3 | SIZED;
+  private static final int SCHEMA_URL = ScopeMetrics.SCHEMA_URL_FIELD_NUMBER << 3 | SIZED;
+  private static final int METRICS = ScopeMetrics.METRICS_FIELD_NUMBER << 3 | SIZED;
+  private static final int SCOPE_NAME = InstrumentationScope.NAME_FIELD_NUMBER << 3 | SIZED;
+  private static final int SCOPE_VERSION = InstrumentationScope.VERSION_FIELD_NUMBER << 3 | SIZED;
+  private static final int SCOPE_ATTRIBUTES =
+      InstrumentationScope.ATTRIBUTES_FIELD_NUMBER << 3 | SIZED;
+
+  private static final int NAME = Metric.NAME_FIELD_NUMBER << 3 | SIZED;
+  private static final int UNIT = Metric.UNIT_FIELD_NUMBER << 3 | SIZED;
+  private static final int GAUGE = Metric.GAUGE_FIELD_NUMBER << 3 | SIZED;
+  private static final int SUM = Metric.SUM_FIELD_NUMBER << 3 | SIZED;
+  private static final int HISTOGRAM = Metric.HISTOGRAM_FIELD_NUMBER << 3 | SIZED;
+  private static final int EXPONENTIAL = Metric.EXPONENTIAL_HISTOGRAM_FIELD_NUMBER << 3 | SIZED;
+  private static final int SUMMARY = Metric.SUMMARY_FIELD_NUMBER << 3 | SIZED;
+
+  /** Every type of data that has one of these has it in the same field. */
+  private static final int POINTS = Sum.DATA_POINTS_FIELD_NUMBER << 3 | SIZED;
+
+  private static final int TEMPORALITY = Sum.AGGREGATION_TEMPORALITY_FIELD_NUMBER << 3 | VARINT;
+  private static final int MONOTONIC = Sum.IS_MONOTONIC_FIELD_NUMBER << 3 | VARINT;
+
+  private static final Slice SERVICE = Slice.of("service.name".getBytes(UTF_8));
+  private static final Slice NAMESPACE = Slice.of("service.namespace".getBytes(UTF_8));
+  private static final Slice INSTANCE = Slice.of("service.instance.id".getBytes(UTF_8));
+
+  private static final int NAMES_KEPT = 10_000;
+  private static final int NAME_SHOWN_BYTES = 100;
+
+  private final Input input;
   private final PointWriter points;
-  private final OtlpAttributes attributes = new OtlpAttributes();
-  private final byte[] value = new byte[Values.MAX_NUMBER_BYTES];
+  private final Protobuf in = new Protobuf();
+  private final OtlpAttributes attributes;
+  private final OtlpAttributes scopeAttributes;
+  private final OtlpPoint point;
+  private final OtlpRows rows;
+  private final OtlpSeries series;
+  private final Map<Naming, Names> names = new HashMap<>();
 
-  /** The current resource's {@code job} and {@code instance}, and the time of its latest point. */
-  private final NavigableMap<String, String> target = new TreeMap<>();
+  /** Why no point of the current resource and scope can be stored, if that is so. */
+  private @Nullable String refusal;
 
-  private long latestNanos;
-
-  /** The current data point's labels and time, and whether it says that its series has ended. */
-  private Map<String, String> labels = Map.of();
-
-  private long nanos;
-  private boolean stale;
-
-  OtlpParser(PointWriter points) {
+  OtlpParser(Input input, PointWriter points, long lookbackNanos) {
+    this.input = input;
     this.points = points;
+    in.reset(input.array());
+    attributes = new OtlpAttributes(input.array(), "");
+    scopeAttributes = new OtlpAttributes(input.array(), "otel_scope_");
+    point = new OtlpPoint(input.array());
+    rows = new OtlpRows(points);
+    series = new OtlpSeries(rows, attributes, LabelSet.of(input.requestLabels()), lookbackNanos);
   }
 
-  void parse(ExportMetricsServiceRequest request) {
-    for (ResourceMetrics resource : request.getResourceMetricsList()) {
-      try {
-        readResource(resource);
-      } catch (Flaw flaw) {
-        points.reject("a resource", flaw.getMessage());
+  void parse() {
+    while (in.seek(RESOURCES, input.end())) {
+      readResource(in.readEnd(input.end()));
+    }
+    rows.flush();
+  }
+
+  private void readResource(int end) {
+    String resourceRefusal = null;
+    try {
+      beginResource(in.find(RESOURCE, in.position, end));
+    } catch (Flaw flaw) {
+      series.beginResource(LabelSet.NONE, LabelSet.NONE);
+      resourceRefusal = "its resource is refused: " + flaw.getMessage();
+    }
+    while (in.seek(SCOPES, end)) {
+      refusal = resourceRefusal;
+      readScope(in.readEnd(end));
+    }
+    series.endResource();
+  }
+
+  private void beginResource(Slice resource) throws Flaw {
+    attributes.read(resource, RESOURCE_ATTRIBUTES);
+    String name = attributes.remove(SERVICE);
+    String namespace = name.isEmpty() ? "" : attributes.remove(NAMESPACE);
+    LabelSet service =
+        LabelSet.of("job", namespace.isEmpty() ? name : namespace + "/" + name)
+            .over(LabelSet.of("instance", attributes.remove(INSTANCE)));
+    series.beginResource(service, attributes.labels());
+  }
+
+  private void readScope(int end) {
+    try {
+      if (refusal == null) {
+        beginScope(in.find(SCOPE, in.position, end), in.find(SCHEMA_URL, in.position, end));
       }
+    } catch (Flaw flaw) {
+      refusal = "its scope is refused: " + flaw.getMessage();
+    }
+    while (in.seek(METRICS, end)) {
+      readMetric(in.readEnd(end));
     }
   }
 
-  private void readResource(ResourceMetrics resource) throws Flaw {
-    Map<String, String> info = attributes.labels(resource.getResource().getAttributesList());
-    String namespace = Objects.requireNonNullElse(info.remove("service_namespace"), "");
-    String service = Objects.requireNonNullElse(info.remove("service_name"), "");
-    String instance = Objects.requireNonNullElse(info.remove("service_instance_id"), "");
-    target.clear();
-    if (!service.isEmpty()) {
-      target.put("job", namespace.isEmpty() ? service : namespace + "/" + service);
-    }
-    if (!instance.isEmpty()) {
-      target.put("instance", instance);
-    }
-    if (service.length() + namespace.length() + instance.length() > Rows.MAX_KEY_BYTES) {
+  private void beginScope(Slice scope, Slice schemaUrl) throws Flaw {
+    if (schemaUrl.length() > Rows.MAX_KEY_BYTES) {
       throw new Flaw(Output.KEY_TOO_LARGE);
     }
-    latestNanos = 0;
-    for (ScopeMetrics scope : resource.getScopeMetricsList()) {
-      scope.getMetricsList().forEach(this::readMetric);
+    Slice name = in.find(SCOPE_NAME, scope.offset(), scope.end());
+    Slice version = in.find(SCOPE_VERSION, scope.offset(), scope.end());
+    scopeAttributes.read(scope, SCOPE_ATTRIBUTES);
+    series.beginScope(
+        LabelSet.of("otel_scope_name", checkedString(name))
+            .over(LabelSet.of("otel_scope_version", checkedString(version)))
+            .over(LabelSet.of("otel_scope_schema_url", checkedString(schemaUrl)))
+            .over(scopeAttributes.labels()));
+  }
+
+  private void readMetric(int end) {
+    Slice name = in.find(NAME, in.position, end);
+    Slice unit = in.find(UNIT, in.position, end);
+    boolean hasData = false;
+    while (in.hasField(end)) {
+      int tag = in.readTag();
+      switch (tag) {
+        case GAUGE, SUM, HISTOGRAM, EXPONENTIAL, SUMMARY -> {
+          hasData = true;
+          readData(tag, name, unit, in.readEnd(end));
+        }
+        default -> in.skip(tag, end);
+      }
     }
-    if (latestNanos > 0 && !info.isEmpty() && !target.isEmpty()) {
-      info.putAll(target);
-      nanos = latestNanos;
-      stale = false;
-      addFloat("target_info", points.key(info), 1);
+    if (!hasData) {
+      reject(name, "it has no data of a known type");
     }
   }
 
-  private void readMetric(Metric metric) {
-    switch (metric.getDataCase()) {
-      case GAUGE ->
-          readAll(metric, Kind.GAUGE, metric.getGauge().getDataPointsList(), this::readNumber);
-      case SUM ->
-          readAll(
-              metric,
-              metric.getSum().getIsMonotonic() ? Kind.COUNTER : Kind.GAUGE,
-              metric.getSum().getDataPointsList(),
-              ifCumulative(metric.getSum().getAggregationTemporality(), this::readNumber));
-      case HISTOGRAM ->
-          readAll(
-              metric,
-              Kind.OTHER,
-              metric.getHistogram().getDataPointsList(),
-              ifCumulative(metric.getHistogram().getAggregationTemporality(), this::readHistogram));
-      case SUMMARY ->
-          readAll(metric, Kind.OTHER, metric.getSummary().getDataPointsList(), this::readSummary);
-      case EXPONENTIAL_HISTOGRAM ->
-          readAll(
-              metric,
-              Kind.OTHER,
-              metric.getExponentialHistogram().getDataPointsList(),
-              refusing("exponential histograms are not stored; use explicit buckets"));
-      case DATA_NOT_SET -> points.reject(where(metric), "it has no data of a known type");
+  private void readData(int type, Slice name, Slice unit, int end) {
+    Names metric;
+    try {
+      metric = namesOf(new Naming(name, unit, kindOf(type, end)));
+    } catch (Flaw flaw) {
+      while (in.seek(POINTS, end)) {
+        in.position = in.readEnd(end);
+        reject(name, flaw.getMessage());
+      }
+      return;
     }
-  }
-
-  private <T> void readAll(Metric metric, Kind kind, List<T> all, PointReader<T> reader) {
-    String name = OtlpNames.metric(metric.getName(), metric.getUnit(), kind);
-    String where = where(metric);
-    if (name.length() > Limits.NAME_BYTES) {
-      reader = refusing(Output.NAME_TOO_LONG);
-    }
-    for (T point : all) {
+    while (in.seek(POINTS, end)) {
+      int pointEnd = in.readEnd(end);
       try {
-        reader.read(name, point);
+        readPoint(type, metric, in.position, pointEnd);
       } catch (Flaw flaw) {
-        points.reject(where, flaw.getMessage());
+        reject(name, flaw.getMessage());
+      }
+      in.position = pointEnd;
+    }
+  }
+
+  private void readPoint(int type, Names metric, int start, int end) throws Flaw {
+    switch (type) {
+      case HISTOGRAM -> {
+        point.readHistogram(start, end);
+        series.addHistogram(metric, point);
+      }
+      case SUMMARY -> {
+        point.readSummary(start, end);
+        series.addSummary(metric, point);
+      }
+      default -> {
+        point.readNumber(start, end);
+        series.addNumber(metric, point);
       }
     }
   }
 
-  private static String where(Metric metric) {
-    return "metric " + metric.getName().substring(0, Math.min(metric.getName().length(), 100));
-  }
-
-  private static <T> PointReader<T> ifCumulative(
-      AggregationTemporality temporality, PointReader<T> reader) {
-    return temporality == AggregationTemporality.AGGREGATION_TEMPORALITY_CUMULATIVE
-        ? reader
-        : refusing("only cumulative temporality is stored, since PromQL would misread deltas");
-  }
-
-  private static <T> PointReader<T> refusing(String cause) {
-    return (_, _) -> {
-      throw new Flaw(cause);
-    };
-  }
-
-  private void readNumber(String name, NumberDataPoint point) throws Flaw {
-    Slice key = begin(point.getAttributesList(), point.getTimeUnixNano(), point.getFlags());
-    if (point.hasAsInt()) {
-      add(name, key, Values.putInteger(value, 0, point.getAsInt()));
-    } else if (point.hasAsDouble() || stale) {
-      addFloat(name, key, point.getAsDouble());
-    } else {
-      throw new Flaw("a point has no value");
+  /** Throws if no point of the data that starts here can be stored. */
+  private Kind kindOf(int type, int end) throws Flaw {
+    if (refusal != null) {
+      throw new Flaw(refusal);
+    } else if (type == EXPONENTIAL) {
+      throw new Flaw("exponential histograms are not stored; use explicit buckets");
+    } else if (type == GAUGE || type == SUMMARY) {
+      return type == GAUGE ? Kind.GAUGE : Kind.OTHER;
+    } else if (in.findVarint(TEMPORALITY, end)
+        != AggregationTemporality.AGGREGATION_TEMPORALITY_CUMULATIVE_VALUE) {
+      throw new Flaw("only cumulative temporality is stored, since PromQL would misread deltas");
     }
+    return type == SUM && in.findVarint(MONOTONIC, end) != 0 ? Kind.COUNTER : Kind.OTHER;
   }
 
-  private void readHistogram(String name, HistogramDataPoint point) throws Flaw {
-    int bounds = point.getExplicitBoundsCount();
-    if (point.getBucketCountsCount() != bounds + 1 && point.getBucketCountsCount() + bounds > 0) {
-      throw new Flaw("a histogram must have one bucket more than it has bounds");
+  private Names namesOf(Naming naming) throws Flaw {
+    Names known = names.get(naming);
+    if (known == null) {
+      if (naming.name.length() + naming.unit.length() > 2 * Limits.NAME_BYTES) {
+        throw new Flaw(Output.NAME_TOO_LONG);
+      }
+      known =
+          new Names(
+              OtlpNames.metric(
+                  checkedString(naming.name), checkedString(naming.unit), naming.kind));
+      if (known.plain().isEmpty()) {
+        throw new Flaw("the series has no metric name");
+      } else if (known.bucket().length() > Limits.NAME_BYTES) {
+        throw new Flaw(Output.NAME_TOO_LONG);
+      }
+      if (names.size() == NAMES_KEPT) {
+        names.clear();
+      }
+      names.put(naming, known);
     }
-    Slice key = begin(point.getAttributesList(), point.getTimeUnixNano(), point.getFlags());
-    addCount(name + "_count", key, point.getCount());
-    if (point.hasSum()) {
-      addFloat(name + "_sum", key, point.getSum());
-    }
-    String bucket = name + "_bucket";
-    long cumulative = 0;
-    for (int index = 0; index < bounds; index++) {
-      cumulative += point.getBucketCounts(index);
-      addCount(bucket, keyWith("le", point.getExplicitBounds(index)), cumulative);
-    }
-    addCount(bucket, keyWith("le", Double.POSITIVE_INFINITY), point.getCount());
+    return known;
   }
 
-  private void readSummary(String name, SummaryDataPoint point) throws Flaw {
-    Slice key = begin(point.getAttributesList(), point.getTimeUnixNano(), point.getFlags());
-    addCount(name + "_count", key, point.getCount());
-    addFloat(name + "_sum", key, point.getSum());
-    for (SummaryDataPoint.ValueAtQuantile quantile : point.getQuantileValuesList()) {
-      addFloat(name, keyWith("quantile", quantile.getQuantile()), quantile.getValue());
-    }
-  }
-
-  /** Starts a data point, and returns the key of its labels. */
-  private Slice begin(List<KeyValue> own, long timeNanos, int flags) throws Flaw {
-    if (timeNanos <= 0 || timeNanos == Limits.TIMESTAMP) {
-      throw new Flaw(timeNanos == 0 ? "a point has no timestamp" : Output.TIME_OUT_OF_RANGE);
-    }
-    labels = attributes.labels(own);
-    labels = new RequestLabels(target).addTo(labels);
-    nanos = timeNanos;
-    stale = (flags & DataPointFlags.DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK_VALUE) != 0;
-    return points.key(labels);
-  }
-
-  private Slice keyWith(String label, double number) throws Flaw {
-    labels.put(label, OtlpAttributes.text(number));
-    return points.key(labels);
-  }
-
-  private void addCount(String name, Slice key, long count) throws Flaw {
-    add(name, key, Values.putUnsigned(value, 0, count));
-  }
-
-  private void addFloat(String name, Slice key, double number) throws Flaw {
-    add(name, key, Values.putDouble(value, 0, number));
-  }
-
-  private void add(String name, Slice key, int valueLength) throws Flaw {
-    int length = stale ? Values.putDouble(value, 0, PointWriter.STALE) : valueLength;
-    points.add(points.schema(name), key, nanos, value, 0, length);
-    latestNanos = Math.max(latestNanos, nanos);
+  private void reject(Slice metric, @Nullable String cause) {
+    Slice shown = metric.slice(0, Math.min(metric.length(), NAME_SHOWN_BYTES));
+    points.reject("metric " + OtlpAttributes.string(shown), cause);
   }
 }

@@ -31,6 +31,7 @@ final class Output {
   private final Runnable onLarge;
   private final List<String> causes = new ArrayList<>();
   private int rejected;
+  private boolean hasUntimedLines;
   private Expiry expiry = Expiry.NONE;
   private long latestCutoff = Long.MIN_VALUE;
   private long horizon = Long.MAX_VALUE;
@@ -110,15 +111,24 @@ final class Output {
     causes.add(cause);
   }
 
+  void noteUntimedLine() {
+    hasUntimedLines = true;
+  }
+
   Parsed build() {
     RoutedRows built = rows.build();
     return new Parsed(
-        built, rejected, List.copyOf(causes), Unpartitioned.among(built, partitioner));
+        built,
+        rejected,
+        List.copyOf(causes),
+        Unpartitioned.among(built, partitioner),
+        hasUntimedLines);
   }
 
   void reset() {
     rows.reset();
     causes.clear();
     rejected = 0;
+    hasUntimedLines = false;
   }
 }

@@ -9,6 +9,11 @@ import java.util.List;
  * @param rejected how many lines or series were left out, in whole or in part
  * @param causes where and why, for the first few
  * @param unpartitioned the rows that have none of the partition labels, and so share one region
+ * @param hasUntimedLines whether a line had no timestamp, so that resending it makes a new point
  */
 public record Parsed(
-    RoutedRows rows, int rejected, List<String> causes, Unpartitioned unpartitioned) {}
+    RoutedRows rows,
+    int rejected,
+    List<String> causes,
+    Unpartitioned unpartitioned,
+    boolean hasUntimedLines) {}

@@ -10,10 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Makes one request's rows from formats that a library has already decoded into strings. Each point
- * is a row of its own.
- */
+/** Makes one request's rows from whole keys and values, for the JSON lines and OTLP. */
 final class PointWriter {
   /**
    * Why a series or point cannot be stored. It has no stack trace, as a body may cause millions.
@@ -40,7 +37,7 @@ final class PointWriter {
     this.requestLabels = requestLabels;
   }
 
-  Schema schema(String metric) throws Flaw {
+  private Schema schema(String metric) throws Flaw {
     Schema schema = schemas.get(metric);
     if (schema == null) {
       if (metric.isEmpty()) {
@@ -76,20 +73,28 @@ final class PointWriter {
   }
 
   /** Adds a point whose value is in the form of {@link io.skerry.rows.Values}. */
-  void add(Schema schema, Slice key, long nanos, byte[] value, int from, int to) throws Flaw {
+  void add(String metric, Slice key, long nanos, Slice value) throws Flaw {
+    checkIsTimely(metric, key, nanos);
+    addRow(schema(metric), 1, key, nanos, value);
+  }
+
+  void checkIsTimely(String metric, Slice key, long nanos) throws Flaw {
     if (output.mayBeUntimely(nanos)) {
-      String metric = schema.names().getFirst();
       String why = output.whyUntimely(metric, key.array(), key.offset(), key.length(), nanos);
       if (why != null) {
         throw new Flaw(why);
       }
     }
+  }
+
+  void addRow(Schema schema, int count, Slice key, long nanos, Slice values) {
     byte[] out = output.reserveRow();
-    int body = output.end();
-    System.arraycopy(key.array(), key.offset(), out, Rows.keyOffset(body), key.length());
-    System.arraycopy(value, from, out, Rows.keyOffset(body) + key.length(), to - from);
-    Rows.putHeader(out, body, key.length(), to - from, nanos);
-    output.addRow(schema, 1);
+    int keyOffset = Rows.keyOffset(output.end());
+    System.arraycopy(key.array(), key.offset(), out, keyOffset, key.length());
+    System.arraycopy(
+        values.array(), values.offset(), out, keyOffset + key.length(), values.length());
+    Rows.putHeader(out, output.end(), key.length(), values.length(), nanos);
+    output.addRow(schema, count);
   }
 
   /** Counts a line or point as left out. */

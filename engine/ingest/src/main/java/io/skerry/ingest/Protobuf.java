@@ -61,6 +61,47 @@ final class Protobuf {
     return position + (int) length;
   }
 
+  Slice readSlice(int parentEnd) {
+    int end = readEnd(parentEnd);
+    Slice slice = new Slice(array, position, end - position);
+    position = end;
+    return slice;
+  }
+
+  /** Skips to the content of the next field with a tag, and says whether there is one. */
+  boolean seek(int wanted, int end) {
+    while (hasField(end)) {
+      int tag = readTag();
+      if (tag == wanted) {
+        return true;
+      }
+      skip(tag, end);
+    }
+    return false;
+  }
+
+  /** The content of a message's last field with a tag, or nothing. The cursor stays. */
+  Slice find(int tag, int start, int end) {
+    int before = position;
+    Slice found = Slice.EMPTY;
+    for (position = start; seek(tag, end); ) {
+      found = readSlice(end);
+    }
+    position = before;
+    return found;
+  }
+
+  /** The number in the last field with a tag from here on, or 0. The cursor stays. */
+  long findVarint(int tag, int end) {
+    int before = position;
+    long found = 0;
+    while (seek(tag, end)) {
+      found = readVarint();
+    }
+    position = before;
+    return found;
+  }
+
   void skip(int tag, int parentEnd) {
     switch (tag & 7) {
       case VARINT -> readVarint();

@@ -177,15 +177,17 @@ final class SeriesWriter {
   }
 
   private Schema makeSchema(Token last) {
-    List<String> names = last.lastNames(last.depth);
-    String prefix = last.name.substring(0, last.name.indexOf('_') + 1);
-    int shared = names.stream().allMatch(name -> name.startsWith(prefix)) ? prefix.length() : 0;
-    Schema schema =
-        Schema.of(
-            prefix.substring(0, shared),
-            names.stream().map(name -> name.substring(shared)).toList());
+    Schema schema = schemaOf(last.lastNames(last.depth));
     last.schema = schema;
     tokens.charge(schema.bytes().length());
     return schema;
+  }
+
+  /** The schema of these metrics, with their first word stored once if they all share it. */
+  static Schema schemaOf(List<String> names) {
+    String prefix = names.getLast().substring(0, names.getLast().indexOf('_') + 1);
+    int shared = names.stream().allMatch(name -> name.startsWith(prefix)) ? prefix.length() : 0;
+    return Schema.of(
+        prefix.substring(0, shared), names.stream().map(name -> name.substring(shared)).toList());
   }
 }

@@ -2,6 +2,7 @@ package io.skerry.ingest;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Partitioner;
+import java.time.Duration;
 
 /**
  * Parses write requests for one thread, keeping buffers and name caches from one to the next. Bad
@@ -12,10 +13,6 @@ public final class WriteParser {
   /** A body or its rows past this size make a request large. */
   public static final int LARGE_BYTES = 4 << 20;
 
-  /** Decoded into objects, an OTLP body of this size may already take tens of megabytes. */
-  private static final int LARGE_OTLP_BYTES = 512 << 10;
-
-  private final Runnable onLarge;
   private final Input input;
   private final Output output;
   private final LineParser lines;
@@ -32,7 +29,6 @@ public final class WriteParser {
    *     It may throw to break the request off
    */
   public WriteParser(Partitioner partitioner, Runnable onLarge) {
-    this.onLarge = onLarge;
     input = new Input(onLarge);
     output = new Output(partitioner, onLarge);
     lines = new LineParser(input, output);
@@ -70,15 +66,20 @@ public final class WriteParser {
     return output.build();
   }
 
-  /** Parses OpenTelemetry's metrics. What the result counts as rejected are data points. */
-  public Parsed otlp(Slice body, boolean gzip, OtlpEncoding encoding, RequestLabels labels) {
+  /**
+   * Parses OpenTelemetry's metrics. What the result counts as rejected are data points.
+   *
+   * @param lookback that of queries, which must find {@code target_info} beside every point
+   */
+  public Parsed otlp(
+      Slice body, boolean gzip, OtlpEncoding encoding, RequestLabels labels, Duration lookback) {
     load(body, gzip, labels);
     if (input.end() > Limits.OTLP_BODY_BYTES) {
       throw BodyException.overLimit("the decompressed body", Limits.OTLP_BODY_BYTES, "bytes");
-    } else if (input.end() > LARGE_OTLP_BYTES) {
-      onLarge.run();
+    } else if (encoding == OtlpEncoding.JSON) {
+      load(OtlpJson.toProtobuf(input), false, labels);
     }
-    new OtlpParser(new PointWriter(output, labels)).parse(encoding.decode(input));
+    new OtlpParser(input, new PointWriter(output, labels), lookback.toNanos()).parse();
     return output.build();
   }
 

@@ -47,6 +47,24 @@ class JsonLinesTest {
   }
 
   @Test
+  void readsWhatOnlyAnExactExportOrVictoriaMetricsWrites() {
+    String line =
+        "{'metric':{'__name__':'m','k':'\\'+Inf]'},%s'values':[%s],'timestamps':[-0.000001,1700000000000.1,3,4]}\n";
+    List<Point> points =
+        Point.all(
+            parse(
+                line.formatted("'integers':true,", "2,2.0,'NaN',{'text':'Infinity'}")
+                    + line.formatted("", "+Inf,-Inf,-Infinity,{'integer':2}"),
+                RequestLabels.NONE));
+    double infinity = Double.POSITIVE_INFINITY;
+    assertThat(points)
+        .allMatch(point -> point.labels().equals(Map.of("k", "\"+Inf]")))
+        .extracting(Point::value)
+        .containsExactly(2L, 2.0, Double.NaN, "Infinity", infinity, -infinity, -infinity, 2L);
+    assertThat(points).extracting(Point::nanos).startsWith(-1L, 1_700_000_000_000_100_000L);
+  }
+
+  @Test
   void takesWindowsFilesAndTheRequestsLabels() {
     String line = GOOD.replace("'m'", "'m','db':'own'");
     Parsed parsed =
@@ -67,7 +85,12 @@ class JsonLinesTest {
           [1]               | [[1]]                  | not a number
           [1]               | [1e999]                | too large
           [1]               | ['\\ud800']            | UTF-8
-          [1]}              | [1.5]}                 | whole number
+          [1]               | ['1.5']                | a number in quotes
+          [1]               | [' -2e3']              | a number in quotes
+          [1]               | [{'integer':1.5}]      | one text or one integer
+          [1],              | [1],'integers':true,   | must come before
+          [1]}              | [1.7E12]}              | plain digits
+          [1]}              | [1.0000001]}           | finer than a nanosecond
           [1]}              | [1800000000000000000]} | precision
           [1]}              | [1800000000]}          | looks like seconds
           [1]}              | [1                     | JSON

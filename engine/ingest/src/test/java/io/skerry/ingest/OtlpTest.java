@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OtlpTest {
   private final WriteParser parser = new WriteParser(Point.PARTITIONER);
@@ -62,6 +67,8 @@ class OtlpTest {
                     "grid/scada",
                     "instance",
                     "i1",
+                    "host_name",
+                    "h",
                     "exported_job",
                     "own",
                     "a_b",
@@ -90,7 +97,7 @@ class OtlpTest {
             """);
     assertThat(Point.all(parsed))
         .extracting(point -> point.metric() + point.labels() + point.value())
-        .containsExactly(
+        .containsExactlyInAnyOrder(
             "h_count{}6",
             "h_sum{}2.5",
             "h_bucket{le=0.005}1",
@@ -127,6 +134,169 @@ class OtlpTest {
     assertThat(parse("\uFEFF{}").rows().points()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          meter.id=?                                           |
+          service.name=s,host.name=?                           |
+          service.name=s,service.instance.id=i,host.name=?     |
+          service.namespace=?                                  |
+          service.name=s,job=?                                 |
+          own=?                                                |
+                         | 'scope':{'name':'?'}
+                         | 'scope':{'name':'n','version':'?'}
+                         | 'schemaUrl':'?'
+                         | 'scope':{'attributes':[{'key':'a.b','value':{'stringValue':'?'}}]}
+                         | 'scope':{'name':'n','attributes':[{'key':'name','value':{'stringValue':'?'}}]}
+          """)
+  void resourcesOrScopesThatDifferNeverShareASeries(
+      @Nullable String resource, @Nullable String scope) {
+    String attributes =
+        resource == null ? "" : resource.replaceAll("([^,=]+)=([^,]+)", attribute("$1", "$2"));
+    String body =
+        """
+        {'resourceMetrics':[{'scopeMetrics':[{'metrics':[{'name':'g','gauge':{'dataPoints':[
+          {'timeUnixNano':1,'asInt':1,'attributes':[%s]}]}}]%s}],'resource':{'attributes':[%s]}}]}
+        """
+            .formatted(attribute("own", "x"), scope == null ? "" : "," + scope, attributes);
+    Map<String, String> one = Point.all(parse(body.replace("?", "a"))).getFirst().labels();
+    Map<String, String> other = Point.all(parse(body.replace("?", "b"))).getFirst().labels();
+    assertThat(one).containsEntry("own", "x").containsValue("a").isNotEqualTo(other);
+  }
+
+  @Test
+  void anUpDownCounterOfThingsIsNoRatio() {
+    String metric =
+        "{'name':'queue.length','unit':'1','sum':{'aggregationTemporality':2,'dataPoints':["
+            + pointAt(1)
+            + "]}}";
+    assertThat(Point.all(parse("", metric)))
+        .extracting(Point::metric)
+        .containsExactly("queue_length");
+  }
+
+  @Test
+  void targetInfoCoversALongBatchButNotTheYearsBetweenTwoPoints() {
+    assertThat(targetInfoSeconds(IntStream.rangeClosed(0, 30).map(minute -> 100 + 60 * minute)))
+        .isEqualTo(IntStream.rangeClosed(0, 12).mapToObj(step -> 100L + 150L * step).toList());
+    assertThat(targetInfoSeconds(IntStream.of(1_500_000_101, 100)))
+        .containsExactly(100L, 250L, 400L, 1_500_000_100L, 1_500_000_101L);
+  }
+
+  @Test
+  void aHistogramWithNoRecordedValueEndsEachOfItsSeries() {
+    String metric =
+        """
+        {'name':'h','histogram':{'aggregationTemporality':2,'dataPoints':[
+          {'timeUnixNano':1,'flags':1},{'timeUnixNano':2,'flags':1,'explicitBounds':[5]}]}}
+        """;
+    assertThat(Point.all(parse("", metric)))
+        .allMatch(
+            point -> Double.doubleToRawLongBits((Double) point.value()) == 0x7FF0000000000002L)
+        .extracting(point -> point.nanos() + point.metric() + point.labels())
+        .containsExactlyInAnyOrder(
+            "1h_count{}",
+            "1h_sum{}",
+            "1h_bucket{le=+Inf}",
+            "2h_count{}",
+            "2h_sum{}",
+            "2h_bucket{le=5}",
+            "2h_bucket{le=+Inf}");
+  }
+
+  @Test
+  void equalAttributesThatBecomeOneLabelGiveTheirValueOnce() {
+    String both = attribute("site.id", "n1") + "," + attribute("site_id", "n1");
+    assertThat(
+            Point.all(
+                parse("", gauge("g", "{'timeUnixNano':1,'asInt':1,'attributes':[" + both + "]}"))))
+        .extracting(Point::labels)
+        .containsExactly(Map.of("site_id", "n1"));
+  }
+
+  @Test
+  void eachPointOfARefusedResourceIsCounted() {
+    String points = String.join(",", pointAt(1), pointAt(2), pointAt(3));
+    String many =
+        IntStream.rangeClosed(0, Limits.LABELS)
+            .mapToObj(index -> attribute("a" + index, "v"))
+            .collect(Collectors.joining(","));
+    for (String resource : List.of(many, attribute("service.name", "x".repeat(20_000)))) {
+      Parsed parsed = parse(resource, gauge("a", points) + "," + gauge("b", points));
+      assertThat(parsed.rejected()).isEqualTo(6);
+      assertThat(parsed.rows().points()).isZero();
+    }
+  }
+
+  @Test
+  void pointsThatShareLabelsAndTimeShareARowAndTheLaterValueStillWins() {
+    String point = "{'timeUnixNano':1,'asInt':%d,'attributes':[%s,%s]}";
+    String a = attribute("a", "1");
+    String b = attribute("b", "2");
+    Parsed parsed =
+        parse(
+            "",
+            String.join(
+                ",",
+                gauge("x", point.formatted(1, a, b) + "," + point.formatted(2, b, b)),
+                gauge("y", point.formatted(3, b, a) + "," + point.formatted(4, b, b)),
+                gauge("x", point.formatted(5, b, a))));
+    assertThat(parsed.rows().count()).isEqualTo(3);
+    assertThat(Point.all(parsed)).extracting(Point::value).containsExactly(1L, 3L, 2L, 4L, 5L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'time_unix_nano':'1','as_double':'1.5'           | 1.5
+          'timeUnixNano':1e0,'asDouble':'-Infinity'        | -Infinity
+          'timeUnixNano':1,'asInt':'-3','new':{'a':[1]}    | -3
+          'timeUnixNano':1,'asInt':2.0,'asDouble':null     | 2
+          'timeUnixNano':1,'asInt':2,'exemplars':[{'spanId':'0102030405060708'}] | 2
+          """)
+  void jsonIsReadAsProtobufAllowsItToBeSpelled(String fields, String value) {
+    assertThat(Point.all(parse("", gauge("g", "{" + fields + "}"))))
+        .extracting(point -> point.nanos() + " " + point.value())
+        .containsExactly("1 " + value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'asInt':1.5",
+        "'asInt':'9223372036854775808'",
+        "'asDouble':'1f'",
+        "'asDouble':1e999",
+        "'asDouble':[1]"
+      })
+  void aJsonValueThatDoesNotFitItsFieldIsNamed(String field) {
+    assertThatThrownBy(() -> parse("", gauge("g", "{'timeUnixNano':1," + field + "}")))
+        .hasMessageContaining("gauge/dataPoints/0/as");
+  }
+
+  private List<Long> targetInfoSeconds(IntStream seconds) {
+    String points = seconds.mapToObj(OtlpTest::pointAt).collect(Collectors.joining(","));
+    String resource = attribute("service.name", "s") + "," + attribute("host.name", "h");
+    return Point.all(parse(resource, gauge("g", points))).stream()
+        .filter(point -> point.metric().equals("target_info"))
+        .map(point -> point.nanos() / 1_000_000_000)
+        .toList();
+  }
+
+  private static String pointAt(int seconds) {
+    return "{'timeUnixNano':%d000000000,'asInt':1}".formatted(seconds);
+  }
+
+  private static String gauge(String name, String points) {
+    return "{'name':'%s','gauge':{'dataPoints':[%s]}}".formatted(name, points);
+  }
+
   private static String attribute(String key, String value) {
     return "{'key':'%s','value':{'stringValue':'%s'}}".formatted(key, value);
   }
@@ -139,6 +309,6 @@ class OtlpTest {
 
   private Parsed parse(String body) {
     Slice bytes = Slice.of(body.replace('\'', '"').getBytes(UTF_8));
-    return parser.otlp(bytes, false, OtlpEncoding.JSON, RequestLabels.NONE);
+    return parser.otlp(bytes, false, OtlpEncoding.JSON, RequestLabels.NONE, Duration.ofMinutes(5));
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.RemoteWrites.Series;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -36,6 +37,24 @@ class ParserFuzzTest {
             Series.of(1.5, 9, "__name__", "m_a", "k", "v", "a", "é"),
             Series.of(0.1, 9, "__name__", "m_b", "k", "v", "a", "é"));
     return Stream.of(RemoteWrites.encode(false, series), RemoteWrites.encode(true, series));
+  }
+
+  static Stream<byte[]> otlpMessages() {
+    byte[] json =
+        """
+        {"resourceMetrics":[{"resource":{"attributes":[{"key":"k","value":{"intValue":1}},
+          {"key":"service.name","value":{"stringValue":"s"}}]},"scopeMetrics":[{"scope":{"name":"n"},
+          "metrics":[{"name":"g","unit":"m/s","gauge":{"dataPoints":[{"timeUnixNano":1,"asInt":1}]}},
+          {"name":"h","histogram":{"aggregationTemporality":2,"dataPoints":[{"timeUnixNano":9,
+            "attributes":[{"key":"le","value":{"stringValue":"v"}}],
+            "explicitBounds":[1],"bucketCounts":[1,2]}]}},
+          {"name":"s","summary":{"dataPoints":[{"timeUnixNano":1,"quantileValues":[{"value":1}]}]}}]}]}]}
+        """
+            .getBytes(UTF_8);
+    Input input = new Input(() -> {});
+    input.copy(Slice.of(json));
+    input.seal(RequestLabels.NONE);
+    return Stream.of(json, OtlpJson.toProtobuf(input).toArray());
   }
 
   static Stream<byte[]> blocks() {
@@ -69,6 +88,16 @@ class ParserFuzzTest {
       check(
           parser ->
               parser.lineProtocol(Slice.of(body), true, Precision.SECONDS, RequestLabels.NONE, 1));
+    }
+  }
+
+  @MethodSource("otlpMessages")
+  @FuzzTest(maxDuration = DURATION)
+  void otlp(byte[] body) {
+    if (body != null) {
+      for (OtlpEncoding encoding : OtlpEncoding.values()) {
+        check(parser -> parser.otlp(Slice.of(body), false, encoding, GRID, Duration.ofMinutes(5)));
+      }
     }
   }
 

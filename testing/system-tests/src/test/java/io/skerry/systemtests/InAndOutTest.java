@@ -135,20 +135,58 @@ class InAndOutTest {
   }
 
   @Test
+  void duckDbReadsFloatsThatFollowManyWholeNumbers() throws Exception {
+    for (String whole : List.of("0.0", "0i")) {
+      String name = "late" + whole.length();
+      StringBuilder lines = new StringBuilder();
+      for (int point = 0; point <= 30_000; point++) {
+        lines.append("%s f=%s %d\n".formatted(name, point < 30_000 ? whole : "0.4", T0 + point));
+      }
+      assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
+      Path file = download(name + ".csv", name + "_f", "format=csv");
+      assertThat(sql("SELECT sum(value) FROM '%s'".formatted(file))).containsExactly("0.4");
+    }
+  }
+
+  @Test
   void theCommandsCopySeriesExactly() throws Exception {
-    Path file = dir.resolve("copy.jsonl.gz");
-    String selector = "{__name__=~'odd_.*|long_f'}";
-    skerry("export", selector, "--precision=ns", "--output=" + file);
+    String close =
+        """
+        close i=5i,f=2,big=1.2345678901234567e18,t="Infinity" 1700000000000000000
+        close i=6,f=3i,t="1.5" 1700000000000100000
+        close i=7i,f=-0.0,t="NaN" 1700000000000100001
+        close f=1 -1
+        """;
+    assertThat(cluster.write(close).statusCode()).isEqualTo(204);
+    String special =
+        "{\"metric\":{\"__name__\":\"close_t\"},\"values\":[NaN,null,\"Infinity\"],\"timestamps\":[1,2,3]}";
+    assertThat(post("/api/v1/import", "text/plain", special).statusCode()).isEqualTo(204);
+    String selector = "{__name__=~'odd_.*|long_f|close_.*'}";
     try (LocalCluster other =
         LocalCluster.start(
             Files.createDirectory(dir.resolve("other")),
             "--small --storage 1 --controllers 1 --regions 2")) {
       String url = "--url=" + other.url();
-      assertThat(skerry("import", file.toString(), "--precision=ns", url))
-          .contains("200,005 points of 3 series");
-      assertThat(seriesIn(skerry("export", selector, "--precision=ns", url)))
-          .hasSize(3)
-          .isEqualTo(seriesIn(skerry("export", selector, "--precision=ns")));
+      Path file = dir.resolve("copy.jsonl.gz");
+      skerry("export", selector, "--output=" + file);
+      assertThat(skerry("import", file.toString(), url, "--extra-label=copy=ms"))
+          .contains("200,019 points of 7 series");
+      skerry("export", selector, "--precision=ns", "--output=" + file);
+      skerry("import", file.toString(), "--precision=ns", url, "--extra-label=copy=ns");
+
+      // Parquet has each type in a column of its own, and no value for a stale marker.
+      Path copies = dir.resolve("copies.parquet");
+      skerry("export", selector, "--precision=ns", "--output=" + copies, url);
+      Path original = download("original.parquet", selector, "format=parquet&precision=ns");
+      String rows =
+          "SELECT metric, labels['site'], epoch_ns(timestamp), value::VARCHAR, integer, unsigned,"
+              + " text FROM '%s' %s ORDER BY ALL";
+      List<String> expected = sql(rows.formatted(original, ""));
+      assertThat(expected).hasSize(200_019);
+      for (String copy : List.of("ms", "ns")) {
+        assertThat(sql(rows.formatted(copies, "WHERE labels['copy'] = '" + copy + "'")))
+            .isEqualTo(expected);
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Values;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesKey;
 import java.io.IOException;
@@ -43,13 +44,17 @@ final class CsvRows extends ExportRows {
   void numberRow(long time, byte kind, long bits) throws IOException {
     beginRow(time);
     if (kind == Points.INTEGER) {
-      out.integer(bits);
+      // A reader infers one type for the column from its first rows, and would round floats that
+      // follow integers. An integer that no float holds is left for readers that keep its digits.
+      out.integer(bits).raw(Math.abs((double) bits) < Values.MANTISSA_LIMIT ? ".0" : "");
     } else if (kind == Points.UNSIGNED) {
       out.raw(Long.toUnsignedString(bits));
     } else if (bits != Points.STALE_BITS) {
       double value = Double.longBitsToDouble(bits);
       if (value == Double.POSITIVE_INFINITY) {
         out.raw("Inf");
+      } else if (Double.isFinite(value)) {
+        out.decimal(value);
       } else {
         out.number(value);
       }

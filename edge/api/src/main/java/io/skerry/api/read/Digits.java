@@ -96,13 +96,22 @@ final class Digits {
     }
     double millionths = Math.rint(size * 1e6);
     if (millionths < 1e15 && millionths / 1e6 == size) {
-      return putMillionths(array, start, (long) millionths);
+      return putSixPlaces(array, start, (long) millionths);
     }
     return NOT_SHORT;
   }
 
+  /** The value must not be the lowest that a long has. */
+  static int putMillionths(byte[] array, int position, long millionths) {
+    if (millionths % THOUSAND == 0) {
+      return putThousandths(array, position, millionths / THOUSAND);
+    }
+    array[position] = '-';
+    return putSixPlaces(array, millionths < 0 ? position + 1 : position, Math.abs(millionths));
+  }
+
   /** The last three digits are not all zero. */
-  private static int putMillionths(byte[] array, int position, long millionths) {
+  private static int putSixPlaces(byte[] array, int position, long millionths) {
     int point = putWhole(array, position, millionths / MILLION);
     int fraction = (int) (millionths % MILLION);
     array[point] = '.';

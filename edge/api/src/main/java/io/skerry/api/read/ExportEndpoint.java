@@ -18,11 +18,17 @@ final class ExportEndpoint {
     String format = parameters.choice("format", "json", "csv", "parquet");
     parameters.refuseUnless("limit", "0");
     parameters.refuseUnless("max_rows_per_line", "0");
+    boolean exact = parameters.choice("exact", "false", "true").equals("true");
     List<ReadTask.Filter> filters = PointSelection.of(parameters);
     if (format.equals("json")) {
-      stream(request, new ReadTask.StreamPoints(filters, false), new ExportLines(out, nanos), out);
+      stream(
+          request,
+          new ReadTask.StreamPoints(filters, false),
+          new ExportLines(out, nanos, exact),
+          out);
       return;
     }
+    parameters.refuseUnless("exact", "false");
     boolean csv = format.equals("csv");
     out.setContentType(csv ? CsvRows.CONTENT_TYPE : ParquetRows.CONTENT_TYPE);
     ExportRows rows = csv ? new CsvRows(out, nanos) : new ParquetRows(out, nanos, request.budget());

@@ -4,20 +4,26 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.JsonValues;
 import io.skerry.promql.model.Grid;
 import io.skerry.query.protocol.SeriesStreamReader;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesKey;
 
-/** Writes an export's lines as their pieces arrive. */
+/**
+ * Writes an export's lines as their pieces arrive. An exact line is VictoriaMetrics' wherever that
+ * loses nothing, and otherwise says what {@link JsonValues} needs to read each value as it was.
+ */
 final class ExportLines implements SeriesStreamReader.Listener {
   private static final Slice BEFORE_LABELS = ascii("{\"metric\":");
   private static final Slice BEFORE_VALUES = ascii(",\"values\":[");
   private static final Slice BEFORE_TIMESTAMPS = ascii("],\"timestamps\":[");
   private static final Slice LINE_END = ascii("]}\n");
+  private static final long NANOS_PER_MILLI = 1_000_000;
 
   private final JsonWriter out;
   private final boolean inNanos;
+  private final boolean exact;
 
   /** The text of the latest timestamps, which the next series may well share. */
   private final ByteWriter timestampText = new ByteWriter();
@@ -26,7 +32,11 @@ final class ExportLines implements SeriesStreamReader.Listener {
   private boolean hasValues;
   private boolean hasTimestamps;
 
-  ExportLines(JsonWriter out, boolean inNanos) {
+  /** Whether the line says that its whole numbers are integers, as its first value is one. */
+  private boolean wholeIsInteger;
+
+  ExportLines(JsonWriter out, boolean inNanos, boolean exact) {
+    this.exact = exact;
     this.out = out;
     this.inNanos = inNanos;
   }
@@ -38,26 +48,24 @@ final class ExportLines implements SeriesStreamReader.Listener {
   @Override
   public void begin(SeriesKey key) {
     out.bytes().write(BEFORE_LABELS);
-    out.labels(key).bytes().write(BEFORE_VALUES);
+    out.labels(key);
     hasValues = false;
     hasTimestamps = false;
   }
 
   @Override
   public void numbers(byte kind, long[] bits, int count) {
-    beginValue();
-    ByteWriter bytes = out.bytes();
-    for (int i = putShortNumbers(kind, bits, 0, count);
-        i < count;
-        i = putShortNumbers(kind, bits, i + 1, count)) {
-      if (kind == Points.UNSIGNED) {
-        out.raw(Long.toUnsignedString(bits[i]));
-      } else {
-        writeFloat(Double.longBitsToDouble(bits[i]));
+    beginValue(kind == Points.INTEGER);
+    for (int i = 0; i < count; i++) {
+      if (kind == Points.INTEGER ? !exact || wholeIsInteger : !wholeIsInteger) {
+        i = putShortNumbers(kind, bits, i, count);
       }
-      out.raw(',');
+      if (i < count) {
+        writeNumber(kind, bits[i]);
+        out.raw(',');
+      }
     }
-    bytes.setSize(bytes.size() - 1);
+    out.bytes().setSize(out.bytes().size() - 1);
   }
 
   /** Writes numbers, each with a comma after it, and returns the first that needs a slower way. */
@@ -81,23 +89,37 @@ final class ExportLines implements SeriesStreamReader.Listener {
     return index;
   }
 
-  private void writeFloat(double value) {
-    if (Double.isFinite(value)) {
-      out.number(value);
+  private void writeNumber(byte kind, long bits) {
+    double value = Double.longBitsToDouble(bits);
+    if (kind == Points.UNSIGNED) {
+      out.raw(Long.toUnsignedString(bits));
+    } else if (kind == Points.INTEGER) {
+      out.raw("{\"integer\":").integer(bits).raw('}');
+    } else if (Double.isNaN(value)) {
+      out.raw(exact && bits != Points.STALE_BITS ? "\"NaN\"" : "null");
+    } else if (Double.isInfinite(value)) {
+      out.raw(value > 0 ? "\"Infinity\"" : "\"-Infinity\"");
+    } else if (exact) {
+      out.decimal(value);
     } else {
-      out.raw(Double.isNaN(value) ? "null" : value > 0 ? "\"Infinity\"" : "\"-Infinity\"");
+      out.number(value);
     }
   }
 
   @Override
   public void text(Slice utf8) {
-    beginValue();
-    out.string(utf8.array(), utf8.offset(), utf8.end());
+    beginValue(false);
+    boolean typed = exact && JsonValues.spellsNumber(utf8);
+    out.raw(typed ? "{\"text\":" : "").string(utf8.array(), utf8.offset(), utf8.end());
+    out.raw(typed ? "}" : "");
   }
 
-  private void beginValue() {
+  private void beginValue(boolean isInteger) {
     if (hasValues) {
       out.raw(',');
+    } else {
+      wholeIsInteger = exact && isInteger;
+      out.raw(wholeIsInteger ? ",\"integers\":true" : "").bytes().write(BEFORE_VALUES);
     }
     hasValues = true;
   }
@@ -105,13 +127,7 @@ final class ExportLines implements SeriesStreamReader.Listener {
   @Override
   public void timestamps(long[] nanos, int count, boolean repeated) {
     if (!repeated) {
-      shown = shown.length < count ? new long[nanos.length] : shown;
-      for (int i = 0; i < count; i++) {
-        shown[i] = inNanos ? nanos[i] : Grid.toMillis(nanos[i]);
-      }
-      timestampText.reset();
-      timestampText.setSize(
-          Digits.putIntegers(timestampText.reserve(count * Digits.ROOM), 0, shown, count) - 1);
+      spellTimestamps(nanos, count);
     }
     if (hasTimestamps) {
       out.raw(',');
@@ -120,6 +136,23 @@ final class ExportLines implements SeriesStreamReader.Listener {
     }
     hasTimestamps = true;
     out.bytes().write(timestampText.array(), 0, timestampText.size());
+  }
+
+  private void spellTimestamps(long[] nanos, int count) {
+    shown = shown.length < count ? new long[nanos.length] : shown;
+    boolean whole = true;
+    for (int i = 0; i < count; i++) {
+      shown[i] = inNanos ? nanos[i] : Grid.toMillis(nanos[i]);
+      whole &= !exact || inNanos || shown[i] * NANOS_PER_MILLI == nanos[i];
+    }
+    timestampText.reset();
+    byte[] text = timestampText.reserve(count * Digits.ROOM);
+    int end = whole ? Digits.putIntegers(text, 0, shown, count) : 0;
+    for (int i = 0; i < count && !whole; i++) {
+      end = Digits.putMillionths(text, end, nanos[i]);
+      text[end++] = ',';
+    }
+    timestampText.setSize(end - 1);
   }
 
   @Override

@@ -112,6 +112,14 @@ class JsonWriter {
     return this;
   }
 
+  /**
+   * A finite {@link #number} that has a decimal point, so that no reader takes it for an integer.
+   */
+  final JsonWriter decimal(double value) {
+    number(value);
+    return value == Math.rint(value) ? raw(".0") : this;
+  }
+
   final JsonWriter seconds(long millis) {
     out.setSize(Digits.putThousandths(out.reserve(Digits.ROOM), out.size(), millis));
     return this;

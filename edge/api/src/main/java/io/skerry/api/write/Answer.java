@@ -17,6 +17,7 @@ record Answer(
     int points,
     int rejected,
     List<String> causes,
+    boolean hasUntimedLines,
     Style style,
     GatewayLink link)
     implements Sender {
@@ -25,12 +26,27 @@ record Answer(
   private static final int RETRY_SECONDS_MAX = 30;
 
   Answer(HttpExchange exchange, Parsed parsed, Style style, GatewayLink link) {
-    this(exchange, parsed.rows().points(), parsed.rejected(), parsed.causes(), style, link);
+    this(
+        exchange,
+        parsed.rows().points(),
+        parsed.rejected(),
+        parsed.causes(),
+        parsed.hasUntimedLines(),
+        style,
+        link);
   }
 
   /** Answers that the request may be sent again. */
   static void refuse(HttpExchange exchange, Style style, String cause) {
     style.failed(exchange, 503, "nothing was stored, try again: " + cause);
+  }
+
+  /** The text of a 504. */
+  static String inDoubt(boolean hasUntimedLines, String cause) {
+    return hasUntimedLines
+        ? "the outcome is unknown, and resending may store the lines without a timestamp twice: "
+            + cause
+        : "the outcome is unknown, and it is safe to resend: " + cause;
   }
 
   @Override
@@ -65,10 +81,7 @@ record Answer(
       case WriteResult.Stored _ -> style.stored(exchange, points, rejected, listCauses());
       case WriteResult.Refused refused -> refuse(exchange, style, link.explain(refused.cause()));
       case WriteResult.InDoubt doubt ->
-          style.failed(
-              exchange,
-              504,
-              "the outcome is unknown, and it is safe to resend: " + link.explain(doubt.cause()));
+          style.failed(exchange, 504, inDoubt(hasUntimedLines, link.explain(doubt.cause())));
     }
   }
 

@@ -1,7 +1,9 @@
 package io.skerry.api.write;
 
+import io.skerry.api.read.Lookback;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.GatewayLink;
@@ -19,6 +21,7 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -46,12 +49,15 @@ public final class WriteApi {
   private final PartitionWatch partitionWatch;
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
+  private volatile Duration lookback = Duration.ZERO;
 
   public WriteApi(NodeContext context, GatewayNode gateway, Limiter limiter) {
     link = gateway.controlLink();
     Backlog backlog = new Backlog(gateway.settings().memoryBytes() / 4);
     mailbox = new Mailbox(context.loop(), gateway, limiter, backlog);
     expiry = new ClusterExpiry(gateway.controlLink());
+    update(link.settings());
+    link.watchSettings(this::update);
     pauses = gateway.pauses();
     parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4, backlog);
     partitionWatch = new PartitionWatch(context);
@@ -60,6 +66,10 @@ public final class WriteApi {
         metrics.counter("skerry_gateway_bad_lines_total", "Lines and series left out as bad data");
     rejectedBodies =
         metrics.counter("skerry_gateway_bad_requests_total", "Writes that could not be decoded");
+  }
+
+  private void update(ClusterSettings settings) {
+    lookback = Duration.ofMillis(settings.get(Lookback.SETTING));
   }
 
   public List<Route> routes() {
@@ -116,7 +126,7 @@ public final class WriteApi {
     OtlpEncoding encoding = new WriteParameters(exchange).otlpEncoding();
     Decoder decoder =
         (parser, parameters, body) ->
-            parser.otlp(body, parameters.isGzip(), encoding, parameters.labels());
+            parser.otlp(body, parameters.isGzip(), encoding, parameters.labels(), lookback);
     write(exchange, decoder, new Style.Otlp(encoding));
   }
 

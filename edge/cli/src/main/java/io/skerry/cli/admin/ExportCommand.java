@@ -84,7 +84,8 @@ public final class ExportCommand extends AdminCommand {
             parameter("start", start),
             parameter("end", end),
             parameter("format", format()),
-            parameter("precision", precision)));
+            parameter("precision", precision),
+            parameter("exact", Boolean.toString(format().equals("json")))));
     try (InputStream in = client.stream(gateway() + "/api/v1/export?" + String.join("&", query))) {
       withProgress(() -> save(in), () -> "exported %,d bytes".formatted(bytes.get()));
     }

@@ -98,6 +98,7 @@ final class ImportLane {
   private int addLine(SeriesReader.Series series, long left) throws IOException {
     origins.add(series.where());
     append("{\"metric\":").write(Slice.of(series.labelsJson()));
+    append(series.integers() ? ",\"integers\":true" : "");
     int count = 0;
     for (; count < left && rowsBytes < ROWS_BYTES; count++) {
       int before = append(count == 0 ? ",\"values\":[" : ",").size();

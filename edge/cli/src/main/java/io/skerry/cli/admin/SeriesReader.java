@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.BareInfinities;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,7 +31,13 @@ final class SeriesReader implements Closeable {
           .build();
 
   /** A series whose spools hold until the next is read. */
-  record Series(String where, JsonNode labels, byte[] labelsJson, Spool values, Spool timestamps) {}
+  record Series(
+      String where,
+      JsonNode labels,
+      byte[] labelsJson,
+      boolean integers,
+      Spool values,
+      Spool timestamps) {}
 
   private final String source;
   private final JsonParser json;
@@ -41,7 +48,7 @@ final class SeriesReader implements Closeable {
   SeriesReader(String source, InputStream in, int memoryBytes) throws IOException {
     this.source = source;
     try {
-      json = JSON.createParser(in);
+      json = JSON.createParser(BareInfinities.respelled(in));
     } catch (JacksonException unreadable) {
       throw new IOException(source + ": " + unreadable.getOriginalMessage(), unreadable);
     }
@@ -74,10 +81,13 @@ final class SeriesReader implements Closeable {
     expect(json.isExpectedStartObjectToken());
     JsonNode labels = JSON.missingNode();
     int parts = 0;
-    for (String name; (name = json.nextName()) != null; parts++) {
+    boolean integers = false;
+    for (String name; (name = json.nextName()) != null; ) {
       json.nextToken();
+      parts += name.equals("integers") ? 0 : 1;
       switch (name) {
         case "metric" -> labels = JSON.readTree(json);
+        case "integers" -> integers = json.getBooleanValue();
         case "values" -> readArray(values);
         case "timestamps" -> readArray(timestamps);
         default -> expect(false);
@@ -95,21 +105,41 @@ final class SeriesReader implements Closeable {
     }
     values.startReading();
     timestamps.startReading();
-    return new Series(where, labels, JSON.writeValueAsBytes(labels), values, timestamps);
+    return new Series(where, labels, JSON.writeValueAsBytes(labels), integers, values, timestamps);
   }
 
   private void readArray(Spool spool) throws IOException {
     expect(json.isExpectedStartArrayToken());
     spool.clear();
     for (JsonToken token; (token = json.nextToken()) != JsonToken.END_ARRAY; spool.endValue()) {
-      expect(token.isScalarValue());
-      ByteWriter out = spool.out();
-      out.write(
-          Slice.of(
-              token == JsonToken.VALUE_STRING
-                  ? JSON.writeValueAsBytes(json.getString())
-                  : json.getString().getBytes(UTF_8)));
+      if (token == JsonToken.START_OBJECT) {
+        readTyped(spool.out());
+      } else {
+        copyScalar(spool.out());
+      }
     }
+  }
+
+  /** Copies a value that names its type, which is an object of one member. */
+  private void readTyped(ByteWriter out) throws IOException {
+    String type = json.nextName();
+    expect(type != null);
+    out.writeByte('{');
+    out.write(Slice.of(JSON.writeValueAsBytes(type)));
+    out.writeByte(':');
+    json.nextToken();
+    copyScalar(out);
+    expect(json.nextToken() == JsonToken.END_OBJECT);
+    out.writeByte('}');
+  }
+
+  private void copyScalar(ByteWriter out) throws IOException {
+    expect(json.currentToken().isScalarValue());
+    out.write(
+        Slice.of(
+            json.currentToken() == JsonToken.VALUE_STRING
+                ? JSON.writeValueAsBytes(json.getString())
+                : json.getString().getBytes(UTF_8)));
   }
 
   private void expect(boolean holds) throws IOException {

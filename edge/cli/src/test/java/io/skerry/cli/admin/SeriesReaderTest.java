@@ -36,6 +36,16 @@ class SeriesReaderTest {
   }
 
   @Test
+  void bareInfinitiesAreReadWhereverABlockEnds() throws IOException {
+    String text =
+        "{\"metric\":{},\"values\":[+Inf,\"+Inf\",-Infinity,-Inf],\"timestamps\":[1,2,3,4]}";
+    for (int blanks = 7900; blanks < 8000; blanks++) {
+      assertThat(read(" ".repeat(blanks) + text, 100))
+          .containsExactly("1 +INF", "2 \"+Inf\"", "3 -Infinity", "4 -INF");
+    }
+  }
+
+  @Test
   void aFileThatIsCutShortIsAnError() {
     assertThatThrownBy(() -> read("\n{\"metric\":{},\"values\":[1,2", 100))
         .hasMessageStartingWith("file, line 2: ");
