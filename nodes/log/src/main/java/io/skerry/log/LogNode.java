@@ -13,6 +13,7 @@ import io.skerry.log.raft.Clients;
 import io.skerry.log.raft.Directory;
 import io.skerry.log.raft.Host;
 import io.skerry.log.raft.PeerMessage;
+import io.skerry.log.raft.Replays;
 import io.skerry.log.raft.Replica;
 import io.skerry.log.store.DiskContents;
 import io.skerry.log.store.LogStore;
@@ -33,6 +34,7 @@ public final class LogNode implements Node {
   private final Directory directory;
   private final Network.Channel<PeerMessage.Envelope> peers;
   private final Clients clients;
+  private final Replays replays;
   private final LogLink link;
   private final TopicGauges gauges;
   private final List<Runnable> onHandedOver = new ArrayList<>();
@@ -51,6 +53,7 @@ public final class LogNode implements Node {
     peers = context.network().open(PeerMessage.PROTOCOL, new PeerInbox());
     clients =
         new Clients(context, context.network().open(LogMessage.PROTOCOL, this::onClientMessage));
+    replays = new Replays(context.metrics());
     link = new LogLink(context, new Orders());
     link.watchSettings(directory::adopt);
     gauges = new TopicGauges(context.metrics());
@@ -150,6 +153,7 @@ public final class LogNode implements Node {
     }
     clients.tick();
     host.store().tick(clients.appenders());
+    replays.tick(host.store());
     replicas.all().forEach(Replica::tick);
     link.setReady(ready());
     if (++ticks % TICKS_PER_GAUGE_UPDATE == 0) {
@@ -175,7 +179,9 @@ public final class LogNode implements Node {
       return;
     }
     Replica replica = replicas.of(request.topic());
-    if (replica != null) {
+    if (replica != null && request instanceof LogMessage.Read read && read.replay()) {
+      replays.onRead(replica, from, read);
+    } else if (replica != null) {
       replica.onRequest(from, request);
     } else {
       List<Address> voters = directory.addressesOf(directory.membership(request.topic()).voters());

@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -85,6 +87,10 @@ final class Client {
   final SimHost host;
   final Log log;
   final Map<Integer, Lease> leases = new TreeMap<>();
+
+  /** The regions with an entry that every replica has said it lacks. */
+  final Set<Integer> lost = new TreeSet<>();
+
   private final LogCluster cluster;
   private final History history;
 
@@ -123,26 +129,55 @@ final class Client {
         });
   }
 
-  /** Reads a region to its end, checking every entry, and tells how many there were. */
+  /**
+   * Reads a region to its end, checking every entry, and tells how many there were. The leader
+   * serves the first page and says where the end is. Any replica may serve the rest.
+   */
   void replay(int region, long from, int pageBytes, long count, LongConsumer onDone) {
-    log.read(
-        region,
-        from,
-        pageBytes,
-        page -> {
-          history.onState(region, page.state());
-          long next = from;
-          for (Slice entry : page.entries()) {
-            history.onRead(region, next++, entry);
-          }
-          next = Math.max(next, page.state().checkpoint().sequence() + 1);
-          if (next >= page.state().nextSequence()) {
-            onDone.accept(count + page.entries().size());
-          } else {
-            history.check(next > from, "a read of region " + region + " met a gap at " + from);
-            replay(region, next, pageBytes, count + page.entries().size(), onDone);
-          }
-        });
+    log.read(region, from, pageBytes, new Replay(region, from, pageBytes, count, onDone)::onPage);
+  }
+
+  private final class Replay implements Log.ReplayListener {
+    final int region;
+    final int pageBytes;
+    final LongConsumer onDone;
+    long next;
+    long count;
+    long end;
+
+    Replay(int region, long from, int pageBytes, long count, LongConsumer onDone) {
+      this.region = region;
+      this.next = from;
+      this.pageBytes = pageBytes;
+      this.count = count;
+      this.onDone = onDone;
+    }
+
+    @Override
+    public void onTurn() {}
+
+    @Override
+    public void onPage(Log.Page page) {
+      history.onState(region, page.state());
+      long from = next;
+      for (Slice entry : page.entries()) {
+        history.onRead(region, next++, entry);
+      }
+      count += page.entries().size();
+      next = Math.max(next, page.state().checkpoint().sequence() + 1);
+      end = Math.max(end, page.state().nextSequence());
+      if (next >= end) {
+        onDone.accept(count);
+      } else {
+        history.check(next > from, "a read of region " + region + " met a gap at " + from);
+        log.replay(region, next, pageBytes, page.state().epoch(), this);
+      }
+    }
+
+    @Override
+    public void onLost() {
+      lost.add(region);
+    }
   }
 
   void confirm(int region) {

@@ -22,7 +22,6 @@ import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Peers;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
-import io.skerry.storage.region.ReplaySlots;
 import io.skerry.storage.region.Workers;
 import io.skerry.storage.region.WriteService;
 import io.skerry.storage.services.Lineage;
@@ -94,7 +93,6 @@ public final class StorageNode implements Node {
             new WriteService(services, regions, this::tickNow),
             new Peers(context.network(), regions),
             link::report,
-            new ReplaySlots(),
             new FileWorkers(
                 new Flusher(services), new Compactor(services), new Janitor(services, snapshots)));
     link.onDeleteSurvey(new Deleter(services, workers, regions)::survey);

@@ -71,16 +71,31 @@ class ReplayTest {
   }
 
   @Test
-  void aRegionWhoseLogCannotBeReadTakesNoWritesAndHoldsUpNoOther() {
+  void aRegionTakesWritesHoweverLongItsReplayWaitsForTheLog() {
+    Rig rig = new Rig(4, 1);
+    rig.write(0, 3, 0);
+    SimNetwork.Filter slow = (_, _, m) -> !(m instanceof LogMessage.Read r) || r.maxBytes() == 0;
+    rig.world.network().addFilter(slow);
+    rig.host("s1").losePower();
+    rig.lead("s2", 0);
+    for (int second = 0; second < 20; second++) {
+      rig.runMillis(1_000);
+      assertThat(rig.sender.offer(0, (int) BUDGET / 16)).as("second " + second).isTrue();
+    }
+    assertThat(rig.node("s2").regions().get(0).data().applied()).isZero();
+    rig.world.network().removeFilter(slow);
+    rig.runMillis(4_000);
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void aRegionThatIsDamagedOnEveryReplicaTakesNoWritesAndHoldsUpNoOther() {
     Rig rig = new Rig(4, 5);
     IntStream.range(0, 5).forEach(region -> rig.write(region, 3, 0));
-    SimNetwork.Filter unreadable =
-        (_, _, m) ->
-            !(m instanceof LogMessage.Read read) || read.region() == 4 || read.maxBytes() == 0;
-    rig.world.network().addFilter(unreadable);
+    IntStream.range(0, 4).forEach(region -> rig.log.setDamaged(region, true));
     rig.host("s1").losePower();
     IntStream.range(0, 5).forEach(region -> rig.lead("s2", region));
-    rig.runMillis(7_000);
+    rig.runMillis(1_000);
 
     assertThat(rig.sender.offer(0, 0)).isFalse();
     assertThat(rig.sender.limitsAtLeaderOf(0))
@@ -88,7 +103,7 @@ class ReplayTest {
     rig.write(4, 1, 0);
     rig.assertWhole(4);
 
-    rig.world.network().removeFilter(unreadable);
+    rig.log.setDamaged(0, false);
     rig.runMillis(4_000);
     assertThat(rig.sender.offer(0, 0)).isTrue();
   }

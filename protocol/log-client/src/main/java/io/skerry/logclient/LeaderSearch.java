@@ -39,10 +39,21 @@ final class LeaderSearch {
     nextRoundNanos = nowNanos + Math.min(LONGEST_GAP_NANOS, FIRST_GAP_NANOS * (rounds + 1));
     rounds++;
     askedThisRound.clear();
-    (replicas.isEmpty() ? nodes.founders(topic) : replicas).forEach(this::ask);
+    replicas().forEach(this::ask);
     if (askedThisRound.isEmpty() || rounds % ROUNDS_BEFORE_ALL == 0) {
       nodes.refresh();
       nodes.all().forEach(this::ask);
+    }
+  }
+
+  /** The topic's replicas as they were last named, which may be none. */
+  List<Address> replicas() {
+    return replicas.isEmpty() ? nodes.founders(topic) : replicas;
+  }
+
+  void learnReplicas(List<Address> named) {
+    if (!named.isEmpty()) {
+      replicas = named;
     }
   }
 
@@ -51,9 +62,7 @@ final class LeaderSearch {
   }
 
   void onRedirect(LogMessage.Redirect redirect) {
-    if (!redirect.replicas().isEmpty()) {
-      replicas = redirect.replicas();
-    }
+    learnReplicas(redirect.replicas());
     if (rounds > 0) {
       redirect.leader().ifPresent(this::ask);
     }

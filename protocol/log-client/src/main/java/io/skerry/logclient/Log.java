@@ -1,6 +1,8 @@
 package io.skerry.logclient;
 
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,12 @@ public interface Log {
   Call tail(int region, long fromSequence, int maxBytes, RegionState known, Consumer<Page> onPage);
 
   /**
+   * As {@link #read}, for an entry that is known to be committed by a state of this epoch. It waits
+   * for its turn, and any replica may answer, so the page's state may be a moment old.
+   */
+  Call replay(int region, long fromSequence, int maxBytes, long epoch, ReplayListener listener);
+
+  /**
    * Says whether more entries will follow those of this turn in a moment, and should go with them.
    */
   void expectMore(boolean expected);
@@ -54,7 +62,27 @@ public interface Log {
    * Consecutive committed entries from the sequence asked for. If there are none and the state's
    * checkpoint covers that sequence, the reader must go on from the checkpoint.
    */
-  record Page(RegionState state, List<Slice> entries) {}
+  record Page(RegionState state, List<Slice> entries) {
+    static Page of(LogMessage.Entries reply) {
+      List<Slice> entries = new ArrayList<>();
+      for (ByteReader in = new ByteReader(reply.entries()); in.hasRemaining(); ) {
+        entries.add(in.readSized());
+      }
+      return new Page(reply.state(), entries);
+    }
+  }
+
+  /** What happens to a {@link #replay}. */
+  interface ReplayListener {
+    /** The page is about to be asked for. This is the moment to cancel it if it has no room. */
+    void onTurn();
+
+    /** Ends the call. */
+    void onPage(Page page);
+
+    /** Every replica has said that it has no sound copy of the entry. The call goes on. */
+    void onLost();
+  }
 
   /** Each region's epoch and next sequence, in the order asked. */
   record Confirmation(long[] epochs, long[] nextSequences) {}

@@ -1,7 +1,5 @@
 package io.skerry.logclient;
 
-import io.skerry.base.bytes.ByteReader;
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
@@ -39,6 +37,7 @@ public final class LogClient implements Log {
   private final Owner self;
   private final Runnable onPressure;
   private final LogNodes nodes;
+  private final ReplayQueue replays;
   private final Map<Integer, TopicLink> links = new TreeMap<>();
 
   /** The last writer given out for each region, open or not: no epoch may get a second. */
@@ -64,6 +63,7 @@ public final class LogClient implements Log {
     this.onPressure = onPressure;
     lastSendNanos = loop.nowNanos() - PACE_NANOS;
     nodes = new LogNodes(context, context.network().open(LogMessage.PROTOCOL, new Inbox()));
+    replays = new ReplayQueue(loop, nodes);
   }
 
   @Override
@@ -159,15 +159,20 @@ public final class LogClient implements Log {
             maxBytes,
             waitMillis,
             known.epoch(),
-            known.checkpoint().version()),
+            known.checkpoint().version(),
+            false),
         LogMessage.Entries.class,
-        reply -> {
-          List<Slice> entries = new ArrayList<>();
-          for (ByteReader in = new ByteReader(reply.entries()); in.hasRemaining(); ) {
-            entries.add(in.readSized());
-          }
-          onPage.accept(new Page(reply.state(), entries));
-        });
+        reply -> onPage.accept(Page.of(reply)));
+  }
+
+  @Override
+  public Call replay(
+      int region, long fromSequence, int maxBytes, long epoch, ReplayListener listener) {
+    TopicLink link = linkOf(region);
+    var request =
+        new LogMessage.Read(
+            link.topic(), nodes.nextRequestId(), region, fromSequence, maxBytes, 0, epoch, 0, true);
+    return replays.add(link, request, listener);
   }
 
   @Override
@@ -260,6 +265,9 @@ public final class LogClient implements Log {
       }
       watch(link);
     }
+    if (replays.tick()) {
+      keepTicking();
+    }
     if (!ticking) {
       unansweredTicks = 0;
     } else if (!silent() && ++unansweredTicks == TICKS_UNTIL_SILENT) {
@@ -273,7 +281,12 @@ public final class LogClient implements Log {
     public void onMessage(Address from, LogMessage message) {
       unansweredTicks = 0;
       switch (message) {
-        case LogMessage.Reply reply -> withLink(reply.topic(), link -> link.onReply(from, reply));
+        case LogMessage.Reply reply -> {
+          // Followers answer replays too, so only a redirection says who leads.
+          if (!replays.onReply(from, reply) || reply instanceof LogMessage.Redirect) {
+            withLink(reply.topic(), link -> link.onReply(from, reply));
+          }
+        }
         case LogMessage.Leading(int topic) -> withLink(topic, link -> link.onLeading(from));
         case LogMessage.Pressure(int topic) -> {
           withLink(topic, TopicLink::onPressure);
@@ -309,6 +322,7 @@ public final class LogClient implements Log {
     @Override
     public void onDisconnect(Address peer) {
       links.values().forEach(link -> link.onLeaderLost(peer));
+      replays.onDisconnect(peer);
     }
   }
 }

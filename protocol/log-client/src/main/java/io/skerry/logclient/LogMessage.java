@@ -87,6 +87,10 @@ public sealed interface LogMessage {
    * Asks for one region's entries, up to {@code maxBytes} but at least one; with {@code maxBytes}
    * 0, for its state alone. If there is no such entry yet and the epoch and checkpoint version are
    * the known ones, the answer waits up to {@code waitMillis} for a change.
+   *
+   * @param replay whether the entry is known to be committed, so that any replica that has reached
+   *     {@code knownEpoch} may answer. One that does not do so at once sends {@link Unserved}.
+   *     Release 0.4.0 takes it for an ordinary read.
    */
   @Tag(5)
   record Read(
@@ -97,7 +101,8 @@ public sealed interface LogMessage {
       int maxBytes,
       int waitMillis,
       long knownEpoch,
-      long knownCheckpointVersion)
+      long knownCheckpointVersion,
+      boolean replay)
       implements Request {}
 
   /**
@@ -138,6 +143,26 @@ public sealed interface LogMessage {
    */
   @Tag(13)
   record Entries(int topic, long id, RegionState state, Slice entries) implements Reply {}
+
+  /**
+   * Why a replay has no entries from this node.
+   *
+   * @param replicas every node that has a copy of the topic
+   */
+  @Tag(30)
+  record Unserved(int topic, long id, Cause cause, List<Address> replicas) implements Reply {
+    /** Every cause but the first ends the request at this node. */
+    public enum Cause {
+      /** The read waits in a queue that moves. This is repeated ten times a second. */
+      QUEUED,
+      /** The queue is full, or already holds another read of this client's. */
+      FULL,
+      /** The replica has not applied the entry or the epoch yet. */
+      BEHIND,
+      /** The entry is absent here, or failed its checksum. */
+      GAP
+    }
+  }
 
   /** The node does not lead the topic; this is what it knows of who does. */
   @Tag(14)

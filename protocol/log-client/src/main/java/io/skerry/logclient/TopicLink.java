@@ -63,6 +63,14 @@ final class TopicLink {
     return topic;
   }
 
+  @Nullable Address leader() {
+    return leader;
+  }
+
+  LeaderSearch search() {
+    return search;
+  }
+
   /** The queue, for adding to. */
   AppendQueue queueToSend() {
     if (!unsent) {

@@ -27,6 +27,7 @@ public final class FakeLog {
 
   private static final class Region {
     RegionState state = RegionState.INITIAL;
+    boolean damaged;
     final List<Slice> entries = new ArrayList<>();
     final List<Waiter> waiters = new ArrayList<>();
   }
@@ -57,6 +58,11 @@ public final class FakeLog {
   /** Appends and checkpoints refused for their epoch. */
   public long fencedRecords() {
     return fencedRecords;
+  }
+
+  /** Has the region's entries fail their checksums on every replica, or pass again. */
+  public void setDamaged(int region, boolean damaged) {
+    region(region).damaged = damaged;
   }
 
   public void askToFlush(int region) {
@@ -155,6 +161,12 @@ public final class FakeLog {
   private void read(Waiter waiter) {
     LogMessage.Read read = waiter.read;
     Region region = region(read.region());
+    if (region.damaged && read.replay()) {
+      var gap = LogMessage.Unserved.Cause.GAP;
+      List<Address> replicas = List.of(context.self().address());
+      channel.send(waiter.client, new LogMessage.Unserved(read.topic(), read.id(), gap, replicas));
+      return;
+    }
     if (read.waitMillis() == 0
         || read.fromSequence() < region.state.nextSequence()
         || read.knownEpoch() != region.state.epoch()

@@ -6,6 +6,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,8 @@ import java.util.random.RandomGenerator;
  * on its own, and the directory returns to any state it has had since it was last synced. A write
  * past the capacity fails half way. While no process runs, the disk can be wiped or put back to an
  * earlier image. A bit can flip at any time.
+ *
+ * <p>Reads take time, for each call and for each byte, and the disk serves them one after another.
  */
 public final class SimDisk {
   /** What a disk durably held at one moment. */
@@ -35,6 +38,12 @@ public final class SimDisk {
   private final List<TreeMap<String, SimFile>> directories = new ArrayList<>();
 
   private long capacityBytes = 1L << 40;
+  private long nanosPerRead = 2_000;
+  private long readBytesPerSecond = 1_000_000_000;
+  private long reads;
+
+  /** When the reads begun so far will have ended, by the world's clock. */
+  private long freeAtNanos;
 
   SimDisk(RandomGenerator random) {
     this.random = random;
@@ -43,6 +52,25 @@ public final class SimDisk {
 
   public void setCapacity(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** Sets what reads cost from now on. At first it is what the page cache would take. */
+  public void setReadCost(Duration perCall, long bytesPerSecond) {
+    nanosPerRead = perCall.toNanos();
+    readBytesPerSecond = bytesPerSecond;
+  }
+
+  /** The number of read calls so far. */
+  public long reads() {
+    return reads;
+  }
+
+  private void chargeRead(SimProcess process, int bytes) {
+    long now = process.worldNanos();
+    reads++;
+    freeAtNanos =
+        Math.max(freeAtNanos, now) + nanosPerRead + bytes * 1_000_000_000L / readBytesPerSecond;
+    process.prolongJob(freeAtNanos - now);
   }
 
   public long usedBytes() {
@@ -212,6 +240,7 @@ public final class SimDisk {
     @Override
     public void read(long position, byte[] into, int offset, int length) throws IOException {
       enter();
+      chargeRead(process, length);
       if (position + length > file.size()) {
         throw new EOFException();
       }

@@ -115,6 +115,10 @@ final class SimProcess implements Loop {
     world.schedule(jobNanos + world.jobDelayNanos(), () -> run(outcome));
   }
 
+  long worldNanos() {
+    return world.nowNanos();
+  }
+
   /** Has the job under way take at least this long. */
   void prolongJob(long nanos) {
     jobNanos = Math.max(jobNanos, nanos);

@@ -5,11 +5,13 @@ import io.skerry.base.env.Metrics;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.LogStore;
+import io.skerry.log.store.ReadPriority;
 import io.skerry.log.store.RegionIndex;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.RegionState;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +39,8 @@ final class Backfill {
 
   private record Gap(int region, long from, long until) {}
 
+  private record Asker(String peer, int region) {}
+
   private static final class Fetch {
     final long from;
     int ticks;
@@ -53,6 +57,9 @@ final class Backfill {
 
   /** Regions that a peer could not supply in this tick. */
   private final Set<Integer> resting = new HashSet<>();
+
+  /** The peers' fetches that wait for the disk. One that is repeated must not add to its work. */
+  private final Set<Asker> serving = new LinkedHashSet<>();
 
   private final Metrics.Counter fetchedBytes;
   private @Nullable Snapshot target;
@@ -115,6 +122,9 @@ final class Backfill {
 
   void tick() {
     resting.clear();
+    if (replica.host().store().readsMoving()) {
+      serving.forEach(asker -> replica.send(asker.peer, new PeerMessage.FetchQueued(asker.region)));
+    }
     if (fetches.values().removeIf(fetch -> !fetch.storing && ++fetch.ticks >= TICKS_UNTIL_RETRY)) {
       turnToNextPeer();
     }
@@ -175,6 +185,13 @@ final class Backfill {
     source = peers.isEmpty() ? "" : peers.get((peers.indexOf(source) + 1) % peers.size());
   }
 
+  void onQueued(int region) {
+    Fetch fetch = fetches.get(region);
+    if (fetch != null) {
+      fetch.ticks = 0;
+    }
+  }
+
   void onFetched(String from, PeerMessage.FetchRegionResponse fetched) {
     Fetch fetch = fetches.get(fetched.region());
     RegionIndex region = log.region(fetched.region());
@@ -225,11 +242,13 @@ final class Backfill {
   /** Answers a peer from what is indexed here, all of which is committed. */
   void serve(String peer, PeerMessage.FetchRegion fetch) {
     RegionIndex region = log.region(fetch.region());
-    if (region == null) {
+    Asker asker = new Asker(peer, fetch.region());
+    if (region == null || !serving.add(asker)) {
       return;
     }
     Consumer<Slice> answer =
         entries -> {
+          serving.remove(asker);
           if (!replica.closed()) {
             replica.send(
                 peer,
@@ -237,10 +256,11 @@ final class Backfill {
                     fetch.region(), fetch.from(), region.floor(), entries));
           }
         };
-    if (fetch.from() <= region.floor()) {
+    LogStore store = replica.host().store();
+    if (fetch.from() <= region.floor()
+        || !store.read(
+            ReadPriority.UPKEEP, region, fetch.from(), fetch.until(), fetch.maxBytes(), answer)) {
       answer.accept(Slice.EMPTY);
-    } else {
-      replica.host().store().read(region, fetch.from(), fetch.until(), fetch.maxBytes(), answer);
     }
   }
 }

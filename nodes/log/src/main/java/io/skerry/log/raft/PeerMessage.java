@@ -142,6 +142,10 @@ public sealed interface PeerMessage {
   record FetchRegionResponse(int region, long from, long floor, Slice entries)
       implements PeerMessage {}
 
+  /** The fetch waits in a queue that moves, so there is no need to ask again or elsewhere. */
+  @Tag(24)
+  record FetchQueued(int region) implements PeerMessage {}
+
   /** A hint that the object store has a new membership. */
   @Tag(30)
   record MembershipChanged() implements PeerMessage {}

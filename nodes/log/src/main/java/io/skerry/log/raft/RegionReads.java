@@ -3,6 +3,8 @@ package io.skerry.log.raft;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
+import io.skerry.log.store.LogStore;
+import io.skerry.log.store.ReadPriority;
 import io.skerry.log.store.RegionIndex;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.LogMessage;
@@ -13,12 +15,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
-/** A leader's replay of single regions, for readers that catch up and readers that tail. */
+/**
+ * A leader's answers about single regions, for readers that need the latest state or that tail.
+ * Those that catch up use {@link Replays}, unless they are of release 0.4.0.
+ */
 final class RegionReads {
   private static final int MAX_WAITING = 1 << 14;
   private static final int MAX_WAIT_TICKS = 100;
-  private static final int MAX_PAGE_BYTES = 8 << 20;
 
   /**
    * How long a read of a missing entry waits for its repair, before the client has to ask again.
@@ -54,9 +59,7 @@ final class RegionReads {
     this.replica = replica;
     this.leader = leader;
     log = replica.log();
-    Metrics metrics = replica.host().context().metrics();
-    replayedBytes =
-        metrics.counter("skerry_log_replayed_bytes_total", "Entry bytes sent to readers");
+    replayedBytes = Replays.replayedBytes(replica.host().context().metrics());
   }
 
   void onRead(Address client, LogMessage.Read read) {
@@ -102,25 +105,25 @@ final class RegionReads {
     if (!reading.add(asker)) {
       return;
     }
-    replica
-        .host()
-        .store()
-        .read(
-            region,
-            reader.read.fromSequence(),
-            state.nextSequence() - 1,
-            Math.min(reader.read.maxBytes(), MAX_PAGE_BYTES),
-            entries -> {
-              reading.remove(asker);
-              if (entries.length() > 0) {
-                answer(reader, state, entries);
-              } else if (!replica.closed()) {
-                // A gap is never skipped: the reader waits until a peer has filled it, or for
-                // room in the queue.
-                reader.awaitsRepair = true;
-                waiting.add(reader);
-              }
-            });
+    Consumer<Slice> onEntries =
+        entries -> {
+          reading.remove(asker);
+          if (entries.length() > 0) {
+            answer(reader, state, entries);
+          } else if (!replica.closed()) {
+            // A gap is never skipped: the reader waits until a peer has filled it, or for room in
+            // the queue.
+            reader.awaitsRepair = true;
+            waiting.add(reader);
+          }
+        };
+    long from = reader.read.fromSequence();
+    int maxBytes = Math.min(reader.read.maxBytes(), Replays.MAX_PAGE_BYTES);
+    LogStore store = replica.host().store();
+    if (!store.read(
+        ReadPriority.REPLAY, region, from, state.nextSequence() - 1, maxBytes, onEntries)) {
+      onEntries.accept(Slice.EMPTY);
+    }
   }
 
   private void answer(Waiting reader, RegionState state, Slice entries) {

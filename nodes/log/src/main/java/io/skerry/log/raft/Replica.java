@@ -107,6 +107,7 @@ public final class Replica {
       case PeerMessage.RequestSnapshot _ -> sendSnapshot(from);
       case PeerMessage.FetchRegion fetch -> backfill.serve(from, fetch);
       case PeerMessage.FetchRegionResponse fetched -> backfill.onFetched(from, fetched);
+      case PeerMessage.FetchQueued(int region) -> backfill.onQueued(region);
       case PeerMessage.MembershipChanged _ -> host.directory().refresh();
       case PeerMessage.PreVote request when !(phase instanceof Recovery) ->
           answerPreVote(from, request);

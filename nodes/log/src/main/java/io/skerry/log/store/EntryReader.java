@@ -12,22 +12,28 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads a region's entries through its index, so that the cost follows its own bytes. */
+/**
+ * Reads a region's entries through its index, so that the cost follows its own bytes. Reads wait
+ * their turn by {@link ReadPriority}, and give way to the journal.
+ */
 final class EntryReader {
   private static final Logger LOG = LoggerFactory.getLogger(EntryReader.class);
   private static final int MAX_RUNNING = 4;
   private static final int MAX_QUEUED = 4096;
   private static final int MAX_PIECES = 256;
+  private static final int MOVING_TICKS = 2;
 
-  private record Request(
+  record Request(
       RegionIndex region, long from, long until, int maxBytes, Consumer<Slice> onEntries) {}
 
   private final NodeContext context;
   private final Journal journal;
   private final Metrics.Counter diskBytes;
   private final DamageCount damaged;
-  private final ArrayDeque<Request> queue = new ArrayDeque<>();
+  private final ArrayDeque<Request> replays = new ArrayDeque<>();
+  private final ArrayDeque<Request> upkeep = new ArrayDeque<>();
   private int running;
+  private int stillTicks;
 
   EntryReader(NodeContext context, Journal journal, DamageCount damaged) {
     this.context = context;
@@ -38,15 +44,26 @@ final class EntryReader {
   }
 
   /** See {@link LogStore#read}. */
-  void read(RegionIndex region, long from, long until, int maxBytes, Consumer<Slice> onEntries) {
-    Request request = new Request(region, from, until, maxBytes, onEntries);
+  boolean read(ReadPriority priority, Request request) {
+    ArrayDeque<Request> queue = priority == ReadPriority.REPLAY ? replays : upkeep;
     Slice recent = fromMemory(request);
-    if (recent.length() > 0 || queue.size() >= MAX_QUEUED) {
-      onEntries.accept(recent);
-    } else {
+    if (recent.length() > 0) {
+      request.onEntries.accept(recent);
+    } else if (queue.size() < MAX_QUEUED) {
       queue.addLast(request);
       proceed();
+    } else {
+      return false;
     }
+    return true;
+  }
+
+  void tick() {
+    stillTicks = Math.min(stillTicks + 1, MOVING_TICKS + 1);
+  }
+
+  boolean moving() {
+    return stillTicks <= MOVING_TICKS;
   }
 
   private Slice fromMemory(Request request) {
@@ -75,9 +92,17 @@ final class EntryReader {
   }
 
   private void proceed() {
-    while (running < MAX_RUNNING && !queue.isEmpty()) {
-      start(queue.removeFirst());
+    while (!replays.isEmpty() && running < allowed(MAX_RUNNING)) {
+      start(replays.removeFirst());
     }
+    while (replays.isEmpty() && !upkeep.isEmpty() && running < allowed(MAX_RUNNING / 2)) {
+      start(upkeep.removeFirst());
+    }
+  }
+
+  /** While commits are slow, whether for the disk or the processor, one read runs at a time. */
+  private int allowed(int usually) {
+    return journal.slow() ? 1 : usually;
   }
 
   private void start(Request request) {
@@ -148,6 +173,7 @@ final class EntryReader {
 
   private void hold(List<DiskRead.Piece> pieces, int change) {
     running += change;
+    stillTicks = 0;
     for (DiskRead.Piece piece : pieces) {
       piece.data().readers += change;
       piece.slotFile().readers += change;

@@ -19,6 +19,7 @@ final class Journal {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final int RECENT_CHUNKS = 4;
+  private static final long SLOW_NANOS = 20_000_000;
 
   /** Whole batches that lie one after another in a segment. */
   private static final class Chunk {
@@ -54,6 +55,8 @@ final class Journal {
   private long imageRequired;
   private long imageDurable;
   private long pendingBytes;
+  private long writeBeganNanos;
+  private long lastWriteNanos;
   private boolean writing;
   private boolean failing;
 
@@ -91,6 +94,13 @@ final class Journal {
 
   boolean failing() {
     return failing;
+  }
+
+  /** Whether the write under way, or one that has just ended, has kept its appends waiting. */
+  boolean slow() {
+    long sinceNanos = loop.nowNanos() - writeBeganNanos;
+    return (writing && sinceNanos > SLOW_NANOS)
+        || (lastWriteNanos > SLOW_NANOS && sinceNanos < 2 * lastWriteNanos);
   }
 
   /** Adds a record, which ends at what is now the segment's size. */
@@ -165,6 +175,7 @@ final class Journal {
     Batch batch = closed.peekFirst();
     if (batch != null && batch.image <= imageDurable) {
       writing = true;
+      writeBeganNanos = loop.nowNanos();
       write(batch);
     }
   }
@@ -196,6 +207,7 @@ final class Journal {
           batch.segment.unsyncedBytes -= batch.bytes.length();
           pendingBytes -= batch.bytes.length();
           durableBatch = batch.number;
+          lastWriteNanos = loop.nowNanos() - writeBeganNanos;
           writing = false;
           failing = false;
           onDurable.run();

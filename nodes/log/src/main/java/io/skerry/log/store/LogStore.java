@@ -94,11 +94,23 @@ public final class LogStore {
 
   /**
    * Reads consecutive entries, each as a varint length and its bytes. The callback may run at once.
-   * It gets none if the first is absent or damaged, or if too many reads are waiting.
+   * It gets none if the first is absent or damaged.
+   *
+   * @return false if too many reads are waiting, and then the callback never runs
    */
-  public void read(
-      RegionIndex region, long from, long until, int maxBytes, Consumer<Slice> onEntries) {
-    reader.read(region, from, until, maxBytes, onEntries);
+  public boolean read(
+      ReadPriority priority,
+      RegionIndex region,
+      long from,
+      long until,
+      int maxBytes,
+      Consumer<Slice> onEntries) {
+    return reader.read(priority, new EntryReader.Request(region, from, until, maxBytes, onEntries));
+  }
+
+  /** Whether a read of the files began or ended in the last two ticks. */
+  public boolean readsMoving() {
+    return reader.moving();
   }
 
   /** Durably keeps committed entries that a peer has sent, and says whether it could. */
@@ -191,6 +203,7 @@ public final class LogStore {
         roll(false);
       }
     }
+    reader.tick();
     trimmer.tick();
     scrubber.tick();
     countUncommitted();

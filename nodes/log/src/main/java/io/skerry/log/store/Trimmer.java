@@ -1,5 +1,6 @@
 package io.skerry.log.store;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
 import io.skerry.log.LogSettings;
 import java.util.LinkedHashSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Keeps topics within their budget. Files behind a horizon are overdue: the regions with entries in
@@ -161,11 +163,7 @@ final class Trimmer {
         next = region.find(until + 1)) {
       until = next.last();
     }
-    store.read(
-        region,
-        from,
-        until,
-        bytesPerMove(),
+    Consumer<Slice> onEntries =
         entries -> {
           if (entries.length() == 0) {
             finish(region, false);
@@ -174,7 +172,10 @@ final class Trimmer {
             copies.keepAside(
                 new CopyWriter.Part(region, from, entries, kept -> finish(region, kept)));
           }
-        });
+        };
+    if (!store.read(ReadPriority.UPKEEP, region, from, until, bytesPerMove(), onEntries)) {
+      finish(region, false);
+    }
   }
 
   private int bytesPerMove() {

@@ -50,7 +50,8 @@ public final class RegionData {
   private long frozenBytes;
   private long fileBytes;
   private long applied;
-  private long stalledAt;
+  private long lostAt;
+  private boolean awaitsLog;
   private long liveSinceNanos;
   private long definitionBytes;
 
@@ -82,14 +83,23 @@ public final class RegionData {
     return marks;
   }
 
-  /** Notes that the log has failed to serve an entry. */
-  public void stallAt(long sequence) {
-    stalledAt = sequence;
+  /** Whether a page of its replay has been asked for, so that it lacks no memory but the log. */
+  public boolean awaitsLog() {
+    return awaitsLog;
+  }
+
+  public void setAwaitsLog(boolean awaits) {
+    awaitsLog = awaits;
+  }
+
+  /** Notes that no replica of the log has a sound copy of an entry. */
+  public void markLost(long sequence) {
+    lostAt = sequence;
   }
 
   /** Whether the replay is stuck at such an entry, so that nothing written now could be read. */
   public boolean unreadable() {
-    return stalledAt > applied;
+    return lostAt > applied;
   }
 
   public long applied() {

@@ -22,15 +22,18 @@ final class Backlog {
     this.memory = memory;
   }
 
-  /** All that was ever added, kept or not. */
+  /**
+   * All that was ever added for want of memory, kept or not. What came while replay waited for the
+   * log is left out, so that a slow log never closes a region.
+   */
   long addedBytes() {
     return addedBytes;
   }
 
-  void add(long sequence, Slice entry) {
+  void add(long sequence, Slice entry, boolean awaitsLog) {
     // A copy, since the slice keeps its whole frame alive.
     newest.add(new Entry(sequence, Slice.of(entry.toArray())));
-    addedBytes += entry.length();
+    addedBytes += awaitsLog ? 0 : entry.length();
     keptBytes += entry.length();
     memory.addInFlight(entry.length());
     while (!newest.isEmpty()

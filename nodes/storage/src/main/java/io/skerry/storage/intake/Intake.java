@@ -267,7 +267,7 @@ public final class Intake {
       if (backlog == null) {
         backlog = new Backlog(memory);
       }
-      backlog.add(sequence, entry);
+      backlog.add(sequence, entry, data.awaitsLog());
       metrics.entriesDeferred.increment();
     }
     data.wakeWaiters();

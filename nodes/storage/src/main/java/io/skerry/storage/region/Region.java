@@ -61,7 +61,7 @@ public final class Region {
     this.services = services;
     this.workers = workers;
     data = new RegionData(id, services);
-    replayer = new Replayer(this, services, workers.replays());
+    replayer = new Replayer(this, services);
   }
 
   public int id() {

@@ -31,14 +31,9 @@ final class Replayer {
   /** All followers may be answered at once, so a tail asks for a fraction of a page. */
   private static final int TAILS_PER_PAGE = 4;
 
-  /** A page that takes this long is given up, so that other regions get its slot. */
-  private static final Duration PAGE_PATIENCE = Duration.ofSeconds(3);
-
   private final Region region;
   private final RegionData data;
   private final Services services;
-  private final ReplaySlots slots;
-  private final int topic;
   private final Backoff backoff = new Backoff();
 
   /** Ends the step under way, if it is only a wait. */
@@ -50,12 +45,10 @@ final class Replayer {
   private boolean busy;
   private boolean closed;
 
-  Replayer(Region region, Services services, ReplaySlots slots) {
+  Replayer(Region region, Services services) {
     this.region = region;
     this.services = services;
-    this.slots = slots;
     data = region.data();
-    topic = services.context().cluster().topicOf(region.id());
   }
 
   /** Takes the next step, unless one is under way. */
@@ -71,8 +64,7 @@ final class Replayer {
         tail();
       }
     } else if (region.mayReplay()) {
-      busy = true;
-      slots.acquire(topic, this::readPage);
+      readPage();
     } else {
       awaitRoom();
     }
@@ -89,7 +81,6 @@ final class Replayer {
     endWait();
     if (page != null) {
       page.cancel();
-      slots.release(topic);
     }
   }
 
@@ -131,47 +122,20 @@ final class Replayer {
             });
   }
 
+  /** The page is waited for however long it takes, and the region takes writes meanwhile. */
   private void readPage() {
-    if (closed || data.applied() >= region.wantedSequence() || !region.mayReplay()) {
-      stepEnded();
-      slots.release(topic);
-      proceed();
-      return;
-    }
     long from = data.applied() + 1;
-    Loop.Timer patience = services.loop().after(PAGE_PATIENCE, () -> onStalled(from));
-    Log.Call call =
-        services
-            .log()
-            .read(
-                region.id(),
-                from,
-                services.memory().pageBytes(),
-                read -> {
-                  page = null;
-                  patience.cancel();
-                  onPage(from, read);
-                  slots.release(topic);
-                  proceed();
-                });
-    page =
-        () -> {
-          call.cancel();
-          patience.cancel();
-        };
+    int maxBytes = services.memory().pageBytes();
+    long epoch = region.known().epoch();
+    busy = true;
+    data.setAwaitsLog(true);
+    page = services.log().replay(region.id(), from, maxBytes, epoch, new PageEvents(from));
   }
 
-  private void onStalled(long from) {
-    if (!data.unreadable()) {
-      LOG.warn(
-          "region {}: the log does not serve entry {}; no writes until it does", region.id(), from);
-    }
-    data.stallAt(from);
+  private void endPage() {
     Objects.requireNonNull(page).cancel();
     page = null;
-    stepEnded();
-    slots.release(topic);
-    proceed();
+    data.setAwaitsLog(false);
   }
 
   private void tail() {
@@ -210,13 +174,15 @@ final class Replayer {
     region.learn(read.state());
     long sequence = from;
     long last = region.role() instanceof Leader ? region.wantedSequence() : Long.MAX_VALUE;
+    long bytes = 0;
     for (Slice entry : read.entries()) {
-      services.metrics().replayedBytes.add(entry.length());
+      bytes += entry.length();
       if (sequence == data.applied() + 1 && sequence <= last && services.memory().mayApply()) {
         data.applyNext(entry);
       }
       sequence++;
     }
+    services.metrics().replayedBytes.add(bytes);
     region.onReplayed();
     stepEnded();
   }
@@ -257,5 +223,40 @@ final class Replayer {
   private void waitFor(Runnable cancel) {
     busy = true;
     interrupt = cancel;
+  }
+
+  private final class PageEvents implements Log.ReplayListener {
+    private final long from;
+
+    PageEvents(long from) {
+      this.from = from;
+    }
+
+    @Override
+    public void onTurn() {
+      if (from != data.applied() + 1 || from > region.wantedSequence() || !region.mayReplay()) {
+        endPage();
+        stepEnded();
+        proceed();
+      }
+    }
+
+    @Override
+    public void onPage(Log.Page read) {
+      endPage();
+      Replayer.this.onPage(from, read);
+      proceed();
+    }
+
+    @Override
+    public void onLost() {
+      if (!data.unreadable()) {
+        LOG.warn(
+            "region {}: entry {} is damaged on every log replica; no writes until one has it",
+            region.id(),
+            from);
+      }
+      data.markLost(from);
+    }
   }
 }

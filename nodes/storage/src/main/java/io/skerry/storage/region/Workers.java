@@ -6,8 +6,4 @@ import java.util.function.Consumer;
 
 /** The node-wide queues that regions hand work to, and their ways of reaching other nodes. */
 public record Workers(
-    WriteService writes,
-    Peers peers,
-    Consumer<RegionReport> controller,
-    ReplaySlots replays,
-    FileWorkers files) {}
+    WriteService writes, Peers peers, Consumer<RegionReport> controller, FileWorkers files) {}

@@ -1,0 +1,108 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Metrics;
+import io.skerry.log.store.LogStore;
+import io.skerry.log.store.ReadPriority;
+import io.skerry.log.store.RegionIndex;
+import io.skerry.logclient.LogMessage;
+import io.skerry.logclient.LogMessage.Unserved.Cause;
+import io.skerry.logclient.RegionState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Serves committed entries to storage nodes from any of a node's replicas, leading or not. Each
+ * client has one read in the queue at most, and always hears why it has no entries.
+ */
+public final class Replays {
+  static final int MAX_PAGE_BYTES = 8 << 20;
+
+  private record Queued(Replica replica, LogMessage.Read read) {}
+
+  private final Map<Address, Queued> queued = new LinkedHashMap<>();
+  private final Metrics.Counter replayedBytes;
+
+  public Replays(Metrics metrics) {
+    replayedBytes = replayedBytes(metrics);
+  }
+
+  static Metrics.Counter replayedBytes(Metrics metrics) {
+    return metrics.counter("skerry_log_replayed_bytes_total", "Entry bytes sent to readers");
+  }
+
+  /** Takes a read that is marked as a replay. */
+  public void onRead(Replica replica, Address client, LogMessage.Read read) {
+    RegionState state = replica.log().state().region(read.region());
+    RegionIndex region = replica.log().region(read.region());
+    long from = read.fromSequence();
+    Queued asked = new Queued(replica, read);
+    Queued earlier = queued.get(client);
+    // A replica that a forced recovery left out may hold other entries, but only of lower epochs.
+    if (region == null
+        || read.maxBytes() <= 0
+        || !replica.upToDate()
+        || state.epoch() < read.knownEpoch()) {
+      tell(client, asked, Cause.BEHIND);
+    } else if (from <= state.checkpoint().sequence()
+        || (from >= state.nextSequence() && state.epoch() > read.knownEpoch())) {
+      answer(client, asked, state, Slice.EMPTY);
+    } else if (from >= state.nextSequence() || from <= region.floor()) {
+      tell(client, asked, Cause.BEHIND);
+    } else if (earlier == null) {
+      enqueue(client, asked, region, state);
+    } else if (earlier.read.id() != read.id()) {
+      tell(client, asked, Cause.FULL);
+    }
+  }
+
+  /** To be called ten times a second. A disk that hangs reports nothing, so others are asked. */
+  public void tick(LogStore store) {
+    if (store.readsMoving()) {
+      queued.forEach((client, asked) -> tell(client, asked, Cause.QUEUED));
+    }
+  }
+
+  private void enqueue(Address client, Queued asked, RegionIndex region, RegionState state) {
+    long from = asked.read.fromSequence();
+    queued.put(client, asked);
+    boolean taken =
+        asked
+            .replica
+            .host()
+            .store()
+            .read(
+                ReadPriority.REPLAY,
+                region,
+                from,
+                state.nextSequence() - 1,
+                Math.min(asked.read.maxBytes(), MAX_PAGE_BYTES),
+                entries -> {
+                  queued.remove(client);
+                  if (entries.length() > 0) {
+                    answer(client, asked, state, entries);
+                  } else {
+                    tell(client, asked, from <= region.floor() ? Cause.BEHIND : Cause.GAP);
+                  }
+                });
+    if (!taken) {
+      queued.remove(client);
+      tell(client, asked, Cause.FULL);
+    }
+  }
+
+  private void answer(Address client, Queued asked, RegionState state, Slice entries) {
+    replayedBytes.add(entries.length());
+    var page = new LogMessage.Entries(asked.read.topic(), asked.read.id(), state, entries);
+    asked.replica.host().clients().send(client, page);
+  }
+
+  private static void tell(Address client, Queued asked, Cause cause) {
+    Host host = asked.replica.host();
+    var replicas = host.directory().addressesOf(asked.replica.membership().members());
+    host.clients()
+        .send(
+            client, new LogMessage.Unserved(asked.read.topic(), asked.read.id(), cause, replicas));
+  }
+}

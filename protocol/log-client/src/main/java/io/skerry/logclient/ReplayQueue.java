@@ -1,0 +1,225 @@
+package io.skerry.logclient;
+
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.logclient.LogMessage.Unserved;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pages that a process wants to replay, oldest first, and the log nodes that serve them.
+ *
+ * <p>A node is asked for one page at a time, and for the next only once it has been heard from. So
+ * however slow the log is, its work is bounded by the number of clients, and the answer to an
+ * append is never behind more than one page on a connection. No read is given up for being slow. If
+ * a node falls silent, another replica is asked as well, and the first answer counts.
+ *
+ * <p>Time is counted in the client's ticks, so that a pause of this process blames nobody.
+ */
+final class ReplayQueue {
+  /** A node reports on a queued read every two ticks. */
+  private static final int TICKS_UNTIL_SILENT = 8;
+
+  private static final int TICKS_AFTER_REFUSAL = 1;
+  private static final int TICKS_AFTER_GAP = 6;
+
+  /** A page that is wanted. */
+  private static final class Wanted {
+    final TopicLink link;
+    final LogMessage.Read request;
+    final Log.ReplayListener listener;
+
+    /** For each node that has declined, the tick from which it may be asked again. */
+    final Map<Address, Long> declinedUntil = new HashMap<>();
+
+    /** The nodes whose last word was that they lack the entry. */
+    final Set<Address> lacking = new HashSet<>();
+
+    /** The node that is expected to answer. */
+    @Nullable Source source;
+
+    Wanted(TopicLink link, LogMessage.Read request, Log.ReplayListener listener) {
+      this.link = link;
+      this.request = request;
+      this.listener = listener;
+    }
+  }
+
+  /** A node that owes an answer, and so is asked for no other page. */
+  private static final class Source {
+    final Address address;
+    LogMessage.Read request;
+    int quietTicks;
+
+    Source(Address address, LogMessage.Read request) {
+      this.address = address;
+      this.request = request;
+    }
+  }
+
+  private final Loop loop;
+  private final LogNodes nodes;
+  private final Map<Long, Wanted> wanted = new LinkedHashMap<>();
+  private final Map<Address, Source> busy = new LinkedHashMap<>();
+  private boolean dispatchDue;
+  private long ticks;
+
+  ReplayQueue(Loop loop, LogNodes nodes) {
+    this.loop = loop;
+    this.nodes = nodes;
+  }
+
+  Log.Call add(TopicLink link, LogMessage.Read request, Log.ReplayListener listener) {
+    wanted.put(request.id(), new Wanted(link, request, listener));
+    dispatchSoon();
+    return () -> wanted.remove(request.id());
+  }
+
+  /** Says whether a page is still wanted, so that more ticks must follow. */
+  boolean tick() {
+    ticks++;
+    if (wanted.isEmpty()) {
+      return false;
+    }
+    for (Source source : busy.values()) {
+      if (++source.quietTicks % TICKS_UNTIL_SILENT == 0) {
+        probe(source);
+      }
+    }
+    for (Wanted page : wanted.values()) {
+      Address leader = page.link.leader();
+      Source source = leader == null ? null : busy.get(leader);
+      if (leader == null || (source != null && source.quietTicks >= TICKS_UNTIL_SILENT)) {
+        // The search also finds out whether the topic has moved to other nodes.
+        page.link.search().proceed(loop.nowNanos());
+      }
+    }
+    dispatchSoon();
+    return true;
+  }
+
+  /** Says whether the reply was to a replay. */
+  boolean onReply(Address from, LogMessage.Reply reply) {
+    Wanted page = wanted.get(reply.id());
+    Source source = busy.get(from);
+    boolean owed = source != null && source.request.id() == reply.id();
+    if (reply instanceof Unserved unserved && unserved.cause() == Unserved.Cause.QUEUED) {
+      if (source != null && owed) {
+        source.quietTicks = 0;
+      }
+      return true;
+    }
+    if (source != null && owed) {
+      busy.remove(from);
+      stopExpecting(source);
+    }
+    if (page != null && reply instanceof LogMessage.Entries entries) {
+      wanted.remove(reply.id());
+      page.listener.onPage(Log.Page.of(entries));
+    } else if (page != null) {
+      onDeclined(page, from, reply);
+    }
+    return owed || page != null || reply instanceof Unserved;
+  }
+
+  void onDisconnect(Address peer) {
+    Source source = busy.get(peer);
+    if (source != null) {
+      stopExpecting(source);
+    }
+  }
+
+  private void onDeclined(Wanted page, Address from, LogMessage.Reply reply) {
+    if (reply instanceof Unserved unserved) {
+      page.link.search().learnReplicas(unserved.replicas());
+    }
+    if (reply instanceof Unserved unserved && unserved.cause() == Unserved.Cause.GAP) {
+      page.declinedUntil.put(from, ticks + TICKS_AFTER_GAP);
+      page.lacking.add(from);
+      if (!unserved.replicas().isEmpty() && page.lacking.containsAll(unserved.replicas())) {
+        page.listener.onLost();
+      }
+    } else {
+      page.declinedUntil.put(from, ticks + TICKS_AFTER_REFUSAL);
+      page.lacking.remove(from);
+    }
+  }
+
+  /**
+   * Asks a silent node for no entries. The answer comes behind any page that is on its way, so a
+   * congested connection is never sent a second copy.
+   */
+  private void probe(Source source) {
+    stopExpecting(source);
+    LogMessage.Read last = source.request;
+    if (last.maxBytes() > 0) {
+      source.request =
+          new LogMessage.Read(
+              last.topic(), nodes.nextRequestId(), last.region(), 1, 0, 0, 0, 0, true);
+    }
+    nodes.send(source.address, source.request);
+  }
+
+  /** Lets another node be asked for the page that this one was asked for. */
+  private void stopExpecting(Source source) {
+    Wanted page = wanted.get(source.request.id());
+    if (page != null && page.source == source) {
+      page.source = null;
+    }
+    dispatchSoon();
+  }
+
+  private void dispatchSoon() {
+    if (!dispatchDue) {
+      dispatchDue = true;
+      loop.atTurnEnd(this::dispatch);
+    }
+  }
+
+  private void dispatch() {
+    dispatchDue = false;
+    BitSet topicsWithNoFreeNode = new BitSet();
+    for (Wanted page : new ArrayList<>(wanted.values())) {
+      if (page.source != null || topicsWithNoFreeNode.get(page.link.topic())) {
+        continue;
+      }
+      List<Address> free = freeNodesOf(page.link);
+      topicsWithNoFreeNode.set(page.link.topic(), free.isEmpty());
+      free.stream()
+          .filter(node -> page.declinedUntil.getOrDefault(node, ticks) <= ticks)
+          .findFirst()
+          .ifPresent(node -> ask(node, page));
+    }
+  }
+
+  /** The leader comes first, since the others learn of a commit a moment later. */
+  private List<Address> freeNodesOf(TopicLink link) {
+    List<Address> free = new ArrayList<>(link.search().replicas());
+    Address leader = link.leader();
+    if (leader != null) {
+      free.remove(leader);
+      free.addFirst(leader);
+    }
+    free.removeIf(busy::containsKey);
+    return free;
+  }
+
+  private void ask(Address node, Wanted page) {
+    long id = page.request.id();
+    if (wanted.containsKey(id)) {
+      page.listener.onTurn();
+    }
+    if (wanted.containsKey(id)) {
+      page.source = new Source(node, page.request);
+      busy.put(node, page.source);
+      nodes.send(node, page.request);
+    }
+  }
+}
