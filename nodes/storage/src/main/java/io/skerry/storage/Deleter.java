@@ -40,8 +40,9 @@ final class Deleter {
     long appliedByFollowers = deletes.lastId();
     sweeps.values().removeIf(sweep -> sweep.isOutdated(deletes.purgeThrough()));
     for (Region region : regions.all()) {
-      if (region.data().awaitsParent()) {
-        // Its parent reports for it.
+      Leader leader = region.openLeader();
+      if (leader == null ? region.data().awaitsParent() : !leader.stage().holdsWholeRange()) {
+        // In the middle of a split, a delete waits until the children have the parent's data.
         continue;
       }
       Tombstones tombstones = region.data().manifest().tombstones();
@@ -51,7 +52,6 @@ final class Deleter {
               .filter(delete -> delete.reach().includes(region.id()))
               .toList();
       long applied = missing.isEmpty() ? deletes.lastId() : missing.getFirst().id() - 1;
-      Leader leader = region.openLeader();
       if (leader != null) {
         missing.forEach(delete -> begin(leader, delete));
         boolean purged = applied >= deletes.purgeThrough() && purge(leader.checkpointer(), deletes);

@@ -62,7 +62,7 @@ final class Reads implements RegionSource {
         } else if (region != null && region.role() instanceof Leader leader) {
           led.add(new Wanted(this, region, leader, leader.intake().committed()));
         } else if (region != null && followerWillDo && region.servesAsFollower()) {
-          followed.add(new Wanted(this, region, null, region.shownThrough()));
+          followed.add(new Wanted(this, region, null, region.followerReadsThrough().orElseThrow()));
         } else {
           answers.add(notHere(id));
         }
@@ -122,7 +122,7 @@ final class Reads implements RegionSource {
 
     /** The log may have committed, and a follower shown, more than the leader has heard of. */
     void onConfirmed(long epoch, long committed) {
-      if (leader != null && leader.sealer().stopped()) {
+      if (leader != null && leader.stage().handedOver()) {
         refuse();
       } else if (leader != null && leader.epoch() == epoch) {
         sequence = committed;

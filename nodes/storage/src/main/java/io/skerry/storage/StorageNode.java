@@ -231,7 +231,7 @@ public final class StorageNode implements Node {
       Region region = regions.get(id);
       Leader leader = region == null ? null : region.openLeader();
       if (leader != null && services.lineage().layout().firstChild(id) != RegionLayout.UNSPLIT) {
-        leader.sealer().begin();
+        leader.lifecycle().seal();
       }
     }
 

@@ -80,7 +80,7 @@ public final class Run {
     clients = new Clients(cluster);
     operator = new Operator(cluster);
     remover =
-        scenario == Scenario.REMOVALS
+        scenario == Scenario.REMOVALS || scenario == Scenario.DELETE_MID_SPLIT
             ? Optional.of(new Remover(cluster, operator))
             : Optional.empty();
   }
@@ -104,6 +104,7 @@ public final class Run {
         case FROZEN_LEADER -> frozenLeader();
         case DEATH_MID_MOVE -> deathMidMove();
         case DEATH_MID_SPLIT -> deathMidSplit();
+        case DELETE_MID_SPLIT -> deleteMidSplit();
         case STORE_OUTAGE -> storeOutage();
         case CUT_FROM_GATEWAYS -> cutFromGateways();
         case TWIN_LOG_NODE -> twinLogNode();
@@ -266,6 +267,18 @@ public final class Run {
     victim.losePower();
     world.runFor(Duration.ofSeconds(11));
     cluster.start(victim);
+  }
+
+  private void deleteMidSplit() {
+    warmUp();
+    operator.startMoving();
+    remover.orElseThrow().start();
+    int bytesPerSecond = world.random().nextInt(5_000, 50_000);
+    world
+        .hosts(Role.STORAGE)
+        .forEach(host -> world.store().limitUploads(host.id(), bytesPerSecond));
+    world.runFor(Duration.ofSeconds(12));
+    world.hosts(Role.STORAGE).forEach(host -> world.store().limitUploads(host.id(), 0));
   }
 
   private void storeOutage() {

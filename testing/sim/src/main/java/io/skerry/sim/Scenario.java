@@ -40,12 +40,14 @@ public enum Scenario {
   /** A gateway's frames arrive after it has given their writes up, and must overwrite nothing. */
   LATE_FRAMES,
   /** Any node dies at a random step of a split: writes pause for 10 s at most. */
-  DEATH_MID_SPLIT;
+  DEATH_MID_SPLIT,
+  /** Uploads crawl while regions split, so deletes come between a seal and the children's data. */
+  DELETE_MID_SPLIT;
 
   /** Whether regions are split too, as in a third of the seeds of each scenario with many moves. */
   boolean splits(long seed) {
     return switch (this) {
-      case DEATH_MID_SPLIT -> true;
+      case DEATH_MID_SPLIT, DELETE_MID_SPLIT -> true;
       case CHAOS, MOVES, REMOVALS, ROLLED_BACK_LOG, RESTORE, VOTER_CHURN ->
           Math.floorMod(seed / (2L * values().length), 3) == 2;
       default -> false;

@@ -46,6 +46,11 @@ final class RunTest {
   }
 
   @Test
+  void aDeleteDuringASplitTakesEveryEarlierWrite() {
+    assertThat(run(Scenario.DELETE_MID_SPLIT, 12).splits()).isGreaterThan(12);
+  }
+
+  @Test
   void splitsMeetEveryOtherKindOfTrouble() {
     for (Scenario scenario :
         List.of(Scenario.MOVES, Scenario.REMOVALS, Scenario.ROLLED_BACK_LOG, Scenario.RESTORE)) {

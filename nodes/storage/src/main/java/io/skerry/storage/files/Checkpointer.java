@@ -8,6 +8,7 @@ import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
 import io.skerry.storage.data.Marks;
 import io.skerry.storage.data.RegionData;
+import io.skerry.storage.data.Stage;
 import io.skerry.storage.intake.Intake;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Manifest;
@@ -44,7 +45,7 @@ public final class Checkpointer {
   private final RegionData data;
   private final Log.RegionWriter writer;
   private final Intake intake;
-  private final Seal seal;
+  private final Milestones lifecycle;
   private final Services services;
   private final FileWorkers workers;
   private final ObjectKeys keys;
@@ -60,8 +61,6 @@ public final class Checkpointer {
   private final Map<Long, FileInfo> flushed = new TreeMap<>();
 
   private @Nullable UnaryOperator<FileSet> rewrite;
-  private @Nullable Manifest inherited;
-  private Runnable onInherited = () -> {};
   private boolean rewriting;
   private boolean rewritesAllowed;
   private boolean publishing;
@@ -77,14 +76,14 @@ public final class Checkpointer {
       RegionData data,
       Log.RegionWriter writer,
       Intake intake,
-      Seal seal,
+      Milestones lifecycle,
       Services services,
       FileWorkers workers) {
     this.region = region;
     this.data = data;
     this.writer = writer;
     this.intake = intake;
-    this.seal = seal;
+    this.lifecycle = lifecycle;
     this.services = services;
     this.workers = workers;
     keys = new ObjectKeys(services.context().cluster(), region, writer.epoch());
@@ -179,7 +178,7 @@ public final class Checkpointer {
 
   /** Takes the one right to replace files, until the rewrite is committed or cancelled. */
   boolean beginRewrite() {
-    if (rewriting || closed || seal.stopped() || !rewritesAllowed) {
+    if (rewriting || closed || lifecycle.stage().handedOver() || !rewritesAllowed) {
       return false;
     }
     rewriting = true;
@@ -200,27 +199,29 @@ public final class Checkpointer {
     }
   }
 
-  /** Publishes a child's first manifest. */
-  public void inherit(Manifest first, Runnable onCommitted) {
-    inherited = first;
-    onInherited = onCommitted;
-    publish();
-  }
-
   /** Publishes all that is ready, unless a checkpoint is already on its way. */
   public void publish() {
-    Checkpoint last = data.checkpoint();
-    // Children take over the manifest with which a sealed region is wholly flushed, so none
-    // follows.
-    if (publishing || closed || (last.sealed() && last.sequence() == intake.logged())) {
+    if (publishing || closed) {
       return;
     }
-    if (data.awaitsParent()) {
-      if (inherited != null) {
-        save(inherited, false, false);
+    switch (lifecycle.stage()) {
+      case Stage.Opening _, Stage.Stopping _ -> {}
+      case Stage.Inheriting(Optional<Manifest> first) ->
+          first.ifPresent(manifest -> save(manifest, false, false));
+      case Stage.Open _ -> publishChanges(Long.MAX_VALUE);
+      case Stage.Sealing(long dueAt) -> publishChanges(dueAt);
+      case Stage.Sealed _ -> {
+        // The children take over the manifest that holds the last entry, so none may follow it.
+        if (data.checkpoint().sequence() < intake.logged()) {
+          publishChanges(0);
+        }
       }
-      return;
     }
+  }
+
+  /** The manifest is a sealed one if it reaches the entry {@code sealedFrom}. */
+  private void publishChanges(long sealedFrom) {
+    Checkpoint last = data.checkpoint();
     Manifest current = data.manifest();
     boolean withRewrite = rewrite != null;
     FileSet set = rewrite == null ? current.fileSet() : rewrite.apply(current.fileSet());
@@ -239,7 +240,7 @@ public final class Checkpointer {
     }
     Tombstones tombstones = deletes.addTo(set.tombstones(), sequence, files.size());
     boolean withDelete = tombstones.appliedThrough() > current.tombstones().appliedThrough();
-    boolean sealed = last.sealed() || seal.isDue(sequence);
+    boolean sealed = sequence >= sealedFrom;
     if (withRewrite || withDelete || sealed != last.sealed() || sequence > current.sequence()) {
       List<Mark> kept = mayForgetMarks(sequence, sealed) ? Marks.newestOnly(marks) : marks;
       save(
@@ -270,13 +271,8 @@ public final class Checkpointer {
             return;
           }
           Checkpoint next = data.checkpoint().next(manifest.sequence(), key);
-          Runnable commit =
-              () -> writer.publish(next, () -> onCommitted(next, manifest, withRewrite));
-          if (sealed && !seal.stopped()) {
-            seal.stopWrites(commit);
-          } else {
-            commit.run();
-          }
+          lifecycle.onStored(
+              sealed, () -> writer.publish(next, () -> onCommitted(next, manifest, withRewrite)));
         },
         failure -> {
           services.metrics().storeFailures.increment();
@@ -300,8 +296,6 @@ public final class Checkpointer {
 
   private void onCommitted(Checkpoint checkpoint, Manifest manifest, boolean withRewrite) {
     Set<String> listed = objectsOf(checkpoint, manifest);
-    boolean inherits = data.awaitsParent();
-    boolean seals = checkpoint.sealed() && !data.checkpoint().sealed();
     // The manifest goes first, so that one that is in the store finds its files there.
     if (data.checkpoint().version() > 0) {
       workers.janitor().deleteLater(data.checkpoint().manifest());
@@ -324,12 +318,7 @@ public final class Checkpointer {
     }
     LOG.debug("region {}: epoch {} published {}", region, epoch(), checkpoint);
     publishing = false;
-    if (inherits) {
-      inherited = null;
-      onInherited.run();
-    } else if (seals) {
-      seal.onSealed();
-    }
+    lifecycle.onCommitted();
     workers.compactor().offer(this);
     publish();
   }

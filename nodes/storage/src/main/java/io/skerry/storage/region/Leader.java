@@ -3,11 +3,11 @@ package io.skerry.storage.region;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import io.skerry.storage.data.RegionData;
+import io.skerry.storage.data.Stage;
 import io.skerry.storage.files.Checkpointer;
 import io.skerry.storage.intake.Intake;
 import io.skerry.storage.services.Services;
 import io.skerry.write.WriteMessage;
-import org.jspecify.annotations.Nullable;
 
 /** The role of a node that has won an epoch, and knows of no later one. */
 public final class Leader implements Role {
@@ -18,11 +18,8 @@ public final class Leader implements Role {
   private final Role.Claiming claim;
   private final Intake intake;
   private final Checkpointer checkpointer;
-  private final Sealer sealer;
-  private final Services services;
+  private final Lifecycle lifecycle;
   private final Workers workers;
-  private @Nullable Inheritance inheritance;
-  private boolean open;
   private long pauseNanos;
   private long flushWantedThrough;
 
@@ -37,7 +34,6 @@ public final class Leader implements Role {
     this.data = data;
     this.claim = claim;
     this.workers = workers;
-    this.services = services;
     claimed = won.state();
     writer = won.writer();
     intake =
@@ -48,9 +44,9 @@ public final class Leader implements Role {
             claimed.nextSequence() - 1,
             services,
             workers.writes().gateways());
-    sealer = new Sealer(this, claimed.checkpoint().sealed(), services, workers.writes());
+    lifecycle = new Lifecycle(this, claimed.checkpoint().sealed(), services, workers.writes());
     checkpointer =
-        new Checkpointer(region, data, writer, intake, sealer, services, workers.files());
+        new Checkpointer(region, data, writer, intake, lifecycle, services, workers.files());
   }
 
   public int region() {
@@ -93,13 +89,22 @@ public final class Leader implements Role {
     return checkpointer;
   }
 
-  public Sealer sealer() {
-    return sealer;
+  public Lifecycle lifecycle() {
+    return lifecycle;
   }
 
-  /** Whether it takes writes, which needs the last manifest but none of the entries after it. */
+  public Stage stage() {
+    return lifecycle.stage();
+  }
+
+  /** Whether it has the last manifest. Taking writes needs that, but none of the later entries. */
   boolean open() {
-    return open;
+    return !(stage() instanceof Stage.Opening);
+  }
+
+  /** Whether it has yet to apply some entries of earlier epochs. */
+  boolean replaying() {
+    return data.applied() < claimed.nextSequence() - 1;
   }
 
   /** The time from the claim until it took writes. */
@@ -109,17 +114,12 @@ public final class Leader implements Role {
 
   /** For a child, runs {@code onInherited} once it has its parent's data. */
   void open(long nowNanos, Runnable onInherited) {
-    open = true;
     pauseNanos = nowNanos - claim.sinceNanos();
+    lifecycle.open(onInherited);
     checkpointer.start();
     // After a move the old leader deletes its own leftovers, and the node's round finds the rest.
     if (epoch() > 1 && claim.from().isEmpty()) {
       workers.files().janitor().sweepLater(checkpointer);
-    }
-    if (data.awaitsParent()) {
-      inheritance =
-          new Inheritance(
-              region, services, manifest -> checkpointer.inherit(manifest, onInherited));
     }
   }
 
@@ -134,7 +134,7 @@ public final class Leader implements Role {
    * sooner, so it also flushes what is applied now.
    */
   public void flush() {
-    if (!open) {
+    if (!open()) {
       return;
     }
     if (!data.awaitsFreeze()) {
@@ -148,7 +148,7 @@ public final class Leader implements Role {
 
   /** Goes on with whatever waited for entries to be applied. */
   void afterReplay() {
-    if (!open) {
+    if (!open()) {
       return;
     }
     intake.applyRecent();
@@ -163,9 +163,7 @@ public final class Leader implements Role {
   @Override
   public void end() {
     writer.close();
-    if (inheritance != null) {
-      inheritance.close();
-    }
+    lifecycle.close();
     intake.close();
     data.cancelFreeze();
     checkpointer.close();

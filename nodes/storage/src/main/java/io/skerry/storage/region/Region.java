@@ -1,9 +1,9 @@
 package io.skerry.storage.region;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.control.wire.RegionOrder;
-import io.skerry.control.wire.RegionReport;
 import io.skerry.control.wire.RegionReport.Phase;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
@@ -16,12 +16,14 @@ import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One region on one node: its data, and the changes of {@link Role} that orders and the log bring.
+ * A leader's {@link Lifecycle} takes the region through a split.
  *
  * <p>In a move the old leader does not step down. It takes writes until the target's claim fences
  * it, so writes pause for about one commit, and not at all if the target dies before claiming.
@@ -29,38 +31,33 @@ import org.slf4j.LoggerFactory;
 public final class Region {
   private static final Logger LOG = LoggerFactory.getLogger(Region.class);
 
-  /** A target that is still not level then claims anyway, if it can go on with its replay. */
+  /** After this long a move's target claims though it is not level, if its replay can go on. */
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(6);
-
-  /** Probes make a leader ask the log at most this often, however many gateways send them. */
-  private static final Duration PROBE_CHECK_GAP = Duration.ofSeconds(1);
 
   private final int id;
   private final Services services;
   private final Workers workers;
   private final RegionData data;
   private final Replayer replayer;
+  private final Reporter reporter;
+  private final EpochCheck epochCheck;
+  private RegionOrder order;
   private Role role = new Role.Following(false);
   private RegionState known = RegionState.INITIAL;
-  private boolean described;
-  private boolean mayReplay = true;
-
-  /** Then the rest would have to wait for this node's flushes, and new writes with it. */
-  private boolean catchUpOutranMemory;
-
-  private boolean held;
-  private boolean reportedReplaying;
-  private boolean checkingAfterProbe;
+  private Standing standing = new Standing.Unknown();
   private @Nullable ClaimBack claimBack;
 
-  /** The furthest that the data has been while level with the log; -1 if it never was. */
-  private long shownThrough = -1;
+  /** Whether the node's memory has room for this region's replay, as last reviewed. */
+  private boolean mayReplay = true;
 
   public Region(int id, Services services, Workers workers) {
     this.id = id;
     this.services = services;
     this.workers = workers;
+    order = new RegionOrder.Drop(id);
     data = new RegionData(id, services);
+    reporter = new Reporter(id, workers.controller());
+    epochCheck = new EpochCheck(id, services, this::learn);
     replayer = new Replayer(this, services);
   }
 
@@ -76,7 +73,7 @@ public final class Region {
     return role;
   }
 
-  /** The leader, if this node leads the region and takes its writes. */
+  /** The leader, if this node leads the region and has loaded its manifest. */
   public @Nullable Leader openLeader() {
     return role instanceof Leader leader && leader.open() ? leader : null;
   }
@@ -86,55 +83,50 @@ public final class Region {
     return known;
   }
 
+  /** Whether the log has told anything of the region yet. */
   public boolean described() {
-    return described;
+    return !(standing instanceof Standing.Unknown);
   }
 
-  /** How far a follower's data must be, so that its reads never go back; -1 until it is level. */
-  public long shownThrough() {
-    return shownThrough;
+  /** The entry that a follower's read must reach; empty if the region cannot be read as one. */
+  public OptionalLong followerReadsThrough() {
+    return standing instanceof Standing.Level(long shownThrough)
+            && !role.equals(new Role.Following(false))
+            && !known.checkpoint().sealed()
+        ? OptionalLong.of(shownThrough)
+        : OptionalLong.empty();
   }
 
   public boolean servesAsFollower() {
-    return shownThrough >= 0
-        && !role.equals(new Role.Following(false))
-        && !known.checkpoint().sealed();
+    return followerReadsThrough().isPresent();
   }
 
   /** Asks the log who leads, since a read has found that it may not be this node. */
   public void checkEpoch() {
     if (role instanceof Leader) {
-      services.log().describe(id, this::learn);
+      epochCheck.now();
     }
   }
 
   /** A gateway may probe because it knows of a later epoch, which an idle leader would not meet. */
   void onProbed() {
-    if (role instanceof Leader && !checkingAfterProbe) {
-      checkingAfterProbe = true;
-      services
-          .log()
-          .describe(
-              id,
-              state -> {
-                services.loop().after(PROBE_CHECK_GAP, () -> checkingAfterProbe = false);
-                learn(state);
-              });
+    if (role instanceof Leader) {
+      epochCheck.onProbed();
     }
   }
 
   /** Whether the region has got to where its order put it. */
   public boolean settled() {
     return switch (role) {
-      case Leader leader -> leader.open() && (held || !replaying(leader));
-      case Role.Following(boolean ordered) -> !ordered || shownThrough >= 0 || !mayReplay;
+      case Leader leader -> leader.open() && (held() || !leader.replaying());
+      case Role.Following(boolean ordered) -> !ordered || hasBeenLevel() || !mayReplay;
       case Role.CatchingUp _, Role.Loading _, Role.Claiming _, Role.Closed _ -> false;
     };
   }
 
   /** Whether the region only logs its writes, since using its data may end the process. */
   public boolean held() {
-    return held;
+    return order instanceof RegionOrder.Lead lead && lead.held();
   }
 
   /** Whether the region is to be led here, and is still without its manifest. */
@@ -144,12 +136,12 @@ public final class Region {
 
   public void obey(RegionOrder order) {
     cancelClaimBack();
-    held = order instanceof RegionOrder.Lead lead && lead.held();
+    this.order = order;
     switch (order) {
       case RegionOrder.Lead lead -> lead(lead.epoch(), lead.from());
       case RegionOrder.Follow _ -> {
         become(new Role.Following(true));
-        report(shownThrough >= 0 ? Phase.FOLLOWING : Phase.CATCHING_UP, 0);
+        reporter.report(hasBeenLevel() ? Phase.FOLLOWING : Phase.CATCHING_UP, 0);
       }
       case RegionOrder.Drop _ -> {
         replayer.close();
@@ -167,9 +159,9 @@ public final class Region {
         : new WriteMessage.Leader(id, known.epoch(), known.owner().node(), address);
   }
 
-  /** Takes in a committed state, however old. A later epoch deposes a leader. */
+  /** Takes in a state from the log, which may be outdated. A later epoch deposes a leader. */
   void learn(RegionState state) {
-    described = true;
+    standing = standing.described();
     known = RegionStates.latest(known, state);
     if (role instanceof Leader leader && known.epoch() > leader.epoch()) {
       LOG.info(
@@ -180,7 +172,7 @@ public final class Region {
           known.owner().node());
       services.metrics().fenced.increment();
       become(new Role.Following(false));
-      report(Phase.DEPOSED, known.epoch());
+      reporter.report(Phase.DEPOSED, known.epoch());
       if (claimBack != null) {
         claimBack.onDeposed(known);
       }
@@ -189,7 +181,7 @@ public final class Region {
 
   /** A move's target is about to claim the epoch after this node's, or has just done so. */
   void onTaking(Address target, long epoch) {
-    // The log's word of the claim can overtake the target's.
+    // The log may have told of the claim before the target's own message came.
     boolean overtaken = role.equals(new Role.Following(false)) && known.epoch() == epoch;
     boolean ahead = role instanceof Leader leader && epoch == leader.epoch() + 1;
     if (ahead || (overtaken && claimBack == null)) {
@@ -220,7 +212,9 @@ public final class Region {
     learn(state);
   }
 
-  /** The checkpoint that the data should start from. A leader's later ones are its own work. */
+  /**
+   * The checkpoint to load. A leader needs none after its claim's, since it writes those itself.
+   */
   Checkpoint wantedCheckpoint() {
     return role instanceof Leader leader ? leader.claimed().checkpoint() : known.checkpoint();
   }
@@ -231,7 +225,7 @@ public final class Region {
   }
 
   boolean mayReplay() {
-    return mayReplay && !held && !data.awaitsParent() && services.memory().mayApply();
+    return mayReplay && !held() && !data.awaitsParent() && services.memory().mayApply();
   }
 
   public void allowReplay(boolean allowed) {
@@ -251,33 +245,32 @@ public final class Region {
     if (role instanceof Leader leader) {
       openIfLoaded(leader);
       leader.afterReplay();
-      if (reportedReplaying && !replaying(leader)) {
-        reportLeading(leader);
-      }
+      reporter.afterReplay(leader, held());
     } else if (role instanceof Role.Loading(long epoch) && loaded()) {
       claim(epoch, Optional.empty());
     } else if (level && role instanceof Role.CatchingUp catchingUp && takesWrites()) {
       claim(catchingUp.epoch(), Optional.of(catchingUp.from()));
-    } else if (level && shownThrough < 0 && role.equals(new Role.Following(true))) {
-      report(Phase.FOLLOWING, 0);
+    } else if (level && !hasBeenLevel() && role.equals(new Role.Following(true))) {
+      reporter.report(Phase.FOLLOWING, 0);
     }
-    if (level || shownThrough >= 0) {
-      shownThrough = Math.max(shownThrough, data.applied());
-    }
+    standing = standing.reached(data.applied(), level);
     data.wakeWaiters();
   }
 
   /** Replay waits for memory. A flush by the leader frees some, and shortens what is to replay. */
   void onOutOfRoom() {
-    if (role instanceof Role.CatchingUp) {
-      catchUpOutranMemory = true;
+    if (role instanceof Role.CatchingUp catchingUp) {
+      role = catchingUp.outOfRoom();
       askLeaderToFlush();
     } else if (role instanceof Leader leader && data.frozen().isEmpty()) {
       leader.flush();
     }
   }
 
-  /** Any flush frees all that a follower holds, so it asks for as little as it can. */
+  /**
+   * Asks for a flush of one entry or more. That is enough, since a follower drops all of its
+   * buffers when it loads a new checkpoint.
+   */
   public void askLeaderToFlush() {
     if (known.owned()) {
       var please = new PeerMessage.PleaseFlush(id, data.checkpoint().sequence() + 1);
@@ -285,8 +278,8 @@ public final class Region {
     }
   }
 
-  private boolean replaying(Leader leader) {
-    return data.applied() < leader.claimed().nextSequence() - 1;
+  private boolean hasBeenLevel() {
+    return standing instanceof Standing.Level;
   }
 
   private boolean takesWrites() {
@@ -294,46 +287,50 @@ public final class Region {
   }
 
   private boolean loaded() {
-    return described && data.checkpoint().version() >= wantedCheckpoint().version();
+    return described() && data.checkpoint().version() >= wantedCheckpoint().version();
   }
 
-  /** A move must not turn a region that works into one that cannot be written or read. */
-  private void endCatchUp(long epoch, Optional<Address> from) {
-    boolean hasRoom = (mayReplay() && !catchUpOutranMemory) || data.awaitsParent();
+  /**
+   * The target's patience is over. It declines unless it could serve the region, since a move must
+   * not turn a region that works into one that cannot be written or read.
+   */
+  private void endCatchUp() {
+    Role.CatchingUp catchingUp = (Role.CatchingUp) role;
+    long epoch = catchingUp.epoch();
+    boolean hasRoom = (mayReplay() && !catchingUp.ranOutOfRoom()) || data.awaitsParent();
     if (loaded() && hasRoom && takesWrites()) {
-      claim(epoch, from);
+      claim(epoch, Optional.of(catchingUp.from()));
       return;
     }
     String cause =
-        !described
+        !described()
             ? "the log does not answer"
             : loaded() ? "its write buffer has no room" : "it cannot load the region's manifest";
     LOG.warn("region {}: declining epoch {}: {}", id, epoch, cause);
     become(new Role.Following(false));
-    workers.controller().accept(RegionReport.declined(id, epoch, cause));
+    reporter.declined(epoch, cause);
   }
 
   private void lead(long epoch, Optional<Address> from) {
     if (role instanceof Leader leader && leader.epoch() >= epoch) {
-      leader.checkpointer().allowRewrites(!held);
-      reportLeading(leader);
+      leader.checkpointer().allowRewrites(!held());
+      reporter.leading(leader, held());
     } else if (role instanceof Role.Claiming claiming && claiming.epoch() >= epoch) {
-      report(Phase.CATCHING_UP, 0);
+      reporter.report(Phase.CATCHING_UP, 0);
     } else if (role instanceof Leader) {
-      report(Phase.CATCHING_UP, 0);
+      reporter.report(Phase.CATCHING_UP, 0);
       claim(epoch, from);
     } else if (from.isEmpty()) {
-      report(Phase.CATCHING_UP, 0);
+      reporter.report(Phase.CATCHING_UP, 0);
       become(new Role.Loading(epoch));
       onReplayed();
     } else {
-      report(Phase.CATCHING_UP, 0);
-      // Said again at the claim. A first message waits for a handshake, which a dead node never
-      // ends.
+      reporter.report(Phase.CATCHING_UP, 0);
+      // This opens the connection to the old leader. Otherwise the same message, sent again at the
+      // claim, would wait for a handshake, and be lost if this node died just after claiming.
       workers.peers().send(from.get(), new PeerMessage.Taking(id, epoch));
-      catchUpOutranMemory = false;
-      var patience = services.loop().after(CATCH_UP_PATIENCE, () -> endCatchUp(epoch, from));
-      become(new Role.CatchingUp(epoch, from.get(), patience));
+      var patience = services.loop().after(CATCH_UP_PATIENCE, this::endCatchUp);
+      become(new Role.CatchingUp(epoch, from.get(), patience, false));
       onReplayed();
     }
   }
@@ -352,16 +349,16 @@ public final class Region {
         LOG.info("region {}: lost the claim to epoch {}", id, claim.epoch());
         learn(state);
         become(new Role.Following(false));
-        report(Phase.DEPOSED, known.epoch());
+        reporter.report(Phase.DEPOSED, known.epoch());
       }
       case Log.ClaimResult.Won won -> {
         services.metrics().claims.increment();
         Leader leader = new Leader(id, data, claim, won, services, workers);
         events.intake = leader.intake();
-        leader.checkpointer().allowRewrites(!held);
+        leader.checkpointer().allowRewrites(!held());
         cancelClaimBack();
         become(leader);
-        report(Phase.OPENING, leader.epoch());
+        reporter.report(Phase.OPENING, leader.epoch());
         learn(won.state());
         onReplayed();
       }
@@ -379,15 +376,9 @@ public final class Region {
         leader.epoch(),
         wantedSequence() - data.applied());
     services.metrics().takeOver.recordNanos(leader.pauseNanos());
-    if (leader.sealer().stopped()) {
-      leader.sealer().handOver();
-    } else {
-      workers.writes().route(id, leader.intake());
-      workers.writes().gateways().tellAll(leader.announcement());
-    }
     var took = new PeerMessage.Took(id, leader.claimed());
     leader.claim().from().ifPresent(old -> workers.peers().send(old, took));
-    reportLeading(leader);
+    reporter.leading(leader, held());
   }
 
   private void onInherited() {
@@ -397,12 +388,13 @@ public final class Region {
 
   private void become(Role next) {
     Role last = role;
+    Invariant.check(last.mayBecome(next), "a node leads only by a claim, and never after a drop");
     role = next;
     last.end();
     if (last instanceof Leader) {
       workers.writes().route(id, null);
       workers.writes().gateways().tellAll(redirection());
-      shownThrough = Math.max(shownThrough, shownThrough < 0 ? -1 : data.applied());
+      standing = standing.reached(data.applied(), false);
     }
     mayReplay |= !(next instanceof Role.Following);
     replayer.restart();
@@ -416,22 +408,7 @@ public final class Region {
     }
   }
 
-  private void reportLeading(Leader leader) {
-    reportedReplaying = replaying(leader);
-    workers
-        .controller()
-        .accept(
-            leader.open()
-                ? RegionReport.leading(
-                    id, leader.epoch(), leader.pauseNanos() / 1_000, reportedReplaying, held)
-                : RegionReport.of(id, Phase.OPENING, leader.epoch()));
-  }
-
-  private void report(Phase phase, long epoch) {
-    workers.controller().accept(RegionReport.of(id, phase, epoch));
-  }
-
-  /** A writer is closed when its role ends, so these come only while the role is its leader. */
+  /** A leader closes its writer when it ends, so during these calls the role is that leader. */
   private final class WriterEvents implements Log.WriterListener {
     private @Nullable Intake intake;
 

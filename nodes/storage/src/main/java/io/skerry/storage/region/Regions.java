@@ -60,7 +60,7 @@ public final class Regions {
   /** Names this node if it takes the region's writes, and is a {@link #redirection} otherwise. */
   WriteMessage.Notice whoLeads(int id, Gateways.Session gateway) {
     Leader leader = openLeader(id);
-    return leader == null || leader.sealer().stopped()
+    return leader == null || leader.stage().handedOver()
         ? redirection(id, gateway)
         : leader.announcement();
   }
@@ -71,7 +71,7 @@ public final class Regions {
     if (lineage.layout().isRetired(id)) {
       return new WriteMessage.Split(id, firstChild(id));
     }
-    return leader == null ? redirection(id) : leader.sealer().redirection(gateway);
+    return leader == null ? redirection(id) : leader.lifecycle().redirection(gateway);
   }
 
   /** {@link RegionLayout#UNSPLIT} unless this node knows that the region is sealed. */
@@ -80,7 +80,7 @@ public final class Regions {
     if (lineage.layout().isRetired(id)) {
       return lineage.layout().firstChild(id);
     }
-    return leader == null ? RegionLayout.UNSPLIT : leader.sealer().firstChild();
+    return leader == null ? RegionLayout.UNSPLIT : leader.lifecycle().firstChild();
   }
 
   private @Nullable Leader openLeader(int id) {

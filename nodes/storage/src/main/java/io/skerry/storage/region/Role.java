@@ -11,6 +11,15 @@ public sealed interface Role
   /** Stops the role's timers and calls. */
   default void end() {}
 
+  /** The table of transitions. Orders bring every other role, at any time. */
+  default boolean mayBecome(Role next) {
+    return switch (this) {
+      case Claiming _ -> true;
+      case Following _, CatchingUp _, Loading _, Leader _ -> !(next instanceof Leader);
+      case Closed _ -> false;
+    };
+  }
+
   /**
    * Tails the log.
    *
@@ -18,8 +27,18 @@ public sealed interface Role
    */
   record Following(boolean ordered) implements Role {}
 
-  /** Replays while the old leader still takes the writes, until it is level or out of time. */
-  record CatchingUp(long epoch, Address from, Loop.Timer patience) implements Role {
+  /**
+   * Replays while the old leader still takes the writes, until it is level or out of time.
+   *
+   * @param ranOutOfRoom whether the replay has had to wait for memory. After a claim the rest of it
+   *     would wait for this node's own flushes, and new writes with it
+   */
+  record CatchingUp(long epoch, Address from, Loop.Timer patience, boolean ranOutOfRoom)
+      implements Role {
+    CatchingUp outOfRoom() {
+      return new CatchingUp(epoch, from, patience, true);
+    }
+
     @Override
     public void end() {
       patience.cancel();
