@@ -82,6 +82,8 @@ class RecoveryTest {
     client.write(neighbour, 3, 10);
     assertThat(client.readAll(0, 4096)).isEqualTo(20);
     assertThat(cluster.sum("skerry_log_damaged_total")).isPositive();
+    // The reader was served by a peer, so did not have to wait for the repair.
+    cluster.world.runFor(Duration.ofMillis(200));
     assertThat(cluster.sum("skerry_log_fetched_bytes_total")).isPositive();
   }
 
