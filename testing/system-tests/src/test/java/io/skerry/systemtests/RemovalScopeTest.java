@@ -199,13 +199,14 @@ class RemovalScopeTest {
   }
 
   @Test
-  void theCommandTakesFiveHundredSelectors() throws Exception {
+  void theCommandsTakeFiveHundredSelectors() throws Exception {
     write("db=many", "m,customer=c0 v=1 1", "m,customer=c499 v=2 1", "m,customer=c500 v=3 1");
-    Stream<String> selectors =
-        IntStream.range(0, 500).mapToObj("--match={db=\"many\",customer=\"c%d\"}"::formatted);
-    assertThat(
-            skerry(Stream.concat(Stream.of("delete", "--yes"), selectors).toArray(String[]::new)))
-        .contains("2 points of 2 series");
+    List<String> selectors =
+        IntStream.range(0, 500)
+            .mapToObj("--match={db=\"many\",customer=\"c%d\"}"::formatted)
+            .toList();
+    assertThat(skerry(selectors, "export")).contains("c499").doesNotContain("c500");
+    assertThat(skerry(selectors, "delete", "--yes")).contains("2 points of 2 series");
     assertThat(values("{db='many'}")).containsExactly(3L);
   }
 
@@ -283,8 +284,16 @@ class RemovalScopeTest {
   }
 
   private static String skerry(String... arguments) throws Exception {
+    return skerry(List.of(), arguments);
+  }
+
+  private static String skerry(List<String> last, String... arguments) throws Exception {
     return Programs.run(
-        Stream.of(List.of(Programs.skerry()), List.of(arguments), List.of("--url=" + cluster.url()))
+        Stream.of(
+                List.of(Programs.skerry()),
+                List.of(arguments),
+                last,
+                List.of("--url=" + cluster.url()))
             .flatMap(List::stream)
             .toArray(String[]::new));
   }

@@ -128,23 +128,18 @@ public final class ClusterClient {
 
   private Answer send(String url, String type, byte[] body, Duration patience) throws NoAnswer {
     try {
-      HttpURLConnection connection = open("POST", url, patience);
-      connection.setRequestProperty("Content-Type", type);
-      connection.setDoOutput(true);
-      try (OutputStream out = connection.getOutputStream()) {
-        out.write(body);
-      }
-      return read(connection);
+      return read(openWithBody(url, type, body, patience));
     } catch (IOException | IllegalArgumentException failure) {
       throw new NoAnswer(url, failure);
     }
   }
 
   /** The body of a successful answer, which throws if it is cut short. */
-  InputStream stream(String url) throws IOException {
+  InputStream stream(String url, String form) throws IOException {
     Answer refusal;
     try {
-      HttpURLConnection connection = open("GET", url, TRANSFER_TIME);
+      HttpURLConnection connection =
+          openWithBody(url, FORM, form.getBytes(StandardCharsets.UTF_8), TRANSFER_TIME);
       if (connection.getResponseCode() == 200) {
         return connection.getInputStream();
       }
@@ -197,6 +192,17 @@ public final class ClusterClient {
     connection.setReadTimeout((int) patience.toMillis());
     if (token != null) {
       connection.setRequestProperty("Authorization", "Bearer " + token);
+    }
+    return connection;
+  }
+
+  private HttpURLConnection openWithBody(String url, String type, byte[] body, Duration patience)
+      throws IOException {
+    HttpURLConnection connection = open("POST", url, patience);
+    connection.setRequestProperty("Content-Type", type);
+    connection.setDoOutput(true);
+    try (OutputStream out = connection.getOutputStream()) {
+      out.write(body);
     }
     return connection;
   }

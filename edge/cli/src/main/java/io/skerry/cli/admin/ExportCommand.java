@@ -86,7 +86,7 @@ public final class ExportCommand extends AdminCommand {
             parameter("format", format()),
             parameter("precision", precision),
             parameter("exact", Boolean.toString(format().equals("json")))));
-    try (InputStream in = client.stream(gateway() + "/api/v1/export?" + String.join("&", query))) {
+    try (InputStream in = client.stream(gateway() + "/api/v1/export", String.join("&", query))) {
       withProgress(() -> save(in), () -> "exported %,d bytes".formatted(bytes.get()));
     }
     return new Result(
