@@ -107,6 +107,11 @@ final class ActiveController implements ControllerNode.Duty {
     return writer;
   }
 
+  /** Whether another controller has claimed the settings, so that this one must stand by. */
+  boolean superseded() {
+    return settings.superseded();
+  }
+
   RollCall rollCall() {
     return rollCall;
   }
@@ -124,6 +129,7 @@ final class ActiveController implements ControllerNode.Duty {
         }
         admin.onCall(from, call);
       }
+      case ControlMessage.Confirmed answer -> admin.onConfirmed(answer);
       case ControlMessage.StoreProbed probed -> storeChecks.onProbed(probed);
       case ControlMessage.Loads loads -> {
         Member node = roster.find(loads.node());

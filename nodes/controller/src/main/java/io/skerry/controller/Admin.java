@@ -34,6 +34,7 @@ final class Admin {
   private final RetentionKeeper retention;
   private final Splitter splitter;
   private final DeleteKeeper deletes;
+  private final ChangeOrder order;
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private final SequencedMap<Long, AdminReply> answered = new LinkedHashMap<>();
   private final Map<Long, Member> drains = new LinkedHashMap<>();
@@ -62,6 +63,7 @@ final class Admin {
     this.retention = retention;
     this.splitter = splitter;
     this.settings = settings;
+    order = new ChangeOrder(around, this::start);
   }
 
   static AdminReply conflict(String cause) {
@@ -70,20 +72,32 @@ final class Admin {
 
   void onCall(Address gateway, ControlMessage.Call call) {
     long id = call.id();
+    AdminRequest.Effect effect = call.request().effect();
     AdminReply earlier = answered.get(id);
     if (earlier != null) {
       around.link().send(gateway, new ControlMessage.Answer(id, earlier));
     } else if (waiting.containsKey(id)) {
       around.link().send(gateway, new ControlMessage.Working(id));
-    } else if (waiting.size() >= MAX_WAITING) {
+    } else if (waiting.size() + order.size() >= MAX_WAITING) {
       around.link().send(gateway, new ControlMessage.Answer(id, busy(MAX_WAITING + " requests")));
+    } else if (effect == AdminRequest.Effect.NONE) {
+      start(gateway, call);
+    } else if (effect == AdminRequest.Effect.PLACEMENT || settings.claimed()) {
+      order.enter(gateway, call);
     } else {
-      waiting.put(id, new Waiting(gateway, around.ticks().now()));
-      begin(id, call.request());
+      // A place counts only once no earlier controller can write. The gateway will ask again.
+      settings
+          .claimFailure()
+          .ifPresent(failed -> around.link().send(gateway, new ControlMessage.Answer(id, failed)));
     }
   }
 
+  void onConfirmed(ControlMessage.Confirmed answer) {
+    order.onConfirmed(answer);
+  }
+
   void tick() {
+    order.advance();
     List.copyOf(flushes.values()).forEach(FlushAll::tick);
     if (!drains.isEmpty()) {
       Topics topics = views.topics();
@@ -107,6 +121,11 @@ final class Admin {
     flushes.values().forEach(FlushAll::cancel);
   }
 
+  private void start(Address gateway, ControlMessage.Call call) {
+    waiting.put(call.id(), new Waiting(gateway, around.ticks().now()));
+    begin(call.id(), call.request());
+  }
+
   private void begin(long id, AdminRequest request) {
     switch (request) {
       case AdminRequest.ListNodes() -> answer(id, views.listNodes());
@@ -119,21 +138,15 @@ final class Admin {
         listRegions();
       }
       case AdminRequest.Move(int region, String to) -> move(id, region, to);
-      case AdminRequest.Split(int region) -> {
-        if (settings.loaded()) {
-          splitter.split(id, region, reply -> answer(id, reply));
-        } else {
-          // This controller has only just taken over. The gateway will ask again.
-          waiting.remove(id);
-        }
-      }
+      case AdminRequest.Split(int region) -> splitter.split(id, region, reply -> answer(id, reply));
       case AdminRequest.Drain(String node) -> setDrained(id, node, true);
       case AdminRequest.Undrain(String node) -> setDrained(id, node, false);
       case AdminRequest.Forget(String node) -> forget(id, node);
       case AdminRequest.Configure(String name, byte[] value) ->
-          settings.storeAndSpread(old -> old.withCoded(name, value), reply -> answer(id, reply));
+          settings.storeAndSpread(
+              id, old -> old.withCoded(name, value), reply -> answer(id, reply));
       case AdminRequest.ChangeRetention change -> {
-        if (!retention.change(change, reply -> answer(id, reply))) {
+        if (!retention.change(id, change, reply -> answer(id, reply))) {
           // This controller has only just taken over. The gateway will ask again.
           waiting.remove(id);
         }

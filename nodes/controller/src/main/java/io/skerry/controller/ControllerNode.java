@@ -78,6 +78,10 @@ public final class ControllerNode implements Node {
     around.ticks().advance();
     around.liveness().tick();
     duty.tick();
+    if (duty instanceof ActiveController controller && controller.superseded()) {
+      // If the log still names this process, it claims the next epoch, and the settings with it.
+      standBy("another controller has claimed the settings");
+    }
     if (active() && around.ticks().every(EPOCH_CHECK_TICKS)) {
       epochCheck.cancel();
       epochCheck =
@@ -95,11 +99,15 @@ public final class ControllerNode implements Node {
 
   private void sawEpoch(long epoch) {
     if (duty instanceof ActiveController controller && epoch > controller.epoch()) {
-      LOG.warn("standing by: another controller has claimed epoch {}", epoch);
-      duty.stop();
-      duty = new Standby(around, state, true, new StreamEvents(), this::activate);
-      activeGauge.set(0);
+      standBy("another controller has claimed epoch " + epoch);
     }
+  }
+
+  private void standBy(String cause) {
+    LOG.warn("standing by: {}", cause);
+    duty.stop();
+    duty = new Standby(around, state, true, new StreamEvents(), this::activate);
+    activeGauge.set(0);
   }
 
   private final class StreamEvents implements Log.WriterListener {

@@ -82,7 +82,7 @@ final class RetentionKeeper {
   }
 
   /** Returns false if it is too early to tell, as just after a takeover. */
-  boolean change(AdminRequest.ChangeRetention request, Consumer<AdminReply> onDone) {
+  boolean change(long callId, AdminRequest.ChangeRetention request, Consumer<AdminReply> onDone) {
     OptionalLong wall = wallMillis();
     if (!settings.loaded() || wall.isEmpty()) {
       return false;
@@ -95,6 +95,7 @@ final class RetentionKeeper {
       return true;
     }
     settings.storeAndSpread(
+        callId,
         stored -> apply(request, stored, wall.getAsLong()),
         reply -> {
           if (reply instanceof AdminReply.Done) {

@@ -7,25 +7,27 @@ import io.skerry.base.env.Loop;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminReply.Failed;
 import io.skerry.control.wire.ControlMessage;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The active controller's care of the {@link ClusterSettings}: it stores changes one at a time, and
- * sends the latest version to each node whose heartbeat shows an older one.
+ * The active controller's care of the {@link ClusterSettings}: it stores changes in order, under
+ * its {@link SettingsClaim}, and sends the latest version to each node whose heartbeat shows an
+ * older one.
  */
 final class SettingsKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(SettingsKeeper.class);
 
-  /** How often it looks for changes that a command or a deposed controller made in the store. */
+  /** How often it looks for changes that a command or another controller made in the store. */
   private static final int REFRESH_TICKS = 10 * Ticks.PER_SECOND;
 
   /** Thrown by a change that the latest settings do not allow. */
@@ -44,6 +46,11 @@ final class SettingsKeeper {
     }
   }
 
+  /** Thrown if the stored claim is no longer this controller's. */
+  private static final class Superseded extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private record Update(UnaryOperator<ClusterSettings> change, Consumer<AdminReply> onStored) {}
 
   private record Spreading(long version, Runnable onDone) {}
@@ -52,16 +59,22 @@ final class SettingsKeeper {
   private final Roster roster;
   private final Map<String, Long> versionOfNode = new HashMap<>();
 
-  /** The first is under way. {@link Admin} bounds the requests that wait. */
-  private final Deque<Update> updates = new ArrayDeque<>();
+  /** Those that wait for the next write. {@link Admin} bounds the requests that wait. */
+  private final List<Update> updates = new ArrayList<>();
 
   private final List<Spreading> spreading = new ArrayList<>();
+  private final long holder;
+  private @Nullable Failed failure;
+  private boolean writing;
   private boolean loaded;
+  private boolean claimed;
+  private boolean superseded;
   private boolean stopped;
 
   SettingsKeeper(Surroundings around, Roster roster) {
     this.around = around;
     this.roster = roster;
+    holder = around.loop().random().nextLong();
     refresh();
   }
 
@@ -74,6 +87,21 @@ final class SettingsKeeper {
     return loaded;
   }
 
+  /** Whether this controller has claimed the settings, so that no earlier one can change them. */
+  boolean claimed() {
+    return claimed;
+  }
+
+  /** Why the settings are not {@link #claimed}; empty if the first attempt is still under way. */
+  Optional<Failed> claimFailure() {
+    return Optional.ofNullable(failure);
+  }
+
+  /** Whether another controller has claimed them since. No change is then stored or answered. */
+  boolean superseded() {
+    return superseded;
+  }
+
   /**
    * Stores a change, which runs on another thread as {@link SettingsStore#update} describes.
    *
@@ -81,15 +109,23 @@ final class SettingsKeeper {
    */
   void store(UnaryOperator<ClusterSettings> change, Consumer<AdminReply> onStored) {
     updates.add(new Update(change, onStored));
-    if (updates.size() == 1) {
-      storeNext();
-    }
+    writeNext();
   }
 
-  /** Like {@link #store}, but is done only once every node that is not down has the change. */
-  void storeAndSpread(UnaryOperator<ClusterSettings> change, Consumer<AdminReply> onDone) {
+  /**
+   * Like {@link #store}, but once for each call, and done only when every node that is not down has
+   * the change. It writes a version even if no value changes, since that is what stops an earlier
+   * write, whose outcome is unknown, from landing afterwards.
+   */
+  void storeAndSpread(
+      long callId, UnaryOperator<ClusterSettings> change, Consumer<AdminReply> onDone) {
     store(
-        change,
+        stored -> {
+          SettingsClaim claim = stored.get(SettingsClaim.SETTING);
+          return claim.calls().contains(callId)
+              ? stored
+              : change.apply(stored).with(SettingsClaim.SETTING, claim.withCall(callId));
+        },
         reply -> {
           if (reply instanceof AdminReply.Done) {
             spreading.add(new Spreading(current().version(), () -> onDone.accept(reply)));
@@ -114,7 +150,7 @@ final class SettingsKeeper {
   }
 
   void tick() {
-    if (updates.isEmpty() && around.ticks().every(loaded ? REFRESH_TICKS : Ticks.PER_SECOND)) {
+    if (!writing && around.ticks().every(claimed ? REFRESH_TICKS : Ticks.PER_SECOND)) {
       refresh();
     }
     while (!spreading.isEmpty() && allNodesHave(spreading.getFirst().version)) {
@@ -141,37 +177,93 @@ final class SettingsKeeper {
     around.link().send(node, new ControlMessage.Settings(current()));
   }
 
-  private void storeNext() {
-    UnaryOperator<ClusterSettings> change = updates.getFirst().change;
+  /** Stores all the changes that wait as one version. */
+  private void writeNext() {
+    if (writing || updates.isEmpty()) {
+      return;
+    }
+    writing = true;
+    List<Update> batch = List.copyOf(updates);
+    updates.clear();
+    AdminReply[] replies = new AdminReply[batch.size()];
+    boolean claiming = !claimed;
     around
         .loop()
         .offload(
             Loop.Pool.IO,
-            () -> SettingsStore.update(around.context().store(), change),
+            () ->
+                SettingsStore.update(
+                    around.context().store(),
+                    stored -> apply(batch, underClaim(stored, claiming), replies)),
             stored -> {
-              loaded = true;
-              around.link().adopt(stored);
-              finish(new AdminReply.Done());
+              claimed = true;
+              adopt(stored);
+              finish(batch, replies);
             },
-            failure -> {
-              if (failure instanceof Refusal refusal) {
-                finish(new Failed(refusal.kind, String.valueOf(failure.getMessage())));
-              } else {
-                LOG.warn("cannot update the cluster's settings: {}", failure.toString());
-                String cause = "the object store failed, and may yet make the change: " + failure;
-                finish(new Failed(Failed.Kind.UNAVAILABLE, cause));
+            cause -> {
+              if (cause instanceof Superseded) {
+                superseded = true;
+                return;
               }
+              LOG.warn("cannot update the cluster's settings: {}", cause.toString());
+              failure =
+                  new Failed(
+                      Failed.Kind.UNAVAILABLE,
+                      "the object store failed, and may yet make the change: " + cause);
+              Arrays.fill(replies, failure);
+              loadIfUnknown();
+              finish(batch, replies);
             });
   }
 
-  private void finish(AdminReply reply) {
+  private ClusterSettings underClaim(ClusterSettings stored, boolean claiming) {
+    SettingsClaim claim = stored.get(SettingsClaim.SETTING);
+    if (!claiming && claim.holder() != holder) {
+      throw new Superseded();
+    }
+    return stored.with(SettingsClaim.SETTING, claim.heldBy(holder));
+  }
+
+  private static ClusterSettings apply(
+      List<Update> batch, ClusterSettings stored, AdminReply[] replies) {
+    ClusterSettings changed = stored;
+    for (int index = 0; index < batch.size(); index++) {
+      try {
+        changed = batch.get(index).change.apply(changed);
+        replies[index] = new AdminReply.Done();
+      } catch (Refusal refusal) {
+        replies[index] = new Failed(refusal.kind, String.valueOf(refusal.getMessage()));
+      }
+    }
+    return changed;
+  }
+
+  /** A store that takes no writes may still be read, and regions are placed by what it says. */
+  private void loadIfUnknown() {
+    if (!loaded) {
+      around
+          .loop()
+          .offload(
+              Loop.Pool.IO,
+              () -> SettingsStore.load(around.context().store()),
+              this::adopt,
+              _ -> {});
+    }
+  }
+
+  private void adopt(ClusterSettings stored) {
+    loaded = true;
+    around.link().adopt(stored);
+  }
+
+  private void finish(List<Update> batch, AdminReply[] replies) {
     if (stopped) {
       return;
     }
-    Update finished = updates.removeFirst();
-    if (!updates.isEmpty()) {
-      storeNext();
+    for (int index = 0; index < batch.size(); index++) {
+      batch.get(index).onStored.accept(replies[index]);
     }
-    finished.onStored.accept(reply);
+    writing = false;
+    writeNext();
   }
 }

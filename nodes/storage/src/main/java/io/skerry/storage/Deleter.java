@@ -35,7 +35,8 @@ final class Deleter {
 
   DeleteProgress survey() {
     Deletes deletes = services.removals().deletes();
-    List<Delete> unpurged = deletes.after(deletes.purgedThrough());
+    // A finished delete is never begun again, since it would take writes sent after its answer.
+    List<Delete> unfinished = deletes.after(deletes.appliedThrough());
     List<RegionProgress> progress = new ArrayList<>();
     long appliedByFollowers = deletes.lastId();
     sweeps.values().removeIf(sweep -> sweep.isOutdated(deletes.purgeThrough()));
@@ -47,7 +48,7 @@ final class Deleter {
       }
       Tombstones tombstones = region.data().manifest().tombstones();
       List<Delete> missing =
-          unpurged.stream()
+          unfinished.stream()
               .filter(delete -> delete.id() > tombstones.appliedThrough())
               .filter(delete -> delete.reach().includes(region.id()))
               .toList();

@@ -54,6 +54,7 @@ public final class StorageNode implements Node {
   private final Governor governor;
   private final Snapshots snapshots;
   private final Reads reads;
+  private final Deleter deleter;
   private final StorageLink link;
 
   /** The regions that may still be waiting for a manifest. */
@@ -95,7 +96,8 @@ public final class StorageNode implements Node {
             link::report,
             new FileWorkers(
                 new Flusher(services), new Compactor(services), new Janitor(services, snapshots)));
-    link.onDeleteSurvey(new Deleter(services, workers, regions)::survey);
+    deleter = new Deleter(services, workers, regions);
+    link.onDeleteSurvey(deleter::survey);
     new CacheSweeper(services, regions, snapshots).start();
     governor = new Governor(services, workers, regions);
     reads = new Reads(services, regions, snapshots);
@@ -123,6 +125,10 @@ public final class StorageNode implements Node {
   /** Takes orders as if from the controller. */
   StorageLink.Listener orders() {
     return new Orders();
+  }
+
+  Deleter deleter() {
+    return deleter;
   }
 
   Regions regions() {

@@ -11,41 +11,21 @@ import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.Delta;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.control.wire.NodeStatus;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's link: its identity and routes come in, and operators' requests go out. */
 public final class GatewayLink extends ControlLink {
-  private static final int MAX_CALLS = 4096;
-
-  /** A call fails once no controller has said a word about it for 10 s. */
-  private static final int BEATS_UNTIL_UNAVAILABLE = 40;
-
-  private static final int BEATS_PER_RESEND = 2;
-
   /** An outage is over once the controller has not repeated it for 2 s. */
   private static final int BEATS_PER_OUTAGE = 8;
 
   /** After 5 s, longer than a takeover, errors also say that no controller is active. */
   private static final int BEATS_UNTIL_ALONE = 20;
 
-  private static final class PendingCall {
-    final ControlMessage.Call message;
-    final Consumer<AdminReply> onReply;
-    int silentBeats;
-
-    PendingCall(ControlMessage.Call message, Consumer<AdminReply> onReply) {
-      this.message = message;
-      this.onReply = onReply;
-    }
-  }
-
   private final RouteTable routes;
   private final Consumer<GatewayIdentity> onIdentity;
-  private final Map<Long, PendingCall> calls = new LinkedHashMap<>();
+  private final AdminCalls calls;
   private final RollCaller rollCaller;
   private final WaitMeter waits = new WaitMeter();
   private boolean identified;
@@ -64,6 +44,7 @@ public final class GatewayLink extends ControlLink {
     this.onIdentity = onIdentity;
     routes = new RouteTable(context.cluster().regions());
     rollCaller = new RollCaller(context);
+    calls = new AdminCalls(context.loop(), this);
     watchSettings(settings -> routes.apply(RegionLayout.of(context.cluster(), settings)));
   }
 
@@ -91,22 +72,19 @@ public final class GatewayLink extends ControlLink {
         : known.explanation() + " This request met: " + symptom;
   }
 
-  /** Drives a request to exactly one reply, across changes of controller. */
   public void call(AdminRequest request, Consumer<AdminReply> onReply) {
+    call(request, Requester.PATIENT, onReply);
+  }
+
+  /** Drives a request to exactly one reply, across changes of controller. */
+  public void call(AdminRequest request, Requester requester, Consumer<AdminReply> onReply) {
     if (request instanceof AdminRequest.ListProblems && !connected()) {
       context
           .loop()
           .post(() -> onReply.accept(new AdminReply.Problems(List.of(Problem.NO_CONTROLLER))));
       return;
     }
-    if (calls.size() >= MAX_CALLS) {
-      AdminReply busy = unavailable(MAX_CALLS + " admin requests are already waiting");
-      context.loop().post(() -> onReply.accept(busy));
-      return;
-    }
-    var message = new ControlMessage.Call(context.loop().random().nextLong(), request);
-    calls.put(message.id(), new PendingCall(message, onReply));
-    sendToActive(message);
+    calls.call(request, requester, onReply);
   }
 
   /** Says that writes wait for a storage node that is silent. Repeat it while that lasts. */
@@ -135,24 +113,20 @@ public final class GatewayLink extends ControlLink {
   @Override
   protected void handle(Address from, ControlMessage message) {
     if (message instanceof ControlMessage.Answer answer) {
-      PendingCall call = calls.remove(answer.id());
-      if (call != null) {
-        call.onReply.accept(answer.reply());
-      }
+      calls.onAnswer(from, answer);
+    } else if (message instanceof ControlMessage.Confirm question) {
+      calls.onConfirm(from, question);
     } else if (message instanceof ControlMessage.Outage told) {
       outage = told;
       outageBeatsLeft = BEATS_PER_OUTAGE;
     } else if (message instanceof ControlMessage.Working working) {
-      PendingCall call = calls.get(working.id());
-      if (call != null) {
-        call.silentBeats = 0;
-      }
+      calls.onWorking(working.id());
     }
   }
 
   @Override
   protected void sessionStarted() {
-    calls.values().forEach(call -> sendToActive(call.message));
+    calls.resendAll();
   }
 
   @Override
@@ -170,22 +144,6 @@ public final class GatewayLink extends ControlLink {
       complaining = false;
       rollCaller.complain(controller);
     }
-    for (PendingCall call : List.copyOf(calls.values())) {
-      if (++call.silentBeats >= BEATS_UNTIL_UNAVAILABLE) {
-        calls.remove(call.message.id());
-        call.onReply.accept(
-            unavailable(
-                "no active controller has answered for 10 s. "
-                    + Problem.NO_CONTROLLER.why()
-                    + " "
-                    + Problem.NO_CONTROLLER.remedy()));
-      } else if (call.silentBeats % BEATS_PER_RESEND == 0) {
-        sendToActive(call.message);
-      }
-    }
-  }
-
-  private static AdminReply unavailable(String cause) {
-    return new AdminReply.Failed(AdminReply.Failed.Kind.UNAVAILABLE, cause);
+    calls.beat();
   }
 }

@@ -91,6 +91,28 @@ public record Deletes(
         list, appliedThrough, lastId(), hasten ? lastId() : hastenedThrough, purgedThrough);
   }
 
+  /**
+   * These as a restored cluster starts with them: all are applied, and those that its files still
+   * hold are to be purged, again if they were before.
+   *
+   * @param others deletes that the restore has applied too, oldest first
+   * @param oldestStored the lowest id of a tombstone in its manifests
+   */
+  public Deletes restored(List<Delete> others, long oldestStored) {
+    List<Delete> later =
+        others.stream()
+            .filter(delete -> delete.id > lastId())
+            .map(Delete::withoutSelectors)
+            .toList();
+    long last = later.isEmpty() ? lastId() : later.getLast().id;
+    return new Deletes(
+        Stream.concat(list.stream(), later.stream()).toList(),
+        last,
+        later.isEmpty() ? purgeThrough : last,
+        0,
+        Math.min(purgedThrough, oldestStored - 1));
+  }
+
   /** Records progress, unless more is recorded already. */
   public Deletes reached(long applied, long purged) {
     long nowPurged = Math.max(purgedThrough, purged);

@@ -20,7 +20,7 @@ import java.util.function.Function;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Serves {@code /admin}. A request goes on when its caller leaves. */
+/** Serves {@code /admin}. A change that has begun goes on when its caller leaves. */
 public final class AdminApi {
   private static final String TSDB = "/api/v1/admin/tsdb/";
 
@@ -125,7 +125,14 @@ public final class AdminApi {
   }
 
   private void call(AdminRequest request, HttpExchange exchange) {
-    context.loop().post(() -> link.call(request, reply -> answerOffLoop(request, exchange, reply)));
+    context
+        .loop()
+        .post(
+            () ->
+                link.call(
+                    request,
+                    exchange::checkClientWaits,
+                    reply -> answerOffLoop(request, exchange, reply)));
   }
 
   /** A listing can be megabytes of JSON, and writes must not wait for it. */

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -271,6 +272,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel,
         server.limits().transfer(),
         () -> onLoop(() -> writeLast(LastHttpContent.EMPTY_LAST_CONTENT)));
+  }
+
+  /**
+   * Says whether the connection is open after the socket has been polled afresh. A scheduled task
+   * runs only after the loop's next poll. Called from any thread.
+   */
+  void checkOpen(Consumer<Boolean> onResult) {
+    onLoop(
+        () -> {
+          var _ =
+              channel
+                  .eventLoop()
+                  .schedule(() -> onResult.accept(channel.isActive()), 1, NANOSECONDS);
+        });
   }
 
   /** Closes the connection unless a request is in hand. Called from any thread. */

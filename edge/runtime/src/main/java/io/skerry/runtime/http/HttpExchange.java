@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -196,6 +197,15 @@ public final class HttpExchange {
   /** Whether the connection closed before the answer was complete. */
   public boolean clientLeft() {
     return left.isDone();
+  }
+
+  /**
+   * Says, on another thread, whether the client was still there at some moment after this call.
+   * {@link #clientLeft} can lag: a process that was paused reads a request before the end of its
+   * connection.
+   */
+  public void checkClientWaits(Consumer<Boolean> onResult) {
+    connection.checkOpen(onResult);
   }
 
   /** Runs a brief action when {@link #clientLeft} turns true, or at once if it has. */

@@ -112,12 +112,10 @@ public final class Restore {
     }
     new LevelStore(target).format(new Levels(level, level));
     RegionLayout layout = restored(RegionLayout.of(cluster, settings));
+    ClusterSettings placed = RestoredDeletes.place(target, manifests, settings, List.of());
     SettingsStore.update(
         target,
-        _ ->
-            settings.has(Splits.SETTING)
-                ? settings.with(Splits.SETTING, layout.splits())
-                : settings);
+        _ -> placed.has(Splits.SETTING) ? placed.with(Splits.SETTING, layout.splits()) : placed);
     List<ManifestKey> ofLeaves = inheritWhereMissing(layout, manifests);
     long epoch = manifests.stream().mapToLong(ManifestKey::epoch).max().orElse(0);
     for (int topic = 0; topic < layout.topics(); topic++) {

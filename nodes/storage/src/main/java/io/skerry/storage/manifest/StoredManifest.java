@@ -4,7 +4,10 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.Tombstones;
+import io.skerry.series.retention.Deletes.Delete;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -53,6 +56,29 @@ public final class StoredManifest {
             Slice.EMPTY,
             kept.tombstones(),
             kept.rules()));
+  }
+
+  public Tombstones tombstones() {
+    return manifest.tombstones();
+  }
+
+  /** Has those of the deletes, oldest first, that it has not applied cover all its files. */
+  public StoredManifest followedBy(Collection<Delete> deletes) {
+    Tombstones all = tombstones();
+    for (Delete delete : deletes) {
+      if (delete.id() > all.appliedThrough() && delete.reach().includes(manifest.region())) {
+        all = all.with(delete.id(), delete.deletion(), files().size());
+      }
+    }
+    return new StoredManifest(
+        new Manifest(
+            manifest.region(),
+            manifest.sequence(),
+            files(),
+            manifest.marks(),
+            manifest.definitions(),
+            all,
+            manifest.rules()));
   }
 
   public StoredManifest inheritedBy(int descendant) {

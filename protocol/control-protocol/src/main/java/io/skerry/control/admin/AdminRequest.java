@@ -6,8 +6,27 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.RetentionChange;
 
-/** Something an operator asks for. Asking twice does no harm. */
+/** Something an operator asks for. */
 public sealed interface AdminRequest {
+  /** What a request can change. A change that came late could undo a later one. */
+  enum Effect {
+    NONE,
+    /** The controller's state in the log. */
+    PLACEMENT,
+    /** The cluster's settings in the object store. */
+    SETTINGS
+  }
+
+  default Effect effect() {
+    return switch (this) {
+      case ListRegions _, ListNodes _, ListTopics _, ListMoves _, ListProblems _ -> Effect.NONE;
+      case ListDeletes _, FlushAll _ -> Effect.NONE;
+      case Move _, Drain _, Undrain _, Forget _ -> Effect.PLACEMENT;
+      case Split _, Configure _, Delete _, Purge _ -> Effect.SETTINGS;
+      case ChangeRetention change -> change.dryRun() ? Effect.NONE : Effect.SETTINGS;
+    };
+  }
+
   /** Gets {@link AdminReply.Regions}. */
   @Tag(1)
   record ListRegions() implements AdminRequest {}

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Messages between nodes and controllers. None of them bears on safety, which the log keeps: a lost
- * or late one costs time at most.
+ * Messages between nodes and controllers. None of them bears on safety, which the log and the store
+ * keep: a lost or late one costs time at most.
  */
 public sealed interface ControlMessage {
   Protocol<ControlMessage> PROTOCOL = Protocol.of(4, ControlMessage.class);
@@ -60,9 +60,26 @@ public sealed interface ControlMessage {
   record RegionLoad(
       int region, long bytesPerSecond, long bufferBytes, long fileBytes, String hotKey) {}
 
-  /** An operator's request, repeated until it is answered. The id is random. */
+  /**
+   * An operator's request, repeated until it is answered. The id is random.
+   *
+   * @param confirms whether the gateway answers a {@link Confirm}, which those of 0.4.0 do not
+   */
   @Tag(4)
-  record Call(long id, AdminRequest request) implements ToController {}
+  record Call(long id, AdminRequest request, boolean confirms) implements ToController {}
+
+  /**
+   * Says that a change has its place in the order, and asks whether its caller still waits.
+   *
+   * @param place random, so that an answer counts for this place alone
+   * @param quietMillis for how long no change has come through any other gateway
+   */
+  @Tag(33)
+  record Confirm(long id, long place, long quietMillis) implements ToNode {}
+
+  /** The answer to a {@link Confirm}, from a look at the caller that began after it came. */
+  @Tag(34)
+  record Confirmed(long id, long place, boolean wanted) implements ToController {}
 
   /**
    * The answer to a {@link ProbeStore}.

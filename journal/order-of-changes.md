@@ -1,0 +1,58 @@
+# The order of operators' changes
+
+## The problem
+
+In 0.4.0 a change took effect whenever it reached a controller's settings, however late. Each row was run once on real
+processes with SIGSTOP, two gateways and two controllers, before and after.
+
+| Paused | Then | 0.4.0 | Now |
+| --- | --- | --- | --- |
+| A gateway, with a delete in its socket | The client times out, repeats it elsewhere and rewrites 100 series | 0 left | 100 |
+| The same, but the client leaves its socket open | The same | 0 left | 100, and 503 |
+| A gateway, with "retention 30d" | "forever" elsewhere | 30d | forever |
+| The active controller, with "retention 30d" | The standby takes it, and then "forever" | 30d | forever |
+| Both controllers, until a delete gets 503 | The standby wakes, takes the repeat, 100 series are rewritten, and the other wakes | 0 left | 100 |
+| `skerry backup`, between manifests and settings | A delete finishes. The restored cluster takes about 8,000 matching series | 440 to 760 lost, 3 of 3 | None lost, 3 of 3 |
+
+## A request that lies in a socket
+
+A gateway that wakes cannot tell how old a request is, and stock clients send no id by which a repeat is known.
+
+| Option | Against it |
+| --- | --- |
+| A deadline in the call | It starts when the gateway reads the request, which is after the pause. And it is a clock |
+| The call carries the settings' version that the gateway knew | On waking, news of the settings races with the old request. Closing that race needs a barrier across the accept queue and every HTTP thread, for each version |
+| Join a delete to an equal one that came meanwhile | A write between the two would survive a delete that got 204. It does nothing for settings |
+| Look at the socket once, before sending the call | The pause can come just after the look, or at the controller |
+| **Take the place first, then look at the socket** | One more round trip for each change |
+
+Only the last was built. If the client was waiting after the place was taken, all that it sends after giving up has a later
+place. No clock is in that argument: the 3 s after which an unconfirmed change loses its place only bound the wait of others.
+
+The look has to poll the socket afresh. A woken gateway reads the request and the end of the connection in separate events,
+and calls the handler between them.
+
+A client that gives up without closing has, strictly, a request outstanding, and any order is allowed. People would still call
+the result wrong, so a gateway that has stood still for a second refuses what it finds waiting. A clock decides that, but it can
+only refuse. Refusing after every pause would turn away a change of limits just when a flooded gateway is collecting garbage,
+so it refuses only if another gateway made a change meanwhile.
+
+## The fence on the settings
+
+The first idea was the controller's epoch, stored in the settings. But the settings outlive the log: after a restore or a
+rollback the epochs start lower, and no controller could write. So a controller stores a random number when it takes over, and
+each write checks it under the store's compare-and-set. A deposed controller that was paused before its first write can take
+the claim once. That costs an election and nothing more, since a place counts only if it was given under the claim.
+
+Two smaller holes of the same kind:
+
+- An undo of a write whose outcome was unknown changed nothing, wrote nothing, and so let that write land afterwards. Each
+  call now leaves its id in the settings, which always makes a version.
+- The same ids stop a gateway's resend to the next controller from making a change twice, around another's undo.
+
+## Restores
+
+A backup has each region from its own moment and the settings from the end, so a manifest can lack a delete that the settings
+list. The new cluster's leaders applied it at their first survey, after their first writes. All that such a manifest holds
+came before the delete, so the restore now adds the tombstone itself and marks the delete as applied. A region with no
+manifest in the backup has nowhere to note that, so storage nodes also never begin a delete that is marked so.

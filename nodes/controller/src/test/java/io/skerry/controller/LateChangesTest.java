@@ -1,0 +1,185 @@
+package io.skerry.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.Setting;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.control.Requester;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.series.Matcher;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.Selector;
+import io.skerry.testkit.SimHost;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A change that was given up never follows the one that repeats or undoes it. */
+class LateChangesTest {
+  private static final Setting<Long> SIZE = Setting.of("size", Long.class, 5L);
+  private static final AdminRequest DELETE =
+      new AdminRequest.Delete(
+          new Deletion(List.of(Selector.of(List.of(Matcher.equal("id", "a")))), 0, 1),
+          Deletes.Reach.EVERYWHERE);
+
+  private final ModelCluster cluster = ModelCluster.running(1, 4, 2, ControllerSettings.defaults());
+  private final SimHost second = cluster.world.addHost(Role.GATEWAY, "g2");
+  private final AtomicBoolean waiting = new AtomicBoolean(true);
+  private final Requester impatient = onResult -> onResult.accept(waiting.get());
+
+  @BeforeEach
+  void startTheSecondGateway() {
+    cluster.start(second);
+    cluster.run(2_000);
+  }
+
+  @Test
+  void aPausedControllerDoesNotShortenRetentionAgain() throws IOException {
+    SimHost old = cluster.activeController();
+    old.pause();
+    cluster.call(retention(Duration.ofDays(30).toMillis()));
+    cluster.call(retention(Policy.FOREVER));
+    wake(old);
+    assertThat(stored().get(Retention.SETTING).policy().keepsAll()).isTrue();
+  }
+
+  @Test
+  void aControllerThatIsPausedJustBeforeItWritesIsFenced() throws IOException {
+    SimHost old = cluster.activeController();
+    AtomicBoolean struck = new AtomicBoolean();
+    cluster.world.setSlowJobChance(1);
+    cluster
+        .world
+        .network()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof ControlMessage.Confirmed && !struck.getAndSet(true)) {
+                cluster.world.after(Duration.ofMillis(1), old::pause);
+              }
+              return true;
+            });
+    sendThroughSecond(size(7), impatient);
+    cluster.await("the pause", 1_000, old::paused);
+    cluster.world.setSlowJobChance(0);
+    waiting.set(false);
+    assertThat(cluster.call(size(5))).isEqualTo(new AdminReply.Done());
+    wake(old);
+    assertThat(stored().get(SIZE)).isEqualTo(5);
+  }
+
+  @Test
+  void aPausedControllerDropsADeleteThatWasGivenUp() throws IOException {
+    SimHost old = cluster.activeController();
+    old.pause();
+    sendThroughSecond(DELETE, impatient);
+    cluster.run(100);
+    waiting.set(false);
+    cluster.run(3_000);
+    wake(old);
+    assertThat(stored().get(Deletes.SETTING).list()).isEmpty();
+  }
+
+  @Test
+  void aPausedGatewayDropsWhatItsCallerHasLeft() throws IOException {
+    second.pause();
+    sendThroughSecond(DELETE, impatient);
+    sendThroughSecond(new AdminRequest.Drain("s1"), impatient);
+    cluster.run(500);
+    waiting.set(false);
+    wake(second);
+    assertThat(stored().get(Deletes.SETTING).list()).isEmpty();
+    assertThat(cluster.stateOf("s1")).isEqualTo("up");
+  }
+
+  @Test
+  void aPausedGatewayRefusesWhatWasOvertakenEvenIfTheConnectionStaysOpen() throws IOException {
+    second.pause();
+    ModelCluster.Pending late = sendThroughSecond(size(7), Requester.PATIENT);
+    cluster.run(2_000);
+    cluster.call(size(5));
+    wake(second);
+    assertThat(late.reply).asString().contains("this gateway was paused");
+    assertThat(stored().get(SIZE)).isEqualTo(5);
+  }
+
+  @Test
+  void aPauseAloneRefusesNothing() throws IOException {
+    second.pause();
+    ModelCluster.Pending late = sendThroughSecond(size(7), Requester.PATIENT);
+    cluster.run(2_000);
+    wake(second);
+    assertThat(late.reply).isEqualTo(new AdminReply.Done());
+    assertThat(stored().get(SIZE)).isEqualTo(7);
+  }
+
+  @Test
+  void aConfirmationThatComesLateCountsForNothing() throws IOException {
+    cluster.world.network().delay("g2", ControlMessage.Confirmed.class, Duration.ofSeconds(5));
+    sendThroughSecond(size(7), impatient);
+    cluster.run(100);
+    waiting.set(false);
+    cluster.call(size(5));
+    cluster.run(15_000);
+    assertThat(stored().get(SIZE)).isEqualTo(5);
+  }
+
+  @Test
+  void aChangeThatIsRepeatedToTheNextControllerIsMadeOnce() throws IOException {
+    cluster
+        .world
+        .network()
+        .addFilter(
+            (_, to, message) -> !to.equals("g2") || !(message instanceof ControlMessage.Answer));
+    sendThroughSecond(size(7), Requester.PATIENT);
+    cluster.run(1_000);
+    assertThat(stored().get(SIZE)).isEqualTo(7);
+    cluster.call(size(5));
+    cluster.activeController().kill();
+    cluster.run(5_000);
+    assertThat(stored().get(SIZE)).isEqualTo(5);
+  }
+
+  @Test
+  void aControllerThatLosesTheSettingsToADeposedOneTakesThemBack() throws IOException {
+    SettingsStore.update(
+        cluster.world.store(),
+        old -> old.with(SettingsClaim.SETTING, old.get(SettingsClaim.SETTING).heldBy(1)));
+    assertThat(cluster.call(size(7))).isEqualTo(new AdminReply.Done());
+    assertThat(stored().get(SIZE)).isEqualTo(7);
+  }
+
+  private ModelCluster.Pending sendThroughSecond(AdminRequest request, Requester requester) {
+    var pending = new ModelCluster.Pending();
+    second.post(
+        () -> cluster.gateways.get("g2").call(request, requester, reply -> pending.reply = reply));
+    return pending;
+  }
+
+  private void wake(SimHost host) {
+    host.resume();
+    cluster.run(12_000);
+  }
+
+  private ClusterSettings stored() throws IOException {
+    return SettingsStore.load(cluster.world.store());
+  }
+
+  private static AdminRequest size(long value) {
+    return AdminRequest.Configure.of(SIZE, value);
+  }
+
+  private static AdminRequest retention(long periodMillis) {
+    return new AdminRequest.ChangeRetention(RetentionChange.period(periodMillis), true, false);
+  }
+}

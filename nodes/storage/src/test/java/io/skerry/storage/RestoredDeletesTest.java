@@ -1,0 +1,70 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.logclient.Baseline;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.lsm.Tombstones;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Selector;
+import io.skerry.storage.backup.Backup;
+import io.skerry.storage.backup.Copier;
+import io.skerry.storage.backup.Restore;
+import io.skerry.storage.backup.Workforce;
+import io.skerry.storage.manifest.Manifest;
+import io.skerry.testkit.SimStore;
+import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup has a region from before a delete, and the settings from during or after it. */
+class RestoredDeletesTest {
+  private static final Deletion ALL =
+      new Deletion(List.of(Selector.of(List.of())), Long.MIN_VALUE, Long.MAX_VALUE);
+
+  private final Rig rig = new Rig(1, 1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theDeleteCoversWhatWasRestoredAndNothingLater(boolean finished) throws IOException {
+    SimStore source = rig.world.store();
+    rig.world.cluster().format(source);
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    Deletes deletes =
+        Deletes.NONE.with(1, 7, ALL, Deletes.Reach.EVERYWHERE).reached(finished ? 7 : 0, 0);
+    SettingsStore.update(source, old -> old.with(Deletes.SETTING, deletes));
+
+    SimStore backups = emptyStore();
+    SimStore restored = emptyStore();
+    new Backup(new Copier(source, backups, Workforce.SERIAL)).run(0);
+    new Restore(new Copier(backups, restored, Workforce.SERIAL), OptionalLong.empty(), false)
+        .run("new", rig.world.cluster().founders());
+
+    ManifestKey key = Baseline.load(restored, 0).manifests().getFirst();
+    assertThat(Manifest.load(restored, 0, key.checkpoint()).tombstones())
+        .isEqualTo(Tombstones.NONE.with(7, ALL, 1));
+    ClusterSettings settings = SettingsStore.load(restored);
+    assertThat(settings.get(Deletes.SETTING).appliedThrough()).isEqualTo(7);
+
+    // A region with no manifest in the backup lacks the delete, as this one does.
+    rig.host("s1")
+        .post(
+            () -> {
+              rig.node("s1").services().removals().update(settings);
+              rig.node("s1").deleter().survey();
+            });
+    rig.runMillis(1_000);
+    rig.assertWhole(0);
+  }
+
+  private SimStore emptyStore() {
+    return new SimWorld(0, rig.world.cluster()).store();
+  }
+}

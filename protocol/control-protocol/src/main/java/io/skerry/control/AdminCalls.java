@@ -1,0 +1,176 @@
+package io.skerry.control;
+
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.admin.Problem;
+import io.skerry.control.wire.ControlMessage;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * The operators' requests that a gateway has under way. The controller makes a change only if the
+ * gateway confirms, after the change has its place in the order, that the requester still waits. So
+ * a request that was given up can never follow the one that repeats or undoes it.
+ */
+final class AdminCalls {
+  private static final int MAX_CALLS = 4096;
+
+  /** A call fails once no controller has said a word about it for 10 s. */
+  private static final int BEATS_UNTIL_UNAVAILABLE = 40;
+
+  private static final int BEATS_PER_RESEND = 2;
+
+  /** A longer gap between two beats means that the process stood still. */
+  private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Requests that came during a pause have been read this many beats after it. */
+  private static final int BEATS_TO_READ_BACKLOG = 4;
+
+  private static final class Pending {
+    final ControlMessage.Call message;
+    final Requester requester;
+    final Consumer<AdminReply> onReply;
+
+    /** The start of a pause through which the request may have lain unread. */
+    final OptionalLong unreadSinceNanos;
+
+    int silentBeats;
+
+    Pending(
+        ControlMessage.Call message,
+        Requester requester,
+        Consumer<AdminReply> onReply,
+        OptionalLong unreadSinceNanos) {
+      this.message = message;
+      this.requester = requester;
+      this.onReply = onReply;
+      this.unreadSinceNanos = unreadSinceNanos;
+    }
+  }
+
+  private final Loop loop;
+  private final ControlLink link;
+  private final Map<Long, Pending> calls = new LinkedHashMap<>();
+  private long awakeNanos;
+  private long pausedNanos;
+  private int backlogBeatsLeft;
+
+  AdminCalls(Loop loop, ControlLink link) {
+    this.loop = loop;
+    this.link = link;
+    awakeNanos = loop.nowNanos();
+  }
+
+  void call(AdminRequest request, Requester requester, Consumer<AdminReply> onReply) {
+    if (calls.size() >= MAX_CALLS) {
+      AdminReply busy = unavailable(MAX_CALLS + " admin requests are already waiting");
+      loop.post(() -> onReply.accept(busy));
+      return;
+    }
+    noticePause();
+    var message = new ControlMessage.Call(loop.random().nextLong(), request, true);
+    OptionalLong unreadSince =
+        backlogBeatsLeft > 0 ? OptionalLong.of(pausedNanos) : OptionalLong.empty();
+    calls.put(message.id(), new Pending(message, requester, onReply, unreadSince));
+    link.sendToActive(message);
+  }
+
+  void onConfirm(Address controller, ControlMessage.Confirm question) {
+    Consumer<Boolean> answer =
+        wanted ->
+            link.send(
+                controller, new ControlMessage.Confirmed(question.id(), question.place(), wanted));
+    Pending call = calls.get(question.id());
+    if (call != null && mayBeOvertaken(call, question.quietMillis())) {
+      end(
+          question.id(),
+          unavailable(
+              "this gateway was paused while another change was made, so the request may be out of"
+                  + " date; send it again if it is still wanted"));
+      answer.accept(false);
+    } else if (call != null) {
+      call.requester.checkWaiting(
+          waiting ->
+              loop.post(
+                  () -> {
+                    if (!waiting) {
+                      end(question.id(), unavailable("the caller has left"));
+                    }
+                    answer.accept(calls.containsKey(question.id()));
+                  }));
+    } else {
+      answer.accept(false);
+    }
+  }
+
+  void onAnswer(Address controller, ControlMessage.Answer answer) {
+    // What a deposed controller could not do, the active one may be doing.
+    if (controller.equals(link.active()) || !(answer.reply() instanceof AdminReply.Failed)) {
+      end(answer.id(), answer.reply());
+    }
+  }
+
+  void onWorking(long id) {
+    Pending call = calls.get(id);
+    if (call != null) {
+      call.silentBeats = 0;
+    }
+  }
+
+  void resendAll() {
+    calls.values().forEach(call -> link.sendToActive(call.message));
+  }
+
+  void beat() {
+    backlogBeatsLeft = Math.max(0, backlogBeatsLeft - 1);
+    noticePause();
+    for (Pending call : List.copyOf(calls.values())) {
+      if (++call.silentBeats >= BEATS_UNTIL_UNAVAILABLE) {
+        end(
+            call.message.id(),
+            unavailable(
+                "no active controller has answered for 10 s. "
+                    + Problem.NO_CONTROLLER.why()
+                    + " "
+                    + Problem.NO_CONTROLLER.remedy()));
+      } else if (call.silentBeats % BEATS_PER_RESEND == 0) {
+        link.sendToActive(call.message);
+      }
+    }
+  }
+
+  /**
+   * A requester can give up and leave its connection open, as one behind a careless proxy does. The
+   * clock is all that hints at that, and it can only cause a refusal.
+   */
+  private boolean mayBeOvertaken(Pending call, long quietMillis) {
+    return call.unreadSinceNanos.stream()
+        .anyMatch(since -> Duration.ofNanos(loop.nowNanos() - since).toMillis() > quietMillis);
+  }
+
+  private void noticePause() {
+    long now = loop.nowNanos();
+    if (now - awakeNanos > PAUSE_NANOS) {
+      pausedNanos = backlogBeatsLeft > 0 ? pausedNanos : awakeNanos;
+      backlogBeatsLeft = BEATS_TO_READ_BACKLOG;
+    }
+    awakeNanos = now;
+  }
+
+  private void end(long id, AdminReply reply) {
+    Pending call = calls.remove(id);
+    if (call != null) {
+      call.onReply.accept(reply);
+    }
+  }
+
+  private static AdminReply unavailable(String cause) {
+    return new AdminReply.Failed(AdminReply.Failed.Kind.UNAVAILABLE, cause);
+  }
+}
