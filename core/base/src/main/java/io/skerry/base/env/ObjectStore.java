@@ -2,6 +2,7 @@ package io.skerry.base.env;
 
 import io.skerry.base.bytes.Slice;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,6 +15,13 @@ import java.util.Optional;
  * outcome: it may have happened, or may still happen later.
  */
 public interface ObjectStore {
+  /**
+   * What a listing shows of an object.
+   *
+   * @param modifiedMillis by the store's own clock; 0 if it keeps none
+   */
+  record Listed(String key, long bytes, long modifiedMillis) {}
+
   void put(String key, Slice content) throws IOException;
 
   /** Stores the object unless the key exists, and says whether it did. */
@@ -26,6 +34,15 @@ public interface ObjectStore {
 
   /** All keys under a prefix that ends in a slash, at any depth, whole and sorted. */
   List<String> list(String prefix) throws IOException;
+
+  /** As {@link #list}, with sizes and times. A store whose listings lack them reads each object. */
+  default List<Listed> describe(String prefix) throws IOException {
+    List<Listed> objects = new ArrayList<>();
+    for (String key : list(prefix)) {
+      get(key).ifPresent(content -> objects.add(new Listed(key, content.length, 0)));
+    }
+    return objects;
+  }
 
   /** Deletes an object if it exists. */
   void delete(String key) throws IOException;

@@ -18,6 +18,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -129,7 +130,12 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public List<String> list(String prefix) throws IOException {
-    List<String> keys = new ArrayList<>();
+    return describe(prefix).stream().map(Listed::key).toList();
+  }
+
+  @Override
+  public List<Listed> describe(String prefix) throws IOException {
+    List<Listed> objects = new ArrayList<>();
     Files.walkFileTree(
         resolve(prefix.replaceFirst("/$", "")),
         new SimpleFileVisitor<>() {
@@ -141,7 +147,11 @@ public final class DirectoryStore implements ObjectStore {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
             if (!isForeign(file)) {
-              keys.add(root.relativize(file).toString());
+              objects.add(
+                  new Listed(
+                      root.relativize(file).toString(),
+                      attributes.size(),
+                      attributes.lastModifiedTime().toMillis()));
             }
             return FileVisitResult.CONTINUE;
           }
@@ -155,8 +165,8 @@ public final class DirectoryStore implements ObjectStore {
           }
         });
     checkPresent();
-    keys.sort(null);
-    return keys;
+    objects.sort(Comparator.comparing(Listed::key));
+    return objects;
   }
 
   @Override

@@ -9,12 +9,18 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
@@ -159,20 +165,51 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public List<String> list(String prefix) throws IOException {
+    return listing(prefix, (key, _) -> key);
+  }
+
+  @Override
+  public List<Listed> describe(String prefix) throws IOException {
+    try {
+      return listing(
+          prefix,
+          (key, object) ->
+              new Listed(
+                  key,
+                  Long.parseLong(S3Calls.text(object, "Size")),
+                  Instant.parse(S3Calls.text(object, "LastModified")).toEpochMilli()));
+    } catch (NumberFormatException | DateTimeParseException unreadable) {
+      throw new IOException(name(prefix) + ": the listing lacks a size or a time", unreadable);
+    }
+  }
+
+  /** A listing that may be short is an error, since callers take what it lacks to be gone. */
+  private <T> List<T> listing(String prefix, BiFunction<String, XmlElement, T> entry)
+      throws IOException {
     SdkHttpRequest.Builder list =
         bucket
             .request(SdkHttpMethod.GET)
             .putRawQueryParameter("list-type", "2")
             .putRawQueryParameter("prefix", root + prefix);
-    List<String> keys = new ArrayList<>();
+    Map<String, T> entries = new TreeMap<>();
+    Set<String> tokens = new HashSet<>();
     while (true) {
       XmlElement page = call(prefix, () -> expect("ListBucketResult", send(list)));
       for (XmlElement object : page.getElementsByName("Contents")) {
-        keys.add(S3Calls.text(object, "Key").substring(root.length()));
+        String key = S3Calls.text(object, "Key").substring(root.length());
+        if (StoreKeys.isValid(key)) {
+          entries.put(key, entry.apply(key, object));
+        }
       }
       String next = S3Calls.text(page, "NextContinuationToken");
-      if (next.isEmpty()) {
-        return keys.stream().filter(StoreKeys::isValid).sorted().toList();
+      if (next.isEmpty() && !Boolean.parseBoolean(S3Calls.text(page, "IsTruncated").strip())) {
+        return List.copyOf(entries.values());
+      }
+      if (next.isEmpty() || !tokens.add(next)) {
+        throw new IOException(
+            name(prefix)
+                + ": the listing is truncated, with no new continuation token. The service must"
+                + " support ListObjectsV2");
       }
       list.putRawQueryParameter("continuation-token", next);
     }
@@ -262,12 +299,16 @@ public final class S3Store implements ObjectStore {
     return document;
   }
 
+  private String name(String key) {
+    return "s3://" + bucketName + "/" + root + key;
+  }
+
   /** Names the object in any failure. */
   private <T> T call(String key, Call<T> request) throws IOException {
     try {
       return request.run();
     } catch (IOException | SdkException | UncheckedIOException | CompletionException failure) {
-      String message = "s3://" + bucketName + "/" + root + key + ": " + failure.getMessage();
+      String message = name(key) + ": " + failure.getMessage();
       IOException thrown =
           failure instanceof InterruptedIOException
               ? new InterruptedIOException(message)

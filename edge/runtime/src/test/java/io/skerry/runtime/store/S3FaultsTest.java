@@ -139,6 +139,20 @@ class S3FaultsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"''", "<NextContinuationToken>always</NextContinuationToken>"})
+  void aTruncatedListingThatCannotBeContinuedIsAnError(String token) throws IOException {
+    String page =
+        "<ListBucketResult><IsTruncated>true</IsTruncated><Contents><Key>a/one</Key></Contents>"
+            + token
+            + "</ListBucketResult>";
+    try (MockAws s3 = new MockAws(_ -> new Reply(200, page))) {
+      assertThatIOException()
+          .isThrownBy(() -> open(s3).list("a/"))
+          .withMessageContaining("s3://bucket/a/: the listing is truncated");
+    }
+  }
+
   @Test
   void aDeletionFailsIfOneOfItsKeysIsRefused() throws IOException {
     String result =
