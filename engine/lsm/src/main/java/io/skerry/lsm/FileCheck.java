@@ -26,9 +26,18 @@ public final class FileCheck {
     return content;
   }
 
-  /** Blocks. Reads only the checksum that ends the file, which covers all the rest. */
-  public static boolean hasChecksum(ObjectStore store, FileInfo file) throws IOException {
-    byte[] end = store.getRange(file.name(), file.bytes() - Integer.BYTES, Integer.BYTES);
-    return Bytes.getInt(end, 0) == file.indexChecksum();
+  /**
+   * Whether an object is some other file than this one, with a sound index of its own. Damage never
+   * makes one.
+   */
+  public static boolean isAnother(byte[] object, FileInfo file) {
+    int checksumOffset = object.length - Integer.BYTES;
+    int indexOffset = checksumOffset < 0 ? 0 : Bytes.getInt(object, 0);
+    if (indexOffset <= 0 || indexOffset >= checksumOffset) {
+      return false;
+    }
+    int checksum = Bytes.getInt(object, checksumOffset);
+    return checksum != file.indexChecksum()
+        && checksum == Bytes.crc32c(object, indexOffset, checksumOffset - indexOffset);
   }
 }

@@ -13,12 +13,14 @@ import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
 import io.skerry.storage.backup.Backup;
+import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.DataLossException;
 import io.skerry.storage.backup.Progress;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
+import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.testkit.SimStore;
@@ -126,6 +128,105 @@ class BackupTest {
   }
 
   @Test
+  void aBackupThatIsSlowerThanTheMergesFinishesByHoldingItsFiles() throws IOException {
+    backUp(new WatchedStore(source, this::mergeAwayIfOfRegionZero));
+    restore(backups);
+    assertThat(restoredManifest(0).files()).isNotEmpty();
+    assertThat(Holds.list(source)).isEmpty();
+    rig.runMillis(10_000);
+    assertThat(rig.storedObjects(0)).containsExactlyInAnyOrderElementsOf(rig.listedObjects(0));
+  }
+
+  /** Gives the cluster the time to replace a file and to delete it. */
+  private void mergeAwayIfOfRegionZero(String key) {
+    if (key.matches("regions/0/.+")) {
+      for (int flush = 0; flush < 100 && rig.listedObjects(0).contains(key); flush++) {
+        flushMore(0);
+        rig.runMillis(100);
+      }
+      rig.runMillis(10_000);
+    }
+  }
+
+  @Test
+  void theHoldOfADeadBackupKeepsOnlyItsRegionAndLapses() throws IOException {
+    source.put(Holds.key(0, 1, 1), Slice.EMPTY);
+    String held = newestFile(0);
+    flushMore(1);
+    mergeAwayIfOfRegionZero(held);
+    rig.runMillis(Holds.LEASE.toMillis() / 2);
+    assertThat(rig.listedObjects(0)).doesNotContain(held);
+    assertThat(source.get(held)).isPresent();
+    assertThat(rig.storedObjects(1)).containsExactlyInAnyOrderElementsOf(rig.listedObjects(1));
+
+    rig.runMillis(Holds.LEASE.toMillis() / 2 + 10_000);
+    assertThat(source.get(held)).isEmpty();
+    assertThat(Holds.list(source)).isEmpty();
+  }
+
+  @Test
+  void aCopyOfTheWrongSizeIsMendedByTheNextBackup() throws IOException {
+    backUp(source);
+    backups.put(newestFile(0), Slice.of(new byte[5]));
+    assertThat(problems(1)).singleElement().asString().contains(newestFile(0));
+    assertThat(backUp(source).filesMended()).isEqualTo(1);
+    assertThat(problems(1)).isEmpty();
+  }
+
+  @Test
+  void damageThatNoListingShowsIsMendedWithinSevenBackups() throws IOException {
+    backUp(source);
+    flipABit(newestFile(0));
+    flipABit(newestFile(1));
+    assertThat(problems(1)).hasSize(2);
+    long mended = 0;
+    for (int run = 0; run < 7; run++) {
+      mended += backUp(source).filesMended();
+    }
+    assertThat(mended).isEqualTo(2);
+    restore(backups);
+    assertThat(restoredManifest(0).files()).isEqualTo(rig.manifest(0).files());
+  }
+
+  @Test
+  void aDamagedCatalogOrManifestFailsItsOwnBackupAndNoLaterOne() throws IOException {
+    backUp(source);
+    String manifest = backups.list("backup/manifests/").getFirst();
+    flipABit(manifest);
+    assertThat(problems(1)).containsExactly(manifest + " is missing or damaged");
+    flipABit("backup/catalogs/1");
+    flipABit(newestFile(0));
+    assertThat(problems(1)).singleElement().asString().contains("catalog");
+
+    Backup backup = new Backup(new Copier(source, backups, Workforce.SERIAL));
+    backup.run(0);
+    backup.prune(1);
+    assertThat(new Backups(backups).numbers()).containsExactly(2L);
+    assertThat(problems(2)).isEmpty();
+  }
+
+  @Test
+  void regionsWithNoFilesCountInABackupAndInItsRestore() throws IOException {
+    source.list("manifests/0/1/").forEach(source::delete);
+    assertThat(backUp(source).regionsDone()).isEqualTo(2);
+    Copier copier = new Copier(backups, restored, Workforce.SERIAL);
+    new Restore(copier, OptionalLong.empty(), false).run("new", rig.world.cluster().founders());
+    assertThat(copier.progress().counts())
+        .extracting(Progress.Counts::regionsDone, Progress.Counts::regions)
+        .containsExactly(2L, 2L);
+  }
+
+  private List<String> problems(long number) throws IOException {
+    return new Backups(backups).verify(number, Workforce.SERIAL).problems();
+  }
+
+  private void flipABit(String key) {
+    byte[] content = backups.get(key).orElseThrow();
+    content[8] ^= 1;
+    backups.put(key, Slice.of(content));
+  }
+
+  @Test
   void anInterruptedBackupLeavesTheOneBeforeAndIsResumed() throws IOException {
     backUp(source);
     List<FileInfo> before = rig.manifest(0).files();
@@ -212,7 +313,9 @@ class BackupTest {
 
   @Test
   void anotherFileUnderTheSameNameIsNoticed() throws IOException {
-    backups.put(newestFile(0), Slice.of(new byte[1 << 16]));
+    String first = newestFile(0);
+    flushMore(0);
+    backups.put(newestFile(0), Slice.of(source.get(first).orElseThrow()));
     assertThatThrownBy(() -> backUp(source)).hasMessageContaining("another file under the name");
   }
 

@@ -1,5 +1,6 @@
 package io.skerry.api.admin;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
@@ -14,8 +15,8 @@ import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
 
 /**
- * Lets {@code skerry backup} read the cluster's object store, so that it needs neither a way to the
- * store nor its credentials.
+ * Lets {@code skerry backup} read the cluster's object store and hold files in it, so that it needs
+ * neither a way to the store nor its credentials.
  */
 public final class StoreApi {
   /** The most that one request may ask of a data file. */
@@ -31,6 +32,10 @@ public final class StoreApi {
   /** Never the whole of the store's files, which could be millions. */
   private static final Pattern PREFIX = Pattern.compile(KEY.pattern() + "/");
 
+  /** The only objects that can be written or deleted from here, which are empty. */
+  private static final Pattern HOLD =
+      Pattern.compile("cluster/holds/[0-9]{1,9}(?:-[0-9]{1,18}){2}");
+
   private interface Read {
     Optional<byte[]> run() throws IOException;
   }
@@ -45,7 +50,23 @@ public final class StoreApi {
   public List<Route> routes() {
     return List.of(
         Route.get("/admin/store/keys", Access.ADMIN, this::list),
-        Route.get("/admin/store/object", Access.ADMIN, this::get));
+        Route.get("/admin/store/object", Access.ADMIN, this::get),
+        Route.post("/admin/store/hold", Access.ADMIN, exchange -> hold(exchange, true)),
+        Route.post("/admin/store/release", Access.ADMIN, exchange -> hold(exchange, false)));
+  }
+
+  private void hold(HttpExchange exchange, boolean taken) {
+    String key = required(exchange, "key", HOLD);
+    serve(
+        exchange,
+        () -> {
+          if (taken) {
+            store.put(key, Slice.EMPTY);
+          } else {
+            store.delete(key);
+          }
+          return Optional.of(new byte[0]);
+        });
   }
 
   private void list(HttpExchange exchange) {

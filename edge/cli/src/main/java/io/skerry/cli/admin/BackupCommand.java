@@ -3,15 +3,25 @@ package io.skerry.cli.admin;
 import io.skerry.cli.options.S3Options;
 import io.skerry.runtime.StartupException;
 import io.skerry.storage.backup.Backup;
+import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.Progress;
 import java.io.IOException;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code skerry backup}. */
 @Command(
@@ -31,10 +41,96 @@ public final class BackupCommand extends AdminCommand {
       description = "Afterwards, delete all but the latest N backups there (default: keep all).")
   @Nullable Integer keep;
 
+  @Option(names = "--list", description = "Only list the backups there. It needs no cluster.")
+  boolean list;
+
+  @Option(
+      names = "--verify",
+      description = "Only read a backup whole, and exit with 1 if it would not restore.")
+  boolean verify;
+
+  @Option(
+      names = "--backup",
+      paramLabel = "N",
+      description = "Which one to verify (default: the latest).")
+  @Nullable Long number;
+
   @Mixin S3Options s3 = new S3Options();
+
+  @Spec CommandSpec command = CommandSpec.create();
+
+  private boolean damaged;
+
+  @Override
+  public Integer call() throws IOException {
+    if (Stream.of(list, verify, keep != null).filter(given -> given).count() > 1) {
+      throw new ParameterException(
+          command.commandLine(), "give only one of --list, --verify and --keep");
+    } else if (number != null && !verify) {
+      throw new ParameterException(command.commandLine(), "--backup goes with --verify");
+    }
+    int status = super.call();
+    return damaged ? 1 : status;
+  }
 
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
+    if (list) {
+      return list(new Backups(s3.open(to)));
+    }
+    return verify ? verify(new Backups(s3.open(to))) : backUp(client, admin);
+  }
+
+  private Result list(Backups backups) throws IOException {
+    ArrayNode rows = JsonMapper.shared().createArrayNode();
+    StringJoiner text = new StringJoiner("\n").setEmptyValue(to + " holds no finished backup");
+    for (long each : backups.numbers()) {
+      ObjectNode row = rows.addObject().put("backup", each);
+      Catalog catalog = backups.catalog(each).orElse(null);
+      if (catalog == null) {
+        row.put("damaged", true);
+        text.add("backup " + each + ": its catalog is damaged");
+        continue;
+      }
+      long regions = catalog.layout().leaves().count();
+      row.put("started", catalog.started().toString())
+          .put("cluster", catalog.cluster().id())
+          .put("regions", regions);
+      text.add(
+          "backup %d of %s: cluster %s, %d regions"
+              .formatted(each, catalog.started(), catalog.cluster().id(), regions));
+    }
+    return new Result(JsonMapper.shared().createObjectNode().set("backups", rows), text.toString());
+  }
+
+  private Result verify(Backups backups) throws IOException {
+    long chosen = backups.choose(number == null ? OptionalLong.empty() : OptionalLong.of(number));
+    Backups.Verdict verdict =
+        withProgress(
+            () -> backups.verify(chosen, new CopyThreads()),
+            () -> "read " + backups.bytesRead() / 1_000_000 + " MB");
+    damaged = !verdict.problems().isEmpty();
+    ObjectNode summary =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("backup", chosen)
+            .put("files", verdict.files())
+            .put("bytes", verdict.bytes());
+    verdict.problems().forEach(summary.putArray("problems")::add);
+    return new Result(
+        summary,
+        damaged
+            ? "backup %d would not restore:%n  %s%nthe next backup copies again what the cluster still has"
+                .formatted(chosen, String.join("\n  ", verdict.problems()))
+            : String.format(
+                Locale.ROOT,
+                "backup %d is whole: read %d files (%.1f MB)",
+                chosen,
+                verdict.files(),
+                (double) verdict.bytes() / 1e6));
+  }
+
+  private Result backUp(ClusterClient client, String admin) throws IOException {
     if (keep != null && keep < 1) {
       throw new StartupException("--keep must be at least 1");
     }
@@ -58,6 +154,7 @@ public final class BackupCommand extends AdminCommand {
             .put("files_copied", counts.filesCopied())
             .put("bytes_copied", counts.bytesCopied())
             .put("files_kept", counts.filesKept())
+            .put("files_mended", counts.filesMended())
             .put("objects_deleted", deleted),
         "backup %d is in %s: %s".formatted(catalog.number(), to, CopyThreads.describe(counts))
             + (deleted == 0 ? "" : "; deleted " + deleted + " objects of older backups"));

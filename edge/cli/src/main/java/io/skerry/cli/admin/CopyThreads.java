@@ -44,12 +44,15 @@ final class CopyThreads implements Workforce {
 
   static String describe(Progress.Counts counts) {
     return String.format(
-        Locale.ROOT,
-        "%d of %d regions; copied %d files (%.1f MB), and %d were there already",
-        counts.regionsDone(),
-        counts.regions(),
-        counts.filesCopied(),
-        (double) counts.bytesCopied() / 1e6,
-        counts.filesKept());
+            Locale.ROOT,
+            "%d of %d regions; copied %d files (%.1f MB), and %d were there already",
+            counts.regionsDone(),
+            counts.regions(),
+            counts.filesCopied(),
+            (double) counts.bytesCopied() / 1e6,
+            counts.filesKept())
+        + (counts.filesMended() == 0
+            ? ""
+            : "; " + counts.filesMended() + " of the copies replace lost or damaged ones");
   }
 }

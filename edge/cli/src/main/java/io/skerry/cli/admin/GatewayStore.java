@@ -1,6 +1,7 @@
 package io.skerry.cli.admin;
 
 import io.skerry.api.admin.StoreApi;
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
@@ -11,7 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** A cluster's object store, read through one of its gateways. It cannot be changed. */
+/** A cluster's object store, read through one of its gateways. Only holds can be changed. */
 final class GatewayStore implements ObjectStore {
   /** Long enough for a gateway to restart. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -79,20 +80,17 @@ final class GatewayStore implements ObjectStore {
 
   @Override
   public void put(String key, Slice content) throws IOException {
-    throw readOnly();
+    Invariant.check(content.length() == 0, "a hold is empty");
+    client.post(url + "hold?key=" + ClusterClient.escape(key));
   }
 
   @Override
   public boolean putIfAbsent(String key, Slice content) throws IOException {
-    throw readOnly();
+    throw new IOException(url + " takes only holds");
   }
 
   @Override
   public void delete(String key) throws IOException {
-    throw readOnly();
-  }
-
-  private IOException readOnly() {
-    return new IOException(url + " can only be read");
+    client.post(url + "release?key=" + ClusterClient.escape(key));
   }
 }

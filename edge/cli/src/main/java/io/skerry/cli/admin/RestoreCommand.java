@@ -11,8 +11,6 @@ import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.DataLossException;
 import io.skerry.storage.backup.Restore;
 import java.io.IOException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -77,13 +75,7 @@ public final class RestoreCommand implements Callable<Integer> {
     String origin =
         restore
             .backup()
-            .map(
-                backup ->
-                    "backup %d of %s"
-                        .formatted(
-                            backup.number(),
-                            Instant.ofEpochMilli(backup.startedMillis())
-                                .truncatedTo(ChronoUnit.SECONDS)))
+            .map(backup -> "backup %d of %s".formatted(backup.number(), backup.started()))
             .orElse("all that was flushed");
     System.out.printf(
         "restored %s as cluster %s: %s%nstart it on empty directories, with the log nodes %s%n",

@@ -9,6 +9,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
+import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,18 +22,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Copies what a running cluster has flushed into a store of backups, and holds nothing up. Each
- * region is taken at its own moment, none earlier than the start. Files never change and keep their
- * keys, so backups share them.
+ * Copies what a running cluster has flushed into a store of backups, while the cluster works on.
+ * Each region is taken at its own moment, none earlier than the start. Files never change and keep
+ * their keys, so backups share them.
  */
 public final class Backup {
+  private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
   private static final String OWNER = Catalog.FOLDER + "cluster-id";
 
   private final Copier copier;
   private final ObjectStore target;
   private final ClusterSpec cluster;
+  private final AtomicLong holdSerials = new AtomicLong();
 
   /** Takes the target for this cluster, or says why it cannot be used. */
   public Backup(Copier copier) throws IOException {
@@ -59,31 +66,41 @@ public final class Backup {
       List<Long> numbers = Catalog.numbers(target);
       long last = numbers.isEmpty() ? 0 : numbers.getLast();
       Map<Integer, ManifestKey> before = new HashMap<>();
-      if (last > 0) {
-        Catalog.load(target, last).manifests().forEach(key -> before.put(key.region(), key));
-      }
+      Catalog.loadIfSound(target, last)
+          .ifPresent(catalog -> catalog.manifests().forEach(key -> before.put(key.region(), key)));
+      long sinceMillis = Catalog.storedMillis(target, last);
       List<ManifestKey> manifests =
           copier.forNewestManifests(
               cluster,
-              key -> Optional.of(copy(key, Optional.ofNullable(before.get(key.region())))));
+              region ->
+                  new Hold(
+                      copier.source(),
+                      () -> Holds.key(region, startedMillis, holdSerials.incrementAndGet())),
+              (key, hold) -> {
+                ManifestKey earlier = before.get(key.region());
+                Set<FileInfo> listed = earlier == null ? Set.of() : filesOf(earlier);
+                return Optional.of(
+                    copy(key, earlier, new Trust(listed, sinceMillis, last + 1), hold));
+              });
       // After the manifests, so that no region has dropped what the settings would still show.
       ClusterSettings settings = SettingsStore.load(copier.source());
       int level = new LevelStore(copier.source()).level();
       Catalog catalog = new Catalog(last + 1, startedMillis, cluster, settings, manifests, level);
       if (Catalog.numbers(target).equals(numbers) && catalog.store(target)) {
+        copier.progress().finish(catalog.layout());
         return catalog;
       }
     }
   }
 
-  private ManifestKey copy(ManifestKey key, Optional<ManifestKey> before) throws IOException {
+  private ManifestKey copy(ManifestKey key, @Nullable ManifestKey before, Trust trust, Hold hold)
+      throws IOException {
     StoredManifest manifest = StoredManifest.load(copier.source(), key);
-    Set<FileInfo> trusted = before.isPresent() ? filesOf(before.get()) : Set.of();
-    copier.copyFiles(manifest, trusted, Copier.LossPolicy.FAIL);
+    copier.copyFiles(manifest, trust, Copier.LossPolicy.FAIL, hold::renewIfTaken);
     ManifestKey copy = key.at(Catalog.FOLDER + key.key());
-    if (!before.equals(Optional.of(copy))
-        || trusted.isEmpty()
-        || !trusted.equals(Set.copyOf(manifest.files()))) {
+    if (!copy.equals(before)
+        || trust.files().isEmpty()
+        || !trust.files().equals(Set.copyOf(manifest.files()))) {
       manifest.save(target, copy.key());
     }
     return copy;
@@ -110,11 +127,21 @@ public final class Backup {
     }
     Set<String> garbage = new TreeSet<>();
     for (long number : dropped) {
-      garbage.addAll(objectsOf(number, this::filesOf));
+      Optional<Catalog> catalog = Catalog.loadIfSound(target, number);
+      if (catalog.isPresent()) {
+        garbage.addAll(objectsOf(catalog.get(), this::filesOf));
+      }
     }
     for (long number : numbers.subList(dropped.size(), numbers.size())) {
-      garbage.removeAll(
-          objectsOf(number, key -> Set.copyOf(StoredManifest.load(target, key).files())));
+      try {
+        garbage.removeAll(filesAndManifestsOf(number));
+      } catch (NoSuchFileException | MalformedException damage) {
+        LOG.warn(
+            "nothing is pruned while backup {} is kept, since what it lists cannot be read: {}",
+            number,
+            damage.getMessage());
+        return 0;
+      }
     }
     for (long number : dropped) {
       Catalog.delete(target, number);
@@ -130,9 +157,14 @@ public final class Backup {
     return garbage.size();
   }
 
-  private Set<String> objectsOf(long number, Workforce.Job<ManifestKey, Set<FileInfo>> files)
+  private Set<String> filesAndManifestsOf(long number) throws IOException {
+    return objectsOf(
+        Catalog.load(target, number), key -> Set.copyOf(StoredManifest.load(target, key).files()));
+  }
+
+  private Set<String> objectsOf(Catalog catalog, Workforce.Job<ManifestKey, Set<FileInfo>> files)
       throws IOException {
-    List<ManifestKey> manifests = Catalog.load(target, number).manifests();
+    List<ManifestKey> manifests = catalog.manifests();
     Set<String> keys = new HashSet<>();
     manifests.forEach(manifest -> keys.add(manifest.key()));
     copier

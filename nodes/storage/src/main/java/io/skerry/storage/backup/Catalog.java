@@ -1,13 +1,17 @@
 package io.skerry.storage.backup;
 
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One finished backup. It is written last, so an interrupted backup leaves the earlier ones as they
@@ -43,6 +47,33 @@ public record Catalog(
   static Catalog load(ObjectStore store, long number) throws IOException {
     String key = PREFIX + number;
     return FORMAT.decode(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
+  }
+
+  /** Empty if it is damaged or has just been pruned. */
+  static Optional<Catalog> loadIfSound(ObjectStore store, long number) throws IOException {
+    try {
+      return Optional.of(load(store, number));
+    } catch (NoSuchFileException | MalformedException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** When a backup finished, by the store's own clock; 0 if there is no such backup. */
+  static long storedMillis(ObjectStore store, long number) throws IOException {
+    return store.describe(PREFIX).stream()
+        .filter(object -> object.key().equals(PREFIX + number))
+        .mapToLong(ObjectStore.Listed::modifiedMillis)
+        .findAny()
+        .orElse(0);
+  }
+
+  /** To the second. */
+  public Instant started() {
+    return Instant.ofEpochSecond(startedMillis / 1000);
+  }
+
+  public RegionLayout layout() {
+    return RegionLayout.of(cluster, settings);
   }
 
   static void delete(ObjectStore store, long number) throws IOException {

@@ -12,26 +12,32 @@ import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Copies regions' files from one store to another, and checks every checksum on the way. */
 public final class Copier {
-  /** The files in memory at once. A larger one goes alone. */
-  private static final int MAX_BYTES_IN_FLIGHT = 512 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
 
-  /** Each attempt keeps the files of the one before, so it has less left to copy. */
+  /** Two do, unless the hold is overruled by a purge, lapses or cannot be taken. */
   private static final int ATTEMPTS = 20;
 
   private final ObjectStore source;
   private final ObjectStore target;
   private final Workforce workforce;
   private final Progress progress = new Progress();
-  private final Semaphore memory = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
+  private final FileMemory memory = new FileMemory();
+
+  /** The files that this run has written or checked. Regions share some, and attempts repeat. */
+  private final Set<FileInfo> sound = ConcurrentHashMap.newKeySet();
 
   public Copier(ObjectStore source, ObjectStore target, Workforce workforce) {
     this.source = source;
@@ -69,11 +75,11 @@ public final class Copier {
 
   /**
    * Runs a job on the newest manifest of each of the source's regions, and on those of regions that
-   * appear meanwhile. A running cluster may replace a manifest and delete its files at any time,
-   * and then the job starts again on the next.
+   * appear meanwhile. A running cluster may replace a manifest and delete its files at any time.
+   * Then the job starts again on the next, this time under a hold. Few regions take that long, so
+   * the others are spared its requests.
    */
-  List<ManifestKey> forNewestManifests(
-      ClusterSpec cluster, Workforce.Job<ManifestKey, Optional<ManifestKey>> job)
+  List<ManifestKey> forNewestManifests(ClusterSpec cluster, IntFunction<Hold> holds, RegionJob job)
       throws IOException {
     Map<Integer, Optional<ManifestKey>> done = new TreeMap<>();
     while (true) {
@@ -85,7 +91,13 @@ public final class Copier {
         return done.values().stream().flatMap(Optional::stream).toList();
       }
       List<Optional<ManifestKey>> results =
-          forRegions(regions, region -> chase(cluster, region, job));
+          forRegions(
+              regions,
+              region -> {
+                try (Hold hold = holds.apply(region.id())) {
+                  return chase(cluster, region, hold, job);
+                }
+              });
       for (int i = 0; i < regions.size(); i++) {
         done.put(regions.get(i).id(), results.get(i));
       }
@@ -93,15 +105,13 @@ public final class Copier {
   }
 
   private Optional<ManifestKey> chase(
-      ClusterSpec cluster,
-      StoredRegion region,
-      Workforce.Job<ManifestKey, Optional<ManifestKey>> job)
-      throws IOException {
+      ClusterSpec cluster, StoredRegion region, Hold hold, RegionJob job) throws IOException {
     Optional<ManifestKey> newest = region.newest(source);
     for (int attempt = 1; newest.isPresent(); attempt++) {
       try {
-        return job.run(newest.get());
+        return job.run(newest.get(), hold);
       } catch (IOException | MalformedException failure) {
+        hold.take();
         if (RegionLayout.load(cluster, source).isRetired(region.id())) {
           // Its children have the data, and the next listing shows them.
           break;
@@ -117,45 +127,82 @@ public final class Copier {
   }
 
   /**
-   * Copies the files that the target lacks.
+   * Copies the files that the target lacks or has damaged.
    *
-   * @param trusted those whose copies need no check, if they are there
    * @param onLoss what to do about a file that the source lacks or has damaged
+   * @param onProgress runs after each file that took time
    */
-  void copyFiles(StoredManifest manifest, Set<FileInfo> trusted, LossPolicy onLoss)
+  void copyFiles(StoredManifest manifest, Trust trust, LossPolicy onLoss, Runnable onProgress)
       throws IOException {
-    Set<FileInfo> missing = Set.copyOf(manifest.missingFrom(target));
+    Map<String, ObjectStore.Listed> copies = new HashMap<>();
+    for (String folder : manifest.folders()) {
+      target.describe(folder).forEach(copy -> copies.put(copy.key(), copy));
+    }
     for (FileInfo file : manifest.files()) {
-      if (missing.contains(file)) {
-        try {
-          copy(file);
-        } catch (MalformedException damage) {
-          onLoss.handle(file, new DataLossException(String.valueOf(damage.getMessage())));
-        } catch (IOException failure) {
-          if (!manifest.missingFrom(source).contains(file)) {
-            throw failure;
-          }
-          onLoss.handle(file, new DataLossException(file.name() + " is missing from the source"));
-        }
-      } else if (trusted.contains(file) || FileCheck.hasChecksum(target, file)) {
-        progress.filesKept.incrementAndGet();
+      ObjectStore.Listed copy = copies.get(file.name());
+      boolean rightSize = copy != null && copy.bytes() == file.bytes();
+      if (copy != null && rightSize && (sound.contains(file) || trust.covers(file, copy))) {
+        keep(file);
+        continue;
+      }
+      if (rightSize && memory.damageIn(target, file).isEmpty()) {
+        keep(file);
       } else {
-        throw new IOException(
-            "the target holds another file under the name " + file.name() + "; use an empty store");
+        if (copy != null && !trust.files().contains(file)) {
+          refuseAnother(file);
+        }
+        copy(manifest, file, copy != null || trust.files().contains(file), onLoss);
+      }
+      onProgress.run();
+    }
+  }
+
+  /** Two copies of one cluster give different files the same name, and a backup may list it. */
+  private void refuseAnother(FileInfo file) throws IOException {
+    if (memory.with(
+        file, _ -> FileCheck.isAnother(target.get(file.name()).orElse(new byte[0]), file))) {
+      throw new IOException(
+          "the target holds another file under the name " + file.name() + "; use an empty store");
+    }
+  }
+
+  private void keep(FileInfo file) {
+    if (sound.add(file)) {
+      progress.filesKept.incrementAndGet();
+    }
+  }
+
+  private void copy(StoredManifest manifest, FileInfo file, boolean mends, LossPolicy onLoss)
+      throws IOException {
+    try {
+      memory.with(
+          file,
+          _ -> {
+            target.put(file.name(), FileCheck.readVerified(source, file));
+            return file;
+          });
+    } catch (MalformedException damage) {
+      onLoss.handle(file, new DataLossException(String.valueOf(damage.getMessage())));
+      return;
+    } catch (IOException failure) {
+      if (!manifest.missingFrom(source).contains(file)) {
+        throw failure;
+      }
+      onLoss.handle(file, new DataLossException(file.name() + " is missing from the source"));
+      return;
+    }
+    if (sound.add(file)) {
+      progress.filesCopied.incrementAndGet();
+      progress.bytesCopied.addAndGet(file.bytes());
+      if (mends) {
+        progress.filesMended.incrementAndGet();
+        LOG.warn("the copy of {} was missing or damaged, and is made again", file.name());
       }
     }
   }
 
-  private void copy(FileInfo file) throws IOException {
-    int bytes = (int) Math.min(file.bytes(), MAX_BYTES_IN_FLIGHT);
-    memory.acquireUninterruptibly(bytes);
-    try {
-      target.put(file.name(), FileCheck.readVerified(source, file));
-    } finally {
-      memory.release(bytes);
-    }
-    progress.filesCopied.incrementAndGet();
-    progress.bytesCopied.addAndGet(file.bytes());
+  interface RegionJob {
+    Optional<ManifestKey> run(ManifestKey newest, Hold hold) throws IOException;
   }
 
   interface LossPolicy {

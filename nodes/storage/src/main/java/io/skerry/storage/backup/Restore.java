@@ -59,18 +59,15 @@ public final class Restore {
     this.acceptLoss = acceptLoss;
     source = copier.source();
     target = copier.target();
-    List<Long> numbers = Catalog.numbers(source);
-    if (number.isPresent() && !numbers.contains(number.getAsLong())) {
-      throw new IOException("the source has no backup " + number.getAsLong() + ", only " + numbers);
-    }
-    if (numbers.isEmpty()) {
+    Backups backups = new Backups(source);
+    if (number.isEmpty() && backups.numbers().isEmpty()) {
       backup = null;
       original =
           ClusterSpec.load(source)
               .orElseThrow(
                   () -> new IOException("the source holds no cluster and no finished backup"));
     } else {
-      backup = Catalog.load(source, number.orElse(numbers.getLast()));
+      backup = Catalog.load(source, backups.choose(number));
       original = backup.cluster();
     }
     if (ClusterSpec.load(target).isPresent()
@@ -99,7 +96,9 @@ public final class Restore {
     ClusterSettings settings;
     int level;
     if (backup == null) {
-      manifests = copier.forNewestManifests(original, key -> copy(usable(key)));
+      manifests =
+          copier.forNewestManifests(
+              original, _ -> new Hold(source, null), (key, _) -> copy(usable(key)));
       settings = SettingsStore.load(source);
       level = new LevelStore(source).level();
     } else {
@@ -126,6 +125,7 @@ public final class Restore {
     if (!cluster.format(target)) {
       throw new IOException("another cluster was made in the target meanwhile");
     }
+    copier.progress().finish(layout);
     return cluster;
   }
 
@@ -185,11 +185,12 @@ public final class Restore {
     Set<FileInfo> lost = new HashSet<>();
     copier.copyFiles(
         manifest,
-        Set.of(),
+        Trust.NONE,
         (file, loss) -> {
           giveUp(key, loss);
           lost.add(file);
-        });
+        },
+        () -> {});
     ManifestKey copy = key.asFirst();
     manifest.forNewCluster(lost).save(target, copy.key());
     return Optional.of(copy);

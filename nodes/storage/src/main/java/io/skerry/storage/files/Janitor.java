@@ -4,15 +4,19 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.storage.data.Snapshots;
+import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.SharedFiles;
 import io.skerry.storage.services.Services;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -21,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes objects that no manifest will list again, once this node's readers are done with them and
  * those on other nodes have had time. A reader that finds its file gone fails, and never answers
- * short.
+ * short. A backup's {@link Holds hold} puts a region's deletions off, unless a purge hastens them.
  *
  * <p>The queue is only in memory. What a crash loses, and what it has no room for, is found by a
  * sweep, in which a leader compares its region's objects with its manifest.
@@ -42,11 +46,18 @@ public final class Janitor {
 
   private record Found(List<String> own, SharedFiles.Listing ofAncestors) {}
 
+  private record Outcome(List<String> holds, List<String> spared) {}
+
   private final Services services;
   private final Snapshots snapshots;
   private final SequencedMap<String, Long> dueNanos = new LinkedHashMap<>();
   private final SequencedMap<Integer, Sweep> sweeps = new LinkedHashMap<>();
   private final SequencedMap<Integer, UrgentSweep> urgentSweeps = new LinkedHashMap<>();
+  private final Set<String> hastened = new HashSet<>();
+
+  /** When each hold of the latest listing was first seen. */
+  private final Map<String, Long> holdSeenNanos = new HashMap<>();
+
   private boolean busy;
 
   public Janitor(Services services, Snapshots snapshots) {
@@ -83,7 +94,9 @@ public final class Janitor {
   /** Gives readers on other nodes no more time with these objects. Manifests must lead. */
   void hasten(List<String> keys) {
     long now = services.loop().nowNanos();
-    keys.reversed().stream().filter(this::willDelete).forEach(key -> dueNanos.putFirst(key, now));
+    List<String> queued = keys.stream().filter(this::willDelete).toList();
+    queued.reversed().forEach(key -> dueNanos.putFirst(key, now));
+    hastened.addAll(queued);
     work();
   }
 
@@ -134,27 +147,55 @@ public final class Janitor {
 
   private void delete(List<String> keys) {
     busy = true;
+    ObjectStore store = services.context().store();
+    RegionLayout layout = services.lineage().layout();
+    List<String> lapsed = lapsedHolds();
+    List<String> patient = keys.stream().filter(key -> !hastened.contains(key)).toList();
     services
         .loop()
         .offload(
             Loop.Pool.IO,
             () -> {
-              keys.forEach(services.files()::forget);
-              ObjectKeys.delete(services.context().store(), keys);
-              return keys;
+              store.deleteAll(lapsed);
+              List<String> holds = Holds.list(store);
+              List<String> held =
+                  holds.stream().flatMap(hold -> Holds.folders(hold, layout).stream()).toList();
+              List<String> spared =
+                  patient.stream().filter(key -> held.stream().anyMatch(key::startsWith)).toList();
+              List<String> doomed = keys.stream().filter(key -> !spared.contains(key)).toList();
+              doomed.forEach(services.files()::forget);
+              ObjectKeys.delete(store, doomed);
+              return new Outcome(holds, spared);
             },
-            _ -> {
-              keys.forEach(dueNanos::remove);
-              services.metrics().objectsDeleted.add(keys.size());
+            outcome -> {
+              holdSeenNanos.keySet().retainAll(Set.copyOf(outcome.holds));
+              outcome.holds.forEach(
+                  hold -> holdSeenNanos.putIfAbsent(hold, services.loop().nowNanos()));
+              putBack(keys, outcome.spared);
+              services.metrics().objectsDeleted.add(keys.size() - outcome.spared.size());
               busy = false;
               work();
             },
             failure -> {
               // To the back, so that one object that cannot be deleted holds up no others.
-              keys.forEach(dueNanos::remove);
-              keys.forEach(this::deleteLater);
+              putBack(keys, keys);
               onFailure(failure);
             });
+  }
+
+  private void putBack(List<String> tried, List<String> left) {
+    tried.forEach(dueNanos::remove);
+    tried.forEach(hastened::remove);
+    left.forEach(this::deleteLater);
+  }
+
+  /** A clock that jumps ahead ends a hold early, which only costs its backup another attempt. */
+  private List<String> lapsedHolds() {
+    long now = services.loop().nowNanos();
+    return holdSeenNanos.entrySet().stream()
+        .filter(hold -> now - hold.getValue() > Holds.LEASE.toNanos())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void sweep(

@@ -28,15 +28,19 @@ public final class StoredManifest {
     return manifest.files();
   }
 
-  /** The files that a store lacks. They may lie in any folder, since regions can share them. */
+  /** The folders of its files. They may be other regions', since regions can share files. */
+  public List<String> folders() {
+    return files().stream()
+        .map(file -> file.name().substring(0, file.name().lastIndexOf('/') + 1))
+        .distinct()
+        .toList();
+  }
+
+  /** The files that a store lacks. */
   public List<FileInfo> missingFrom(ObjectStore store) throws IOException {
-    Set<String> folders = new HashSet<>();
     Set<String> stored = new HashSet<>();
-    for (FileInfo file : files()) {
-      String folder = file.name().substring(0, file.name().lastIndexOf('/') + 1);
-      if (folders.add(folder)) {
-        stored.addAll(store.list(folder));
-      }
+    for (String folder : folders()) {
+      stored.addAll(store.list(folder));
     }
     return files().stream().filter(file -> !stored.contains(file.name())).toList();
   }

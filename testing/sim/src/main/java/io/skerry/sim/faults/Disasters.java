@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.ForcedRecovery;
+import io.skerry.logclient.ManifestKey;
 import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.SimCluster;
@@ -12,6 +13,7 @@ import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.DataLossException;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
+import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
@@ -36,6 +38,8 @@ public final class Disasters {
 
   /** Longer than any message or failed upload takes to arrive. */
   private static final Duration QUIET = Duration.ofSeconds(10);
+
+  private static final int LONGEST_STALL_SECONDS = 12;
 
   private final SimCluster cluster;
   private final SimWorld world;
@@ -120,6 +124,7 @@ public final class Disasters {
       runUpTo(3);
       flushedNanos = flushEveryRegion();
       if (fromBackup) {
+        damageCopies(backups);
         backUpSlowly(backups);
       }
       Chaos chaos = new Chaos(cluster, clients);
@@ -151,24 +156,56 @@ public final class Disasters {
   }
 
   /**
-   * Files are merged and deleted between its calls. It speeds up after a minute, since a backup
-   * that copies more slowly than the cluster flushes takes longer at each attempt.
+   * Files are merged and deleted between its calls. In some runs one region's copy also stalls at
+   * each attempt until a file of its manifest is gone, so that only a hold lets it finish.
    */
   private void backUpSlowly(SimStore backups) throws IOException {
     LOG.info("BACK UP");
     int longestMillis = world.pick(List.of(5, 50, 200));
-    long slowUntilNanos = world.nowNanos() + Duration.ofMinutes(1).toNanos();
+    int stalling = world.chance(0.5) ? world.random().nextInt(world.cluster().regions()) : -1;
+    List<String> listed = new ArrayList<>();
     ObjectStore slow =
         new WatchedStore(
             world.store(),
-            _ -> {
-              if (world.nowNanos() < slowUntilNanos) {
-                world.runFor(Duration.ofMillis(world.random().nextInt(longestMillis)));
+            key -> {
+              world.runFor(Duration.ofMillis(world.random().nextInt(longestMillis)));
+              if (listed.contains(key)) {
+                stallUntilOneIsGone(listed);
+                listed.clear();
+              }
+              ManifestKey manifest = ManifestKey.parse(key).orElse(null);
+              if (manifest != null && manifest.region() == stalling && isStored(key)) {
+                StoredManifest.load(world.store(), manifest)
+                    .missingFrom(backups)
+                    .forEach(file -> listed.add(file.name()));
               }
             });
     Backup backup = new Backup(new Copier(slow, backups, Workforce.SERIAL));
     backup.run(0);
     backup.prune(world.random().nextInt(1, 3));
+  }
+
+  private void stallUntilOneIsGone(List<String> files) {
+    for (int second = 0;
+        second < LONGEST_STALL_SECONDS && files.stream().allMatch(this::isStored);
+        second++) {
+      world.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private boolean isStored(String key) {
+    return world.store().get(key).isPresent();
+  }
+
+  /** Cuts some copies short, which a listing shows. The next backup must copy them again. */
+  private void damageCopies(SimStore backups) {
+    for (String key : backups.list("regions/")) {
+      if (world.chance(0.3)) {
+        LOG.info("DAMAGE the copy of {}", key);
+        byte[] content = backups.get(key).orElseThrow();
+        backups.put(key, new Slice(content, 0, content.length - 1));
+      }
+    }
   }
 
   private void restore(ObjectStore source, ObjectStore target, boolean acceptLoss)

@@ -1,0 +1,94 @@
+package io.skerry.storage.backup;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.lsm.FileInfo;
+import io.skerry.storage.manifest.StoredManifest;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Looks into a store of backups, and changes nothing. */
+public final class Backups {
+  /**
+   * What reading a backup whole has shown.
+   *
+   * @param problems none if it would restore
+   */
+  public record Verdict(long number, long files, long bytes, List<String> problems) {}
+
+  private final ObjectStore store;
+  private final FileMemory memory = new FileMemory();
+  private final AtomicLong bytesRead = new AtomicLong();
+
+  public Backups(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** Ascending. */
+  public List<Long> numbers() throws IOException {
+    return Catalog.numbers(store);
+  }
+
+  /** Empty if it is damaged. */
+  public Optional<Catalog> catalog(long number) throws IOException {
+    return Catalog.loadIfSound(store, number);
+  }
+
+  /** The number that was asked for, or the latest. Throws if there is no such backup. */
+  public long choose(OptionalLong wanted) throws IOException {
+    List<Long> numbers = numbers();
+    if (wanted.isPresent() && !numbers.contains(wanted.getAsLong())) {
+      throw new IOException("the source has no backup " + wanted.getAsLong() + ", only " + numbers);
+    } else if (numbers.isEmpty()) {
+      throw new IOException("the store holds no finished backup");
+    }
+    return wanted.orElse(numbers.getLast());
+  }
+
+  /** Any thread may ask. */
+  public long bytesRead() {
+    return bytesRead.get();
+  }
+
+  /** Reads all that a restore would, and goes on past damage so as to name all of it. */
+  public Verdict verify(long number, Workforce workforce) throws IOException {
+    Catalog catalog;
+    try {
+      catalog = Catalog.load(store, number);
+    } catch (MalformedException damage) {
+      return new Verdict(number, 0, 0, List.of("its catalog: " + damage.getMessage()));
+    }
+    Set<FileInfo> read = ConcurrentHashMap.newKeySet();
+    List<String> problems =
+        workforce.map(catalog.manifests(), key -> problemsOf(key, read)).stream()
+            .flatMap(List::stream)
+            .toList();
+    return new Verdict(
+        number, read.size(), read.stream().mapToLong(FileInfo::bytes).sum(), problems);
+  }
+
+  private List<String> problemsOf(ManifestKey key, Set<FileInfo> read) throws IOException {
+    StoredManifest manifest;
+    try {
+      manifest = StoredManifest.load(store, key);
+    } catch (NoSuchFileException | MalformedException _) {
+      return List.of(key.key() + " is missing or damaged");
+    }
+    List<String> problems = new ArrayList<>();
+    for (FileInfo file : manifest.files()) {
+      if (read.add(file)) {
+        memory.damageIn(store, file).ifPresent(problems::add);
+        bytesRead.addAndGet(file.bytes());
+      }
+    }
+    return problems;
+  }
+}
