@@ -4,6 +4,7 @@ import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,21 @@ public final class Schema {
       names.add(prefix + in.readString());
     }
     return names;
+  }
+
+  /** This schema without the names at some places. */
+  public Schema without(BitSet places) {
+    ByteReader in = new ByteReader(bytes);
+    int count = in.readCount();
+    String prefix = in.readString();
+    List<String> suffixes = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      String suffix = in.readString();
+      if (!places.get(index)) {
+        suffixes.add(suffix);
+      }
+    }
+    return of(prefix, suffixes);
   }
 
   @Override

@@ -122,8 +122,9 @@ class LimiterTest implements Sender {
   }
 
   @Override
-  public void onTooLarge(String cause) {
-    endings.add("too large");
+  public Sender withoutPoints(int points, String cause) {
+    endings.add(points + " left out");
+    return this;
   }
 
   @Override

@@ -27,9 +27,12 @@ public sealed interface SeriesMessage {
    *
    * @param exampleRow with {@code exampleField}, a new series if there is one
    * @param uncheckedRows those of regions whose series the node could not tell
+   * @param newFields a bit for each field of each row, in order, that is set if its series is new.
+   *     Format level 1 leaves it empty
    */
   @Tag(2)
-  record Counted(long id, int newSeries, int exampleRow, int exampleField, int uncheckedRows)
+  record Counted(
+      long id, int newSeries, int exampleRow, int exampleField, int uncheckedRows, long[] newFields)
       implements SeriesMessage {}
 
   /** Says that the rows of a {@link Count} are paid for, so that their series are no longer new. */

@@ -138,11 +138,23 @@ class LimitsTest {
     String fresh = meters("kept", 190, 230);
     assertThat(write(0, "meters", fresh + fresh).statusCode()).isEqualTo(204);
     awaitAtBothGateways("meters", "new_series_last_hour", before + 60);
-    HttpResponse<String> over = write(1, "meters", meters("lost", 0, 45));
-    assertThat(over.statusCode()).isEqualTo(503);
-    assertThat(over.body()).contains("90 new series", "lost_", "meters", "100 an hour");
-    assertThat(over.headers().firstValue("retry-after")).hasValue("30");
-    assertThat(write(1, "meters", meters("lost", 0, 51)).statusCode()).isEqualTo(413);
+    String mixed = meters("lost", 0, 45) + "kept,device=d1 x=\"new\",a=7,y=8,b=9 5\nbad";
+    HttpResponse<String> over = write(1, "meters", mixed);
+    assertThat(over.statusCode()).isEqualTo(400);
+    assertThat(over.body())
+        .contains(
+            "partial write: 92 new series", "meters", "100 an hour", "line 47", "\"stored\":2");
+    assertThat(
+            send(1, "root", "/api/v1/export?end=5&match=" + StoreClient.escape("{device='d1'}"), "")
+                .body()
+                .lines())
+        .containsExactlyInAnyOrder(
+            "{\"metric\":{\"__name__\":\"kept_a\",\"device\":\"d1\"},\"values\":[7],\"timestamps\":[5000]}",
+            "{\"metric\":{\"__name__\":\"kept_b\",\"device\":\"d1\"},\"values\":[9],\"timestamps\":[5000]}");
+    String tooMany = meters("lost", 0, 51) + meters("kept", 0, 1);
+    assertThat(write(1, "meters", tooMany).body()).contains("102 new series", "\"stored\":2");
+    assertThat(send(1, "meters", "/write?accept_partial=false", tooMany).body())
+        .contains("nothing was stored", "\"stored\":0");
 
     // Neither a move nor a gateway's restart makes a series new, or renews the allowance.
     for (JsonNode region : admin.get("/admin/regions")) {
@@ -155,7 +167,7 @@ class LimitsTest {
     gateway.awaitReady();
     awaitCounting("kept", 230);
     assertThat(write(1, "meters", meters("kept", 0, 230)).statusCode()).isEqualTo(204);
-    assertThat(write(1, "meters", meters("lost", 0, 45)).statusCode()).isEqualTo(503);
+    assertThat(write(1, "meters", meters("lost", 0, 45)).statusCode()).isEqualTo(400);
     assertThat(admin.get("/api/v1/series?match=lost_a").path("data")).isEmpty();
 
     limits("meters", "--new-series-per-hour=none");

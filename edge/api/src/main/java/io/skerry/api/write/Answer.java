@@ -6,7 +6,7 @@ import io.skerry.gateway.limits.Sender;
 import io.skerry.ingest.Parsed;
 import io.skerry.runtime.http.HttpExchange;
 import java.time.Duration;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a write's result into its status. A refusal or doubt outranks bad lines, since the sender
@@ -16,7 +16,7 @@ record Answer(
     HttpExchange exchange,
     int points,
     int rejected,
-    List<String> causes,
+    String causes,
     boolean hasUntimedLines,
     Style style,
     GatewayLink link)
@@ -30,7 +30,7 @@ record Answer(
         exchange,
         parsed.rows().points(),
         parsed.rejected(),
-        parsed.causes(),
+        listCauses(parsed),
         parsed.hasUntimedLines(),
         style,
         link);
@@ -71,14 +71,25 @@ record Answer(
   }
 
   @Override
-  public void onTooLarge(String cause) {
-    style.failed(exchange, 413, "nothing was stored: " + cause);
+  public @Nullable Sender withoutPoints(int leftOut, String cause) {
+    if (!new WriteParameters(exchange).acceptsPartial()) {
+      style.failed(exchange, 400, "nothing was stored, as accept_partial is false: " + cause);
+      return null;
+    }
+    return new Answer(
+        exchange,
+        points - leftOut,
+        rejected + leftOut,
+        causes.isEmpty() ? cause : cause + "; " + causes,
+        hasUntimedLines,
+        style,
+        link);
   }
 
   @Override
   public void onResult(WriteResult result) {
     switch (result) {
-      case WriteResult.Stored _ -> style.stored(exchange, points, rejected, listCauses());
+      case WriteResult.Stored _ -> style.stored(exchange, points, rejected, causes);
       case WriteResult.Refused refused -> refuse(exchange, style, link.explain(refused.cause()));
       case WriteResult.InDoubt doubt ->
           style.failed(exchange, 504, inDoubt(hasUntimedLines, link.explain(doubt.cause())));
@@ -90,8 +101,8 @@ record Answer(
     return exchange.clientLeft();
   }
 
-  String listCauses() {
-    String more = rejected > causes.size() ? "; and " + (rejected - causes.size()) + " more" : "";
-    return String.join("; ", causes) + more;
+  private static String listCauses(Parsed parsed) {
+    int untold = parsed.rejected() - parsed.causes().size();
+    return String.join("; ", parsed.causes()) + (untold > 0 ? "; and " + untold + " more" : "");
   }
 }

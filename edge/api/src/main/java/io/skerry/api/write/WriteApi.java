@@ -188,7 +188,7 @@ public final class WriteApi {
       Answer answer = new Answer(exchange, parsed, style, link);
       if (parsed.rejected() > 0 && !acceptsPartial) {
         throw new HttpException(
-            400, "nothing was stored, as accept_partial is false: " + answer.listCauses());
+            400, "nothing was stored, as accept_partial is false: " + answer.causes());
       }
       partitionWatch.note(parsed.unpartitioned());
       mailbox.post(new Mailbox.Letter(parsed.rows(), arrivedNanos, answer));

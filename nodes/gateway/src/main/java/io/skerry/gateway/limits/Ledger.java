@@ -9,6 +9,8 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
 import io.skerry.control.ControlLink;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,6 +47,10 @@ final class Ledger {
     link.watchSettings(
         settings -> accounts.values().forEach(each -> each.configure(settings, loop.nowNanos())));
     loop.post(this::search);
+  }
+
+  Collection<Address> gateways() {
+    return Collections.unmodifiableSet(gateways);
   }
 
   Account account(String token) {

@@ -10,12 +10,13 @@ import io.skerry.gateway.WriteResult;
 import io.skerry.rows.RoutedRows;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands in front of a gateway's admission, and refuses whole the writes that are over their
- * token's limits. Only a limit on new series makes it look at every row. Used on the loop.
+ * Stands in front of a gateway's admission, and holds writes to their token's limits. Only a limit
+ * on new series makes it look at every row. Used on the loop.
  */
 public final class Limiter {
   // How soon the other gateways hear: at once of series, as an hour's worth can come in one write.
@@ -65,19 +66,17 @@ public final class Limiter {
     } else if (checks.isFull()) {
       write.onResult(new WriteResult.Refused("too many writes wait for a count of new series"));
     } else {
-      checks.count(
-          rows,
-          sender.host(),
-          check -> {
-            if (allows(check, write)) {
-              gateway.write(rows, arrivedNanos, write);
-            }
-          });
+      checks.count(rows, sender.host(), check -> onChecked(check, write, arrivedNanos));
     }
   }
 
-  /** Either charges the write's new series or refuses it. */
-  private boolean allows(SeriesChecks.Check check, Charged write) {
+  /** The other gateways, as far as they are known. The loop keeps this up to date. */
+  public Collection<Address> otherGateways() {
+    return ledger.gateways();
+  }
+
+  /** Either charges all the write's new series, or goes on without them. */
+  private void onChecked(SeriesChecks.Check check, Charged write, long arrivedNanos) {
     Growth growth = check.growth();
     Account account = write.account;
     // A fault must not stop a token that keeps to its limit, nor free one that does not.
@@ -89,29 +88,40 @@ public final class Limiter {
           new WriteResult.Refused(
               "the token %s is at its limit of new series, and some regions cannot yet tell which are new"
                   .formatted(account.token)));
-      return false;
     } else if (growth == null) {
-      return true;
-    }
-    long waitNanos = account.newSeries.nanosUntilRoom(growth.newSeries(), loop.nowNanos());
-    if (waitNanos == 0) {
+      gateway.write(check.rows(), arrivedNanos, write);
+    } else if (account.newSeries.nanosUntilRoom(growth.newSeries(), loop.nowNanos()) == 0) {
       check.learn();
       grow(account, growth);
-      return true;
+      gateway.write(check.rows(), arrivedNanos, write);
+    } else {
+      writeKnownSeries(check, growth, write, arrivedNanos);
     }
-    usePoints(account, -write.points);
+  }
+
+  /** A refusal that the sender repeats would hold up its known series too, which queue behind. */
+  private void writeKnownSeries(
+      SeriesChecks.Check check, Growth growth, Charged write, long arrivedNanos) {
+    Account account = write.account;
     account.refuseSeries(growth.newSeries(), loop.nowNanos());
     countRefusal(account, Limit.NEW_SERIES_PER_HOUR);
-    String cause =
-        "%d new series, such as %s, would take the token %s over its limit of %d an hour"
-            .formatted(
-                growth.newSeries(), growth.example(), account.token, account.newSeries.limit());
-    if (growth.newSeries() > account.newSeries.limit()) {
-      write.sender.onTooLarge(cause);
-    } else {
-      write.sender.onOverLimit(cause, Duration.ofNanos(waitNanos));
+    // A text that asks for a retry holds no labels, since agents drop a batch on certain words.
+    String limit =
+        "would take the token %s over its limit of %d an hour"
+            .formatted(account.token, account.newSeries.limit());
+    RoutedRows known = check.knownRows();
+    if (known == null) {
+      write.onResult(new WriteResult.Refused(growth.newSeries() + " new series " + limit));
+      return;
     }
-    return false;
+    String cause =
+        "%d new series, such as %s, %s".formatted(growth.newSeries(), growth.example(), limit);
+    int leftOut = write.points - known.points();
+    Sender rest = write.sender.withoutPoints(leftOut, cause);
+    usePoints(account, rest == null ? -write.points : -leftOut);
+    if (rest != null) {
+      gateway.write(known, arrivedNanos, new Charged(account, known, rest));
+    }
   }
 
   private void usePoints(Account account, long points) {

@@ -2,6 +2,7 @@ package io.skerry.gateway.limits;
 
 import io.skerry.gateway.WriteListener;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Whoever waits for a write that a token sent. Exactly one of its three endings is called. */
 public interface Sender extends WriteListener {
@@ -14,6 +15,9 @@ public interface Sender extends WriteListener {
   /** Nothing was stored, and the write would be within the limit after a wait. */
   void onOverLimit(String cause, Duration wait);
 
-  /** Nothing was stored, and no wait would help. */
-  void onTooLarge(String cause);
+  /**
+   * Some points will not be stored, and are not to be sent again. Returns who waits for the rest,
+   * or null if the write has now ended, as its sender wants all of it stored or nothing.
+   */
+  @Nullable Sender withoutPoints(int points, String cause);
 }

@@ -15,6 +15,7 @@ import io.skerry.write.SeriesMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Asks leaders how many of a write's series are new, before any of it is sent. */
+/** Asks leaders which of a write's series are new, before any of it is sent. */
 final class SeriesChecks {
   private static final Duration DEADLINE = SeriesMessage.PATIENCE.plusMillis(500);
 
@@ -35,6 +36,7 @@ final class SeriesChecks {
   private static final class Question {
     final SeriesHashes.Writer hashes;
     int rows;
+    BitSet newFields = new BitSet();
 
     Question(int schemas) {
       hashes = new SeriesHashes.Writer(schemas);
@@ -62,6 +64,10 @@ final class SeriesChecks {
       bytes = OVERHEAD_BYTES + rows.heapBytes() + (long) BYTES_PER_ROW * rows.count();
     }
 
+    RoutedRows rows() {
+      return rows;
+    }
+
     /** Whether leaders judged every row. */
     boolean isWhole() {
       return unchecked == 0;
@@ -75,6 +81,19 @@ final class SeriesChecks {
       int row = example.exampleRow();
       String metric = rows.schema(row).names().get(example.exampleField());
       return Growth.of(newSeries, metric, Growth.keyOf(rows, row), host);
+    }
+
+    /** The write without its new series. Null if a leader of the last release did not name them. */
+    @Nullable RoutedRows knownRows() {
+      KnownRows known = new KnownRows(rows);
+      for (Map.Entry<Address, Question> asked : withNewSeries) {
+        Question question = asked.getValue();
+        if (question.newFields.isEmpty()) {
+          return null;
+        }
+        known.markNew(new SeriesHashes.Reader(question.hashes.rows()), question.newFields);
+      }
+      return known.build(gateway.partitioner());
     }
 
     /** Tells the leaders that the new series are paid for. */
@@ -118,6 +137,7 @@ final class SeriesChecks {
       }
       unchecked += counted.uncheckedRows();
       if (counted.newSeries() > 0) {
+        question.newFields = BitSet.valueOf(counted.newFields());
         withNewSeries.add(Map.entry(from, question));
         newSeries += counted.newSeries();
         example = example == null || example.newSeries() < counted.newSeries() ? counted : example;

@@ -29,8 +29,7 @@ final class KnownSeries {
 
   private static final Duration RETRY_UNREADABLE = Duration.ofSeconds(1);
 
-  /** A set that has just grown has about three slots for each hash. */
-  private static final int BYTES_PER_HASH = 3 * Long.BYTES;
+  private static final int BYTES_PER_HASH = HashFilter.WORDS_PER_HASH * Long.BYTES;
 
   /** Growing or halving a table holds up the loop, for some milliseconds at this size. */
   private static final int TABLE_HASHES_MAX = 1 << 19;
@@ -39,7 +38,7 @@ final class KnownSeries {
   final class Table {
     private final int region;
     private final long epoch;
-    private @Nullable HashSample hashes;
+    private @Nullable HashFilter hashes;
     private boolean awaited = true;
     private Loop.Timer timer = loop.after(SeriesMessage.PATIENCE, this::stopWaiting);
 
@@ -49,7 +48,7 @@ final class KnownSeries {
     }
 
     /** Null until it has been read. */
-    @Nullable HashSample hashes() {
+    @Nullable HashFilter hashes() {
       return hashes;
     }
 
@@ -73,7 +72,7 @@ final class KnownSeries {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void onRead(Optional<HashSample> read) {
+    private void onRead(Optional<HashFilter> read) {
       if (tables.get(region) != this) {
         return;
       }
@@ -135,25 +134,25 @@ final class KnownSeries {
   /** Once memory is full, the largest table gives up precision. */
   private void take(int hashes) {
     for (room -= hashes; room < 0; ) {
-      HashSample largest =
+      HashFilter largest =
           tables.values().stream()
               .map(Table::hashes)
               .filter(Objects::nonNull)
-              .max(Comparator.comparingInt(HashSample::size))
+              .max(Comparator.comparingInt(HashFilter::size))
               .orElseThrow();
       halve(largest);
     }
   }
 
-  private void halve(HashSample hashes) {
+  private void halve(HashFilter hashes) {
     room += hashes.size();
     hashes.halve();
     room -= hashes.size();
   }
 
   /** Runs off the loop. */
-  private HashSample read(SeriesSnapshot snapshot, long sinceNanos) {
-    HashSample hashes = new HashSample();
+  private HashFilter read(SeriesSnapshot snapshot, long sinceNanos) {
+    HashFilter hashes = new HashFilter();
     var recent = new Selection(List.of(), sinceNanos, Long.MAX_VALUE, Selection.Need.LABELS);
     try (SeriesCursor series = snapshot.open(recent, ScanGuard.NONE)) {
       while (series.next()) {

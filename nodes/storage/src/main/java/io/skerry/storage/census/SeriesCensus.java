@@ -9,6 +9,7 @@ import io.skerry.query.node.RegionSource;
 import io.skerry.write.SeriesHashes;
 import io.skerry.write.SeriesMessage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.LongHashSet;
 
@@ -67,14 +68,15 @@ public final class SeriesCensus {
   /** Returns false, and sends nothing, if it may wait and a region's table is on its way. */
   private boolean answer(Address from, SeriesMessage.Count count, boolean mayWait) {
     LongHashSet fresh = new LongHashSet();
-    int newSeries = 0;
+    BitSet newFields = new BitSet();
+    int firstField = 0;
     int exampleRow = 0;
     int exampleField = 0;
     int unchecked = 0;
     boolean waits = false;
     for (var rows = new SeriesHashes.Reader(count.rows()); rows.next(); ) {
       KnownSeries.Table table = known.of(rows.region(), rows.epoch());
-      HashSample hashes = table.hashes();
+      HashFilter hashes = table.hashes();
       if (hashes == null) {
         waits |= mayWait && table.isAwaited();
         unchecked++;
@@ -83,33 +85,41 @@ public final class SeriesCensus {
         for (int field = 0; field < rows.fields(); field++) {
           if (hashes.isNew(rows.series(field))) {
             allKnown = false;
-            newSeries += fresh.add(rows.series(field)) ? hashes.weight() : 0;
+            fresh.add(rows.series(field));
+            newFields.set(firstField + field);
             exampleRow = rows.row();
             exampleField = field;
           }
         }
-        if (allKnown && hashes.weight() == 1) {
+        if (allKnown && hashes.isWhole()) {
           table.add(rows.allSeries());
         }
       }
+      firstField += rows.fields();
     }
     if (!waits) {
       channel.send(
           from,
-          new SeriesMessage.Counted(count.id(), newSeries, exampleRow, exampleField, unchecked));
+          new SeriesMessage.Counted(
+              count.id(),
+              fresh.size(),
+              exampleRow,
+              exampleField,
+              unchecked,
+              newFields.toLongArray()));
     }
     return !waits;
   }
 
   /** A whole table also remembers rows, so a known one takes one look-up for all its fields. */
-  private static boolean mayHaveNewSeries(SeriesHashes.Reader row, HashSample hashes) {
-    return hashes.weight() > 1 || hashes.isNew(row.allSeries());
+  private static boolean mayHaveNewSeries(SeriesHashes.Reader row, HashFilter hashes) {
+    return !hashes.isWhole() || hashes.isNew(row.allSeries());
   }
 
   private void learn(Slice packed) {
     for (var rows = new SeriesHashes.Reader(packed); rows.next(); ) {
       KnownSeries.Table table = known.of(rows.region(), rows.epoch());
-      HashSample hashes = table.hashes();
+      HashFilter hashes = table.hashes();
       if (hashes != null && mayHaveNewSeries(rows, hashes)) {
         for (int field = 0; field < rows.fields(); field++) {
           table.add(rows.series(field));

@@ -19,6 +19,7 @@ import io.skerry.write.SeriesHashes;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -47,7 +48,7 @@ class SeriesCensusTest {
   }
 
   @Test
-  void tablesThatOutgrowTheirMemoryStillKnowOldSeriesAndEstimateNewOnes() {
+  void tablesThatOutgrowTheirMemoryStillKnowOldSeriesAndNameNearlyAllNewOnes() {
     start(256 << 10);
     count(rows(1, 50_000, 1));
     send(new SeriesMessage.Learn(rows(1, 50_000, 1)));
@@ -74,6 +75,7 @@ class SeriesCensusTest {
     send(new SeriesMessage.Count(1, rows));
     var counted = (SeriesMessage.Counted) answers.removeLast();
     assertThat(counted.uncheckedRows()).isZero();
+    assertThat(BitSet.valueOf(counted.newFields()).cardinality()).isEqualTo(counted.newSeries());
     return counted.newSeries();
   }
 
