@@ -8,6 +8,7 @@ import io.skerry.base.format.LevelStore;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.gateway.replicas.Replicas;
 import io.skerry.promql.syntax.Durations;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
@@ -61,6 +62,8 @@ public final class AdminApi {
             RetentionApi.PATH, Access.ADMIN, http -> call(RetentionApi.change(http), http)),
         Route.get("/admin/lookback", Access.ADMIN, this::showLookback),
         action("/admin/lookback", AdminApi::setLookback),
+        Route.get("/admin/replica-label", Access.ADMIN, this::showReplicaLabel),
+        action("/admin/replica-label", this::setReplicaLabel),
         Route.get(
             "/admin/deletes", Access.DELETE, http -> call(new AdminRequest.ListDeletes(), http)),
         Route.postOrPutForm("/admin/deletes/dry-run", Access.DELETE, deletes::dryRun),
@@ -113,6 +116,20 @@ public final class AdminApi {
           Lookback.SETTING, Lookback.millisOf(Duration.ofMillis(Durations.parseMillis(period))));
     } catch (IllegalArgumentException _) {
       throw new HttpException(400, "period must be a time such as 20m, and at most a year");
+    }
+  }
+
+  private void showReplicaLabel(HttpExchange exchange) {
+    respond(exchange, Map.of("replica_label", link.settings().get(Replicas.LABEL)));
+  }
+
+  private AdminRequest setReplicaLabel(HttpExchange exchange) {
+    String name = required(exchange, "name", "a label's name, or none");
+    try {
+      return AdminRequest.Configure.of(
+          Replicas.LABEL, Replicas.labelOf(name, context.formats().level()));
+    } catch (IllegalArgumentException bad) {
+      throw new HttpException(400, String.valueOf(bad.getMessage()));
     }
   }
 

@@ -10,12 +10,14 @@ import io.skerry.control.GatewayLink;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.Pauses;
 import io.skerry.gateway.limits.Limiter;
+import io.skerry.gateway.replicas.Replicas;
 import io.skerry.ingest.BodyException;
 import io.skerry.ingest.Limits;
 import io.skerry.ingest.OtlpEncoding;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.WriteParser;
+import io.skerry.rows.RoutedRows;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
@@ -39,11 +41,13 @@ public final class WriteApi {
 
   private static final Logger LOG = LoggerFactory.getLogger(WriteApi.class);
 
+  private static final String IMPORT = "/api/v1/import";
   private static final int TYPICAL_SNAPPY_RATIO = 4;
 
   private final Pauses pauses;
   private final Parsers parsers;
   private final Mailbox mailbox;
+  private final Replicas replicas;
   private final GatewayLink link;
   private final ClusterExpiry expiry;
   private final PartitionWatch partitionWatch;
@@ -58,6 +62,8 @@ public final class WriteApi {
     expiry = new ClusterExpiry(gateway.controlLink());
     update(link.settings());
     link.watchSettings(this::update);
+    replicas =
+        new Replicas(context, link, limiter.otherGateways(), gateway.settings().memoryBytes() / 4);
     pauses = gateway.pauses();
     parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4, backlog);
     partitionWatch = new PartitionWatch(context);
@@ -79,7 +85,7 @@ public final class WriteApi {
     routes.add(route("/api/v2/write", lines));
     routes.add(route("/api/v3/write_lp", lines(Precision.AUTO)));
     routes.add(route("/api/v1/write", this::remoteWrite));
-    routes.add(route("/api/v1/import", this::jsonLines));
+    routes.add(route(IMPORT, this::jsonLines));
     routes.add(route("/v1/metrics", this::otlp));
     routes.add(route("/api/v1/otlp/v1/metrics", this::otlp));
     return routes;
@@ -190,8 +196,11 @@ public final class WriteApi {
         throw new HttpException(
             400, "nothing was stored, as accept_partial is false: " + answer.causes());
       }
+      // An import is a copy, so it keeps each replica's series as they were.
+      RoutedRows rows =
+          exchange.path().equals(IMPORT) ? parsed.rows() : replicas.elected(parsed.rows());
       partitionWatch.note(parsed.unpartitioned());
-      mailbox.post(new Mailbox.Letter(parsed.rows(), arrivedNanos, answer));
+      mailbox.post(new Mailbox.Letter(rows, arrivedNanos, answer));
     }
 
     @Override

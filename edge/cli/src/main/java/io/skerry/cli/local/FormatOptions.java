@@ -8,6 +8,7 @@ import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.cli.options.RetentionFlag;
 import io.skerry.cli.options.TimeSpan;
+import io.skerry.gateway.replicas.Replicas;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.ConditionalPutCheck;
 import java.io.IOException;
@@ -52,11 +53,20 @@ final class FormatOptions {
       description = "How old a series' latest point may be to count in queries (at first 5m).")
   @Nullable TimeSpan lookback;
 
+  @Option(
+      names = "--replica-label",
+      paramLabel = "LABEL",
+      description =
+          "Of senders that differ only in this label, store one at a time (at first none).")
+  @Nullable String replicaLabel;
+
   /** Formats the store unless it holds a cluster, which must then agree with these options. */
   ClusterSpec loadOrFormat(ObjectStore store, Map<String, String> logZones) throws IOException {
     Optional<Long> lookbackMillis =
         Optional.ofNullable(lookback).map(FormatOptions::lookbackMillis);
     Optional<ClusterSpec> stored = ClusterSpec.load(store);
+    int level = stored.isEmpty() ? Levels.OF_THIS_RELEASE.newest() : new LevelStore(store).level();
+    Optional<String> label = Optional.ofNullable(replicaLabel).map(name -> labelOf(name, level));
     if (stored.isEmpty()) {
       ClusterSpec planned = plan(logZones);
       ConditionalPutCheck.run(store);
@@ -76,7 +86,18 @@ final class FormatOptions {
     if (lookbackMillis.isPresent()) {
       SettingsStore.update(store, old -> old.with(Lookback.SETTING, lookbackMillis.get()));
     }
+    if (label.isPresent()) {
+      SettingsStore.update(store, old -> old.with(Replicas.LABEL, label.get()));
+    }
     return cluster;
+  }
+
+  private static String labelOf(String name, int formatLevel) {
+    try {
+      return Replicas.labelOf(name, formatLevel);
+    } catch (IllegalArgumentException bad) {
+      throw new StartupException(String.valueOf(bad.getMessage()), bad);
+    }
   }
 
   private static long lookbackMillis(TimeSpan lookback) {

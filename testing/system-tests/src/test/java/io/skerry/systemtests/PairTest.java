@@ -1,0 +1,102 @@
+package io.skerry.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.skerry.bench.store.StoreClient;
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.Programs;
+import io.skerry.testkit.Installed;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Two Prometheus servers scrape one target, and write through a gateway each. */
+class PairTest {
+  @TempDir private Path dir;
+
+  @Test
+  void oneReplicaIsStoredAtATimeAndTheOtherTakesOverWhenItIsKilled() throws Exception {
+    Installed.require("prometheus");
+    // The target gives each replica other values, so that the data shows which one was stored.
+    HttpServer target =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    target.createContext(
+        "/",
+        exchange -> {
+          String value = exchange.getRequestURI().getPath().equals("/a") ? "1" : "10";
+          byte[] body = "kw{m=\"1\"} ?\nkw{m=\"2\"} ?\n".replace("?", value).getBytes(UTF_8);
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    target.start();
+    int port = target.getAddress().getPort();
+    try (LocalCluster cluster =
+            LocalCluster.start(
+                dir,
+                "--small --storage 1 --gateways 2 --controllers 1 --regions 2 --replica-label"
+                    + " replica");
+        Programs.Running a = prometheus("a", cluster, 0, port)) {
+      Await.until("the first replica is stored", () -> query(cluster, "sum(kw)").equals("2"));
+      try (Programs.Running _ = prometheus("b", cluster, 1, port)) {
+        Await.until(
+            "the second is left out",
+            () ->
+                cluster.nodes("gateway").get(1).metric("skerry_gateway_standby_points_total") > 20);
+        assertThat(query(cluster, "sum(max_over_time(kw[5m]))")).isEqualTo("2");
+        a.process().destroyForcibly().waitFor();
+        Await.until("the second takes over", () -> query(cluster, "sum(kw)").equals("20"));
+      }
+      JsonNode series = cluster.client().get("/api/v1/query?query=kw%5B5m%5D").at("/data/result");
+      assertThat(series).hasSize(2).allMatch(each -> !each.get("metric").has("replica"));
+      List<JsonNode> points = series.get(0).get("values").valueStream().toList();
+      assertThat(points).map(point -> point.get(1).asInt()).isSorted();
+      for (int next = 1; next < points.size(); next++) {
+        assertThat(points.get(next).get(0).asDouble() - points.get(next - 1).get(0).asDouble())
+            .isLessThan(30);
+      }
+      String url = "--url=" + cluster.url();
+      assertThat(Programs.run(Programs.skerry(), "replica-label", "none", url))
+          .contains("no replica label");
+      assertThat(cluster.write("plain,replica=c v=1").statusCode()).isEqualTo(204);
+      assertThat(cluster.client().get("/api/v1/label/replica/values").get("data")).hasSize(1);
+    } finally {
+      target.stop(0);
+    }
+  }
+
+  private Programs.Running prometheus(String replica, LocalCluster cluster, int gateway, int port)
+      throws IOException {
+    String settings =
+        """
+        global: {scrape_interval: 1s, external_labels: {replica: %s}}
+        scrape_configs:
+          - {job_name: meters, metrics_path: /%1$s, static_configs: [targets: ['127.0.0.1:%d']]}
+        remote_write:
+          - {url: '%s', queue_config: {batch_send_deadline: 1s}}
+        """
+            .formatted(
+                replica, port, cluster.client().urls().get(gateway).resolve("/api/v1/write"));
+    return Programs.start(
+        dir.resolve(replica + ".log"),
+        List.of(
+            "prometheus",
+            "--config.file=" + Files.writeString(dir.resolve(replica + ".yml"), settings),
+            "--storage.tsdb.path=" + dir.resolve("prometheus-" + replica),
+            "--web.listen-address=127.0.0.1:" + Programs.freePort()));
+  }
+
+  private static String query(LocalCluster cluster, String query) throws IOException {
+    JsonNode answer = cluster.client().get("/api/v1/query?query=" + StoreClient.escape(query));
+    return answer.at("/data/result/0/value/1").asString("");
+  }
+}
