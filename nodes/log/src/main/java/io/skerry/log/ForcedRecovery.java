@@ -45,7 +45,10 @@ public final class ForcedRecovery {
               .formatted(topic, String.join(", ", members)));
     }
     baseline.store(store, topic);
-    if (!current.forcedTo(voters).store(store, topic)) {
+    StoredMembership forced = current.forcedTo(voters);
+    if (!forced.store(store, topic)
+        || StoredMembership.latest(store, Map.of()).getOrDefault(topic, current).forcedVersion()
+            != forced.version()) {
       throw new IOException("the members of topic " + topic + " have just changed; look again");
     }
   }

@@ -30,6 +30,9 @@ public final class Directory {
 
   private static final int FRESH_TICKS = 20;
 
+  /** Below this format level there may be nodes that take any listing of members to be whole. */
+  private static final int PRUNING_LEVEL = 2;
+
   private record Reading(
       RegionLayout layout, Map<Integer, StoredMembership> memberships, List<Incarnation> nodes) {}
 
@@ -145,15 +148,35 @@ public final class Directory {
         .offload(
             Loop.Pool.IO,
             () -> membership.store(context.store(), topic),
-            _ -> {
+            stored -> {
               publishing.remove(topic);
               urgent = true;
               refresh();
+              if (stored && membership.mayLeaveSurplus()) {
+                prune(topic);
+              }
             },
             failure -> {
               publishing.remove(topic);
               report(failure);
             });
+  }
+
+  /** If it fails, the next change of members catches up. */
+  private void prune(int topic) {
+    if (context.formats().level() < PRUNING_LEVEL) {
+      return;
+    }
+    context
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> {
+              StoredMembership.prune(context.store(), topic);
+              return topic;
+            },
+            _ -> {},
+            failure -> LOG.debug("cannot prune the members of topic {}", topic, failure));
   }
 
   private void proceed() {

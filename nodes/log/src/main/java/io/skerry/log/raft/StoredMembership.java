@@ -6,6 +6,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.log.state.Membership;
 import io.skerry.log.state.Position;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,6 +36,12 @@ public record StoredMembership(
 
   /** Far more terms than the lost replicas can have gone through. */
   private static final long FORCED_TERM_JUMP = 1L << 32;
+
+  /**
+   * A topic keeps its first and its latest this many versions. The first stay so that a topic never
+   * looks unborn, and so that a listing which ends among them needs no second look.
+   */
+  private static final int KEPT = 16;
 
   /** A nominated learner is a voter here, also in what earlier releases stored. */
   public StoredMembership {
@@ -82,11 +89,19 @@ public record StoredMembership(
     return term - term % FORCED_TERM_JUMP;
   }
 
+  /** Whether its topic may have versions to {@link #prune}. */
+  boolean mayLeaveSurplus() {
+    return version() > 2 * KEPT;
+  }
+
   boolean forced() {
     return forcedVersion == version();
   }
 
-  /** Blocks. Returns false if the version is taken. */
+  /**
+   * Blocks. Returns false if the version is taken. A writer that is far behind may store a version
+   * that has been pruned, which nobody will read. So only {@link #latest} tells what counts.
+   */
   public boolean store(ObjectStore store, int topic) throws IOException {
     return store.putIfAbsent(key(topic, version()), FORMAT.encode(this));
   }
@@ -94,12 +109,11 @@ public record StoredMembership(
   /** Blocks. The latest membership of each topic that has been born, reusing those known. */
   public static Map<Integer, StoredMembership> latest(
       ObjectStore store, Map<Integer, StoredMembership> known) throws IOException {
-    Map<Integer, Long> versions = new TreeMap<>();
-    for (String key : store.list(PREFIX)) {
-      Matcher parts = KEY.matcher(key);
-      if (parts.matches()) {
-        versions.merge(Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2)), Math::max);
-      }
+    Map<Integer, Long> versions = highestVersions(store);
+    // A listing is no snapshot. One that stalls while the versions ahead of it are pruned can miss
+    // their successors too, and would revive old members. A forced version skips a number.
+    if (versions.values().stream().anyMatch(version -> version >= KEPT - 1)) {
+      highestVersions(store).forEach((topic, version) -> versions.merge(topic, version, Math::max));
     }
     Map<Integer, StoredMembership> latest = new TreeMap<>(known);
     for (Map.Entry<Integer, Long> newest : versions.entrySet()) {
@@ -111,6 +125,37 @@ public record StoredMembership(
       }
     }
     return latest;
+  }
+
+  /**
+   * Blocks. Deletes versions that no node needs. Whatever its disk holds, a node goes by the latest
+   * alone, which carries the last forced recovery and its survivors along.
+   */
+  public static void prune(ObjectStore store, int topic) throws IOException {
+    store.deleteAll(
+        listed(store, PREFIX + topic + "/").stream()
+            .map(Listed::version)
+            .sorted(Comparator.reverseOrder())
+            .skip(KEPT)
+            .filter(version -> version > KEPT)
+            .map(version -> key(topic, version))
+            .toList());
+  }
+
+  private record Listed(int topic, long version) {}
+
+  private static List<Listed> listed(ObjectStore store, String prefix) throws IOException {
+    return store.list(prefix).stream()
+        .map(KEY::matcher)
+        .filter(Matcher::matches)
+        .map(parts -> new Listed(Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2))))
+        .toList();
+  }
+
+  private static Map<Integer, Long> highestVersions(ObjectStore store) throws IOException {
+    Map<Integer, Long> versions = new TreeMap<>();
+    listed(store, PREFIX).forEach(each -> versions.merge(each.topic, each.version, Math::max));
+    return versions;
   }
 
   private static String key(int topic, long version) {
