@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DeploymentTest {
   private static final String WRITE = "write-token-for-a-test";
   private static final String READ = "read-token-for-a-test";
+  private static final String BACKUP = "a-token-that-only-backs-up";
   private static final String ADMIN = "admin-token-for-a-test";
 
   @TempDir Path dir;
@@ -64,8 +65,25 @@ class DeploymentTest {
         .endsWith("403");
     assertThat(curl(gateway + "/admin/store/keys?prefix=regions/../", "--oauth2-bearer=" + ADMIN))
         .endsWith("400");
+    for (String path :
+        List.of(
+            "/write",
+            "/api/v2/delete?bucket=b",
+            "/api/v1/admin/tsdb/delete_series",
+            "/api/v1/admin/tsdb/clean_tombstones",
+            "/admin/retention")) {
+      assertThat(curl(gateway + path, "--data=", "--oauth2-bearer=" + BACKUP))
+          .as(path)
+          .endsWith("403");
+    }
+    assertThat(
+            curl(
+                gateway + "/admin/store/release?key=cluster/spec",
+                "--data=",
+                "--oauth2-bearer=" + BACKUP))
+        .endsWith("400");
     String backup = "--to=" + dir.resolve("backups");
-    assertThat(Programs.run(skerry("backup", "--url=" + gateway, "--token=" + ADMIN, backup)))
+    assertThat(Programs.run(skerry("backup", "--url=" + gateway, "--token=" + BACKUP, backup)))
         .contains("copied 1 files");
 
     running.removeLast().close();
@@ -85,7 +103,8 @@ class DeploymentTest {
         dir.toString());
     Files.writeString(dir.resolve("secret"), "a secret for this test only\n");
     Files.writeString(
-        dir.resolve("tokens"), "write %s\nread %s\nadmin %s\n".formatted(WRITE, READ, ADMIN));
+        dir.resolve("tokens"),
+        "write %s\nread %s\nbackup %s\nadmin %s\n".formatted(WRITE, READ, BACKUP, ADMIN));
     Files.writeString(
         dir.resolve("skerry.conf"),
         """

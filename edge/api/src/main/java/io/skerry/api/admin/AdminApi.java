@@ -70,7 +70,7 @@ public final class AdminApi {
         Route.postOrPutForm(TSDB + "delete_series", Access.DELETE, deletes::prometheus),
         Route.postOrPutForm(TSDB + "clean_tombstones", Access.ADMIN, this::purge),
         Route.post("/api/v2/delete", Access.DELETE, deletes::influx),
-        action("/admin/flush", _ -> new AdminRequest.FlushAll()));
+        Route.post("/admin/flush", Access.BACKUP, http -> call(new AdminRequest.FlushAll(), http)));
   }
 
   private Route listing(String path, AdminRequest request) {

@@ -49,10 +49,10 @@ public final class StoreApi {
 
   public List<Route> routes() {
     return List.of(
-        Route.get("/admin/store/keys", Access.ADMIN, this::list),
-        Route.get("/admin/store/object", Access.ADMIN, this::get),
-        Route.post("/admin/store/hold", Access.ADMIN, exchange -> hold(exchange, true)),
-        Route.post("/admin/store/release", Access.ADMIN, exchange -> hold(exchange, false)));
+        Route.get("/admin/store/keys", Access.BACKUP, this::list),
+        Route.get("/admin/store/object", Access.BACKUP, this::get),
+        Route.post("/admin/store/hold", Access.BACKUP, exchange -> hold(exchange, true)),
+        Route.post("/admin/store/release", Access.BACKUP, exchange -> hold(exchange, false)));
   }
 
   private void hold(HttpExchange exchange, boolean taken) {

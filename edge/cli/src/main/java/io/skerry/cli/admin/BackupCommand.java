@@ -63,7 +63,10 @@ public final class BackupCommand extends AdminCommand {
 
   @Override
   public Integer call() throws IOException {
-    if (Stream.of(list, verify, keep != null).filter(given -> given).count() > 1) {
+    if (Stream.of(list, verify, command.commandLine().getParseResult().hasMatchedOption("--keep"))
+            .filter(given -> given)
+            .count()
+        > 1) {
       throw new ParameterException(
           command.commandLine(), "give only one of --list, --verify and --keep");
     } else if (number != null && !verify) {
@@ -135,9 +138,8 @@ public final class BackupCommand extends AdminCommand {
       throw new StartupException("--keep must be at least 1");
     }
     long startedMillis = System.currentTimeMillis();
-    // Fails at once on a wrong address or token, which reads of the store would keep trying.
-    client.get(admin + "/topics");
-    Copier copier = new Copier(new GatewayStore(client, admin), s3.create(to), new CopyThreads());
+    Copier copier =
+        new Copier(GatewayStore.connect(client, admin), s3.create(to), new CopyThreads());
     Backup backup = new Backup(copier);
     postWithProgress(client, admin + "/flush", () -> "waiting for every region to flush");
     Catalog catalog =

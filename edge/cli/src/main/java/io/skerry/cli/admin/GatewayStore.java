@@ -22,9 +22,18 @@ final class GatewayStore implements ObjectStore {
   private final ClusterClient client;
   private final String url;
 
-  GatewayStore(ClusterClient client, String admin) {
+  private GatewayStore(ClusterClient client, String admin) {
     this.client = client;
     url = admin + "/store/";
+  }
+
+  /** Fails at once on a wrong address or token, which later reads would keep trying. */
+  static GatewayStore connect(ClusterClient client, String admin) throws IOException {
+    GatewayStore store = new GatewayStore(client, admin);
+    if (client.download(store.url + "object?key=cluster/spec").isEmpty()) {
+      throw new IOException(store.url + " is not served: is this a gateway?");
+    }
+    return store;
   }
 
   @Override

@@ -10,6 +10,8 @@ public enum Access {
   READ("read", true),
   /** A node's own metrics, which tell of every db. */
   MONITOR("read", false),
+  /** Flushes, and reads the object store, which holds every db. It can remove nothing. */
+  BACKUP("backup", false),
   DELETE("admin", true),
   ADMIN("admin", false);
 

@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.UUID;
 
 /**
- * Reads lines of the form {@code write|read|admin TOKEN [name=NAME] [db=DB]}. Blank lines and
- * {@code #} comments are skipped, and a token listed twice has both kinds of access. Tokens with
- * one name share their limits, so that one can replace another.
+ * Reads lines of the form {@code write|read|backup|admin TOKEN [name=NAME] [db=DB]}. Blank lines
+ * and {@code #} comments are skipped, and a token listed twice has both kinds of access. Tokens
+ * with one name share their limits, so that one can replace another.
  */
 final class TokensFile {
   private static final int MIN_LENGTH = 16;
@@ -46,11 +46,13 @@ final class TokensFile {
     }
     List<String> words = List.of(bare.split(" ", -1));
     if (words.size() < 2
-        || !words.get(0).matches("(?i)write|read|admin")
+        || !words.get(0).matches("(?i)write|read|backup|admin")
         || words.get(1).length() < MIN_LENGTH
         || words.get(1).matches("(name|db)=.*")) {
       throw mistake(
-          "expected write, read or admin, then a token of at least " + MIN_LENGTH + " characters");
+          "expected write, read, backup or admin, then a token of at least "
+              + MIN_LENGTH
+              + " characters");
     }
     String token = words.get(1);
     Caller caller = caller(token, words.subList(2, words.size()));
