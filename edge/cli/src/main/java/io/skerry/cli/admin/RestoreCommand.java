@@ -6,7 +6,7 @@ import io.skerry.cli.node.LogNodes;
 import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.StoreLocation;
 import io.skerry.runtime.StartupException;
-import io.skerry.runtime.store.ConditionalPutCheck;
+import io.skerry.runtime.store.StoreCheck;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.DataLossException;
 import io.skerry.storage.backup.Restore;
@@ -61,7 +61,7 @@ public final class RestoreCommand implements Callable<Integer> {
         new Restore(
             copier, number == null ? OptionalLong.empty() : OptionalLong.of(number), acceptLoss);
     List<List<String>> founders = founders(restore.original());
-    ConditionalPutCheck.run(target);
+    StoreCheck.run(target);
     ClusterSpec cluster;
     try {
       cluster =

@@ -10,7 +10,7 @@ import io.skerry.cli.options.RetentionFlag;
 import io.skerry.cli.options.TimeSpan;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.runtime.StartupException;
-import io.skerry.runtime.store.ConditionalPutCheck;
+import io.skerry.runtime.store.StoreCheck;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +69,7 @@ final class FormatOptions {
     Optional<String> label = Optional.ofNullable(replicaLabel).map(name -> labelOf(name, level));
     if (stored.isEmpty()) {
       ClusterSpec planned = plan(logZones);
-      ConditionalPutCheck.run(store);
+      StoreCheck.run(store);
       RetentionFlag.found(store, retention);
       if (planned.format(store)) {
         new LevelStore(store).format(Levels.OF_THIS_RELEASE);

@@ -8,7 +8,6 @@ import io.skerry.runtime.store.S3Store;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -25,7 +24,7 @@ public final class S3Options {
   @Option(
       names = "--s3-region",
       paramLabel = "NAME",
-      description = "The bucket's region (default: AWS_REGION, or us-east-1).")
+      description = "The bucket's region (default: AWS_REGION, the AWS profile's, or us-east-1).")
   @Nullable String region;
 
   @Option(
@@ -65,11 +64,7 @@ public final class S3Options {
     }
     return S3Store.open(
         store,
-        new S3Store.Service(
-            url == null ? null : URI.create(url),
-            Objects.requireNonNullElse(
-                firstSet(region, "AWS_REGION", "AWS_DEFAULT_REGION"), "us-east-1"),
-            pathStyle(url != null)));
+        new S3Store.Service(url == null ? null : URI.create(url), region, pathStyle(url != null)));
   }
 
   private boolean pathStyle(boolean hasEndpoint) {

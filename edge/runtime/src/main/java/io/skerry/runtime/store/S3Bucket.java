@@ -50,7 +50,7 @@ final class S3Bucket {
     S3EndpointParams place =
         S3EndpointParams.builder()
             .bucket(name)
-            .region(Region.of(service.region()))
+            .region(Region.of(Objects.requireNonNullElseGet(service.region(), AwsSettings::region)))
             .endpoint(Objects.toString(service.endpoint(), null))
             .forcePathStyle(service.pathStyle())
             .useFips(fips.build().isFipsEnabled().orElse(false))

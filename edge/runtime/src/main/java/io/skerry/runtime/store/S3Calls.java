@@ -69,16 +69,18 @@ final class S3Calls {
           .build();
 
   private final S3Bucket bucket;
-  private final SdkHttpClient http =
-      Apache5HttpClient.builder()
-          .maxConnections(MAX_CONNECTIONS)
-          .expectContinueEnabled(false)
-          .connectionTimeout(Duration.ofSeconds(2))
-          .socketTimeout(Duration.ofSeconds(15))
-          .build();
+  private final SdkHttpClient http;
 
   S3Calls(S3Bucket bucket) {
     this.bucket = bucket;
+    Apache5HttpClient.Builder client =
+        Apache5HttpClient.builder()
+            .maxConnections(MAX_CONNECTIONS)
+            .expectContinueEnabled(false)
+            .connectionTimeout(Duration.ofSeconds(2))
+            .socketTimeout(Duration.ofSeconds(15));
+    AwsSettings.authorities().ifPresent(roots -> client.tlsTrustManagersProvider(() -> roots));
+    http = client.build();
   }
 
   /**

@@ -46,9 +46,10 @@ public final class S3Store implements ObjectStore {
    * Where the bucket is served.
    *
    * @param endpoint a service other than Amazon's
+   * @param region null for that of the environment or the AWS profile
    * @param pathStyle whether the bucket's name goes in the path, and not in the host name
    */
-  public record Service(@Nullable URI endpoint, String region, boolean pathStyle) {}
+  public record Service(@Nullable URI endpoint, @Nullable String region, boolean pathStyle) {}
 
   private interface Call<T> {
     T run() throws IOException;

@@ -167,10 +167,34 @@ class S3FaultsTest {
   @Test
   void aServiceThatIgnoresIfNoneMatchIsRefused() throws IOException {
     try (MockAws s3 = new MockAws(_ -> Reply.OK)) {
-      assertThatThrownBy(() -> ConditionalPutCheck.run(open(s3)))
+      assertThatThrownBy(() -> StoreCheck.run(open(s3)))
           .isInstanceOf(StartupException.class)
           .hasMessageContaining("If-None-Match");
       assertThat(s3.requests).extracting(Request::method).containsExactly("PUT", "PUT", "DELETE");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"501, <Error><Code>NotImplemented</Code></Error>", "200, <DeleteResult/>"})
+  void aServiceWithoutAWorkingDeleteObjectsIsRefused(int status, String answer) throws IOException {
+    AtomicInteger puts = new AtomicInteger();
+    try (MockAws s3 =
+        new MockAws(
+            request ->
+                switch (request.method()) {
+                  case "PUT" ->
+                      puts.getAndIncrement() == 0
+                          ? Reply.OK
+                          : Reply.error(412, "PreconditionFailed");
+                  case "GET" -> new Reply(200, "\1");
+                  case "POST" -> new Reply(status, answer);
+                  default -> Reply.OK;
+                })) {
+      assertThatThrownBy(() -> StoreCheck.run(open(s3)))
+          .isInstanceOf(StartupException.class)
+          .hasMessageContaining("DeleteObjects");
+      assertThat(s3.requests.getLast().method()).isEqualTo("DELETE");
+      assertThat(s3.requests.getFirst().path()).startsWith("/bucket/probes/");
     }
   }
 

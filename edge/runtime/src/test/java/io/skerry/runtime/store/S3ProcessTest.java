@@ -3,6 +3,8 @@ package io.skerry.runtime.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.runtime.PrometheusMetrics;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLServerSocketFactory;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -46,8 +49,28 @@ class S3ProcessTest {
   /** Uploads one object to a virtual-hosted bucket. */
   static final class Upload {
     static void main(String[] endpoint) throws IOException {
-      S3Store.open("s3://bucket", new S3Store.Service(URI.create(endpoint[0]), "eu-west-1", false))
+      S3Store.open("s3://bucket", new S3Store.Service(URI.create(endpoint[0]), null, false))
           .put("a/key", Slice.EMPTY);
+    }
+  }
+
+  /** Uploads to a TLS server of its own, and prints the outcome. */
+  static final class HttpsUpload {
+    static void main() throws Exception {
+      HttpsServer server =
+          HttpsServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 1);
+      server.setHttpsConfigurator(new HttpsConfigurator(SSLContext.getDefault()));
+      server.createContext("/", exchange -> exchange.sendResponseHeaders(200, -1));
+      server.start();
+      URI endpoint = URI.create("https://127.0.0.1:" + server.getAddress().getPort());
+      try {
+        S3FaultsTest.open(endpoint, Duration.ofMinutes(1)).put("a/key", Slice.EMPTY);
+        System.out.println("uploaded");
+      } catch (IOException failure) {
+        System.out.println(failure.getMessage());
+      } finally {
+        server.stop(0);
+      }
     }
   }
 
@@ -155,6 +178,41 @@ class S3ProcessTest {
             .formatted(ROLE));
     assertSignedBy("ASSUMED", Map.of());
     assertThat(aws.requests.getFirst().headers().getFirst("Authorization")).contains("=BASE/");
+  }
+
+  @Test
+  void theProfilesRegionSignsUploadsUnlessTheEnvironmentNamesOne() throws Exception {
+    Files.writeString(
+        directory.resolve("config"),
+        """
+        [profile grid]
+        region = eu-north-1
+        aws_access_key_id = KEY
+        aws_secret_access_key = s
+        """);
+    List<String> upload = List.of(Upload.class.getName(), "http://s3.test:" + aws.url().getPort());
+    runJava(upload, Map.of("AWS_PROFILE", "grid", "AWS_REGION", ""));
+    assertThat(aws.requests.getLast().headers().getFirst("Authorization")).contains("/eu-north-1/");
+    runJava(upload, Map.of("AWS_PROFILE", "grid"));
+    assertThat(aws.requests.getLast().headers().getFirst("Authorization")).contains("/eu-west-1/");
+  }
+
+  @Test
+  void aServiceIsTrustedIfItsAuthorityIsInTheBundle() throws Exception {
+    String keys = " -keystore keys -storepass secret";
+    for (String step :
+        List.of(
+            " -genkeypair -keyalg EC -dname CN=s3 -ext san=ip:127.0.0.1",
+            " -exportcert -rfc -file ca.pem")) {
+      run(new ProcessBuilder((JDK.resolve("keytool") + step + keys).split(" ")));
+    }
+    List<String> upload =
+        List.of(
+            "-Djavax.net.ssl.keyStore=keys",
+            "-Djavax.net.ssl.keyStorePassword=secret",
+            HttpsUpload.class.getName());
+    assertThat(runJava(upload, Map.of("AWS_CA_BUNDLE", "ca.pem"))).contains("uploaded");
+    assertThat(runJava(upload, Map.of())).contains("PKIX");
   }
 
   @Test

@@ -113,8 +113,8 @@ class S3StoreTest extends ObjectStoreContract {
   }
 
   @Test
-  void minioPassesTheConditionalPutCheck() throws IOException {
-    ConditionalPutCheck.run(open("s3://bucket/checked"));
+  void minioPassesTheStoreCheck() throws IOException {
+    StoreCheck.run(open("s3://bucket/checked"));
     assertThat(open("s3://bucket").list("checked/")).isEmpty();
   }
 
