@@ -123,10 +123,10 @@ final class Admin {
 
   private void start(Address gateway, ControlMessage.Call call) {
     waiting.put(call.id(), new Waiting(gateway, around.ticks().now()));
-    begin(call.id(), call.request());
+    begin(call.id(), call.request(), call.asker());
   }
 
-  private void begin(long id, AdminRequest request) {
+  private void begin(long id, AdminRequest request, String asker) {
     switch (request) {
       case AdminRequest.ListNodes() -> answer(id, views.listNodes());
       case AdminRequest.ListTopics() -> answer(id, views.listTopics());
@@ -151,8 +151,9 @@ final class Admin {
           waiting.remove(id);
         }
       }
-      case AdminRequest.Delete delete -> deletes.delete(id, delete, reply -> answer(id, reply));
-      case AdminRequest.Purge() -> deletes.purge(id, reply -> answer(id, reply));
+      case AdminRequest.Delete delete ->
+          deletes.delete(id, delete, asker, reply -> answer(id, reply));
+      case AdminRequest.Purge() -> deletes.purge(id, asker, reply -> answer(id, reply));
       case AdminRequest.ListDeletes() -> answer(id, deletes.list());
       case AdminRequest.FlushAll() -> {
         if (!settings.loaded()) {

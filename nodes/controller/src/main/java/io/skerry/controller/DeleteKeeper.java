@@ -9,7 +9,6 @@ import io.skerry.control.admin.AdminReply.Failed;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.series.retention.Deletes;
-import io.skerry.series.retention.Deletion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,12 +31,7 @@ final class DeleteKeeper {
   /** Deletes that come within this time share one rewrite of the files. */
   private static final Duration PURGE_DELAY = Duration.ofHours(1);
 
-  /** Reads test each series against the deletes that are not purged, so those are limited. */
-  private static final int UNPURGED_MAX = 256;
-
-  private static final int UNPURGED_CHARACTERS_MAX = 256 << 10;
-
-  /** A purge starts early once this fraction of either limit is used. */
+  /** A purge starts early once this fraction of the backlog's limits is used. */
   private static final int EARLY_PURGE_DIVISOR = 4;
 
   /** A follower may lag, so an answer waits for one only this long. */
@@ -48,11 +42,19 @@ final class DeleteKeeper {
 
   private record Waiter(long id, boolean forPurge, Consumer<AdminReply> onDone) {}
 
+  private record Asked(
+      long callId, AdminRequest.Delete request, String asker, Consumer<AdminReply> onDone) {}
+
   private final Surroundings around;
   private final Roster roster;
   private final RegionMap regions;
   private final SettingsKeeper settings;
+  private final AuditWriter audit;
   private final Metrics.Gauge unpurgedGauge;
+
+  /** The deletes that will share the next change of the settings, in their order. */
+  private final List<Asked> asked = new ArrayList<>();
+
   private final Map<Long, Waiter> waiters = new HashMap<>();
   private final Map<String, Long> appliedByFollowers = new HashMap<>();
 
@@ -61,16 +63,19 @@ final class DeleteKeeper {
 
   private final Map<Integer, Long> purged = new HashMap<>();
   private Deletes deletes = Deletes.NONE;
+  private DeleteBacklog backlog = DeleteBacklog.SETTING.fallback();
   private long version;
   private long eagerUntil;
   private long waitingForFollowersSince = -1;
   private boolean storing;
+  private boolean recording;
 
   DeleteKeeper(Surroundings around, Roster roster, RegionMap regions, SettingsKeeper settings) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;
     this.settings = settings;
+    audit = new AuditWriter(around, settings);
 
     unpurgedGauge =
         around
@@ -78,34 +83,26 @@ final class DeleteKeeper {
             .gauge("skerry_controller_deletes_unpurged", "Deletes whose bytes may still be stored");
   }
 
-  void delete(long callId, AdminRequest.Delete request, Consumer<AdminReply> onDone) {
-    long wallMillis = around.loop().wallMillis();
-    change(
-        old -> {
-          Deletes next = old.with(callId, wallMillis, request.deletion(), request.reach());
-          if (old.ofCall(callId).isEmpty() && isOver(next, 1)) {
-            throw new SettingsKeeper.Refusal(
-                Failed.Kind.UNAVAILABLE, "too many deletes wait for their purge; try again later");
-          }
-          return next;
-        },
-        reply -> {
-          if (reply instanceof AdminReply.Done) {
-            long id = current().ofCall(callId).map(Deletes.Delete::id).orElse(0L);
-            LOG.warn(
-                "delete {} is recorded, with {} selectors",
-                id,
-                request.deletion().selectors().size());
-            await(callId, new Waiter(id, false, onDone));
-          } else {
-            onDone.accept(reply);
-          }
-        });
+  void delete(long callId, AdminRequest.Delete request, String asker, Consumer<AdminReply> onDone) {
+    if (audit.full()) {
+      onDone.accept(
+          new Failed(
+              Failed.Kind.UNAVAILABLE,
+              "too many audit lines wait to be stored; try again later, and if an upgrade is under"
+                  + " way, run 'skerry upgrade --finalize'"));
+      return;
+    }
+    asked.add(new Asked(callId, request, asker, onDone));
+    if (!recording) {
+      recordAsked();
+    }
   }
 
-  void purge(long callId, Consumer<AdminReply> onDone) {
+  void purge(long callId, String asker, Consumer<AdminReply> onDone) {
+    recordAsked();
+    long wallMillis = around.loop().wallMillis();
     change(
-        old -> old.purging(true),
+        books -> books.purge(asker, wallMillis),
         reply -> {
           if (reply instanceof AdminReply.Done) {
             await(callId, new Waiter(current().purgeThrough(), true, onDone));
@@ -146,6 +143,7 @@ final class DeleteKeeper {
   void tick() {
     Deletes now = current();
     Ticks ticks = around.ticks();
+    audit.tick();
     if (!waiters.isEmpty()) {
       answerWaiters(now);
     }
@@ -159,13 +157,52 @@ final class DeleteKeeper {
       recordProgress(now);
       survey();
     }
-    if (!purging && isPurgeDue(now)) {
+    if (!purging && isPurgeDue()) {
       record(old -> old.purging(false));
     }
   }
 
   void stop() {
     unpurgedGauge.set(0);
+  }
+
+  private void recordAsked() {
+    if (asked.isEmpty()) {
+      return;
+    }
+    recording = true;
+    List<Asked> batch = List.copyOf(asked);
+    asked.clear();
+    long wallMillis = around.loop().wallMillis();
+    change(
+        books ->
+            batch.forEach(each -> books.add(each.callId, each.request, each.asker, wallMillis)),
+        reply -> {
+          recording = false;
+          if (reply instanceof AdminReply.Done) {
+            onRecorded(batch);
+          } else {
+            batch.forEach(each -> each.onDone.accept(reply));
+          }
+          recordAsked();
+        });
+  }
+
+  private void onRecorded(List<Asked> batch) {
+    Map<Long, Long> idOfCall = new HashMap<>();
+    current().list().forEach(delete -> idOfCall.put(delete.callId(), delete.id()));
+    for (Asked each : batch) {
+      Long id = idOfCall.get(each.callId);
+      if (id == null) {
+        each.onDone.accept(
+            new Failed(
+                Failed.Kind.UNAVAILABLE, "too many deletes wait for their purge; try again later"));
+      } else {
+        int selectors = each.request.deletion().selectors().size();
+        LOG.warn("delete {} by {} is recorded, with {} selectors", id, each.asker, selectors);
+        await(each.callId, new Waiter(id, false, each.onDone));
+      }
+    }
   }
 
   private void await(long callId, Waiter waiter) {
@@ -176,7 +213,9 @@ final class DeleteKeeper {
   private void answerWaiters(Deletes now) {
     for (Map.Entry<Long, Waiter> entry : new ArrayList<>(waiters.entrySet())) {
       Waiter waiter = entry.getValue();
-      if (waiter.id <= (waiter.forPurge ? now.purgedThrough() : now.appliedThrough())) {
+      if (waiter.forPurge
+          ? waiter.id <= now.purgedThrough() && !audit.behind()
+          : waiter.id <= now.appliedThrough()) {
         waiters.remove(entry.getKey());
         waiter.onDone.accept(new AdminReply.Done());
       }
@@ -216,17 +255,10 @@ final class DeleteKeeper {
   }
 
   /** A wrong clock can only make a purge early, which does no harm. */
-  private boolean isPurgeDue(Deletes now) {
-    long oldest = now.after(now.purgedThrough()).getFirst().startedAtMillis();
+  private boolean isPurgeDue() {
+    long oldest = backlog.waiting().sinceMillis();
     return Math.abs(around.loop().wallMillis() - oldest) >= PURGE_DELAY.toMillis()
-        || isOver(now, EARLY_PURGE_DIVISOR);
-  }
-
-  private static boolean isOver(Deletes deletes, int divisor) {
-    List<Deletes.Delete> unpurged = deletes.after(deletes.purgedThrough());
-    return unpurged.size() > UNPURGED_MAX / divisor
-        || unpurged.stream().map(Deletes.Delete::deletion).mapToLong(Deletion::characters).sum()
-            > UNPURGED_CHARACTERS_MAX / divisor;
+        || backlog.isOver(EARLY_PURGE_DIVISOR);
   }
 
   /** A child takes over its parent's last manifest, and so all that the parent has reported. */
@@ -252,7 +284,7 @@ final class DeleteKeeper {
     if (!storing) {
       storing = true;
       change(
-          progress,
+          books -> books.advance(progress),
           _ -> {
             storing = false;
             answerWaiters(current());
@@ -260,9 +292,13 @@ final class DeleteKeeper {
     }
   }
 
-  private void change(UnaryOperator<Deletes> change, Consumer<AdminReply> onStored) {
+  private void change(Consumer<DeleteBooks> change, Consumer<AdminReply> onStored) {
     settings.store(
-        stored -> stored.with(Deletes.SETTING, change.apply(stored.get(Deletes.SETTING))),
+        stored -> {
+          DeleteBooks books = new DeleteBooks(stored, around.cluster().id());
+          change.accept(books);
+          return books.close();
+        },
         onStored);
   }
 
@@ -275,7 +311,8 @@ final class DeleteKeeper {
         LOG.info("the deletes up to {} are purged from the store", next.purgedThrough());
       }
       deletes = next;
-      unpurgedGauge.set(next.after(next.purgedThrough()).size());
+      backlog = latest.get(DeleteBacklog.SETTING);
+      unpurgedGauge.set(backlog.count());
     }
     return deletes;
   }

@@ -179,7 +179,7 @@ final class SettingsKeeper {
 
   /** Stores all the changes that wait as one version. */
   private void writeNext() {
-    if (writing || updates.isEmpty()) {
+    if (writing || stopped || updates.isEmpty()) {
       return;
     }
     writing = true;

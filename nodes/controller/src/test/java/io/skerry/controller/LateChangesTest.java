@@ -36,7 +36,8 @@ class LateChangesTest {
   private final ModelCluster cluster = ModelCluster.running(1, 4, 2, ControllerSettings.defaults());
   private final SimHost second = cluster.world.addHost(Role.GATEWAY, "g2");
   private final AtomicBoolean waiting = new AtomicBoolean(true);
-  private final Requester impatient = onResult -> onResult.accept(waiting.get());
+  private final Requester impatient =
+      new Requester("impatient", onResult -> onResult.accept(waiting.get()));
 
   @BeforeEach
   void startTheSecondGateway() {

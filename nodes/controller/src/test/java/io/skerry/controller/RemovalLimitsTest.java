@@ -12,6 +12,7 @@ import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.Selector;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What the controller does not allow of retention and deletes. */
@@ -42,11 +43,11 @@ class RemovalLimitsTest {
     Selector selector = Selector.of(List.of(Matcher.equal("id", "x".repeat(100_000))));
     var delete =
         new AdminRequest.Delete(new Deletion(List.of(selector), 0, 1), Deletes.Reach.EVERYWHERE);
-    cluster.send(delete);
-    cluster.send(delete);
+    int fitting = (4 << 20) / 100_006;
+    IntStream.range(0, fitting).forEach(_ -> cluster.send(delete));
     cluster.run(2_000);
     Deletes deletes = cluster.gateway.settings().get(Deletes.SETTING);
-    assertThat(deletes.list()).hasSize(2);
+    assertThat(deletes.list()).hasSize(fitting);
     assertThat(deletes.purgeThrough()).isPositive();
     assertThat(((AdminReply.Failed) cluster.call(delete)).kind())
         .isEqualTo(AdminReply.Failed.Kind.UNAVAILABLE);

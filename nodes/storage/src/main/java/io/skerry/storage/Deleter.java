@@ -47,10 +47,12 @@ final class Deleter {
         continue;
       }
       Tombstones tombstones = region.data().manifest().tombstones();
+      // A child has only series of the region that the cluster was formatted with.
+      int formatted = services.lineage().layout().lineage(region.id()).min().orElseThrow();
       List<Delete> missing =
           unfinished.stream()
               .filter(delete -> delete.id() > tombstones.appliedThrough())
-              .filter(delete -> delete.reach().includes(region.id()))
+              .filter(delete -> delete.reach().includes(formatted))
               .toList();
       long applied = missing.isEmpty() ? deletes.lastId() : missing.getFirst().id() - 1;
       if (leader != null) {

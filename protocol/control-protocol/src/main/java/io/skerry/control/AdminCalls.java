@@ -74,7 +74,8 @@ final class AdminCalls {
       return;
     }
     noticePause();
-    var message = new ControlMessage.Call(loop.random().nextLong(), request, true);
+    var message =
+        new ControlMessage.Call(loop.random().nextLong(), request, true, requester.name());
     OptionalLong unreadSince =
         backlogBeatsLeft > 0 ? OptionalLong.of(pausedNanos) : OptionalLong.empty();
     calls.put(message.id(), new Pending(message, requester, onReply, unreadSince));
@@ -95,15 +96,17 @@ final class AdminCalls {
                   + " date; send it again if it is still wanted"));
       answer.accept(false);
     } else if (call != null) {
-      call.requester.checkWaiting(
-          waiting ->
-              loop.post(
-                  () -> {
-                    if (!waiting) {
-                      end(question.id(), unavailable("the caller has left"));
-                    }
-                    answer.accept(calls.containsKey(question.id()));
-                  }));
+      call.requester
+          .presence()
+          .check(
+              waiting ->
+                  loop.post(
+                      () -> {
+                        if (!waiting) {
+                          end(question.id(), unavailable("the caller has left"));
+                        }
+                        answer.accept(calls.containsKey(question.id()));
+                      }));
     } else {
       answer.accept(false);
     }

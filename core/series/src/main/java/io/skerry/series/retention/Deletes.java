@@ -4,14 +4,14 @@ import io.skerry.base.cluster.Setting;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * A cluster's recent deletes. They pass through their stages in the order of their ids, so one id
  * says how far each stage has got.
  *
- * @param list oldest first: the latest few that are purged, and all others
+ * @param list oldest first: those that are being applied, and the latest few of the others. The
+ *     regions' tombstones are all that an applied delete needs
  * @param appliedThrough every region has committed these, and no read shows their points
  * @param purgeThrough these are to be purged from the store
  * @param hastenedThrough for these, replaced objects are not kept for readers on other nodes
@@ -26,7 +26,10 @@ public record Deletes(
   public static final Deletes NONE = new Deletes(List.of(), 0, 0, 0, 0);
   public static final Setting<Deletes> SETTING = Setting.of("deletes", Deletes.class, NONE);
 
-  private static final int PURGED_KEPT = 100;
+  /** Every change sends the whole list to every node, so it must not grow with the backlog. */
+  private static final int APPLIED_KEPT = 100;
+
+  private static final int APPLIED_CHARACTERS_KEPT = 64 << 10;
 
   /**
    * One request.
@@ -58,23 +61,16 @@ public record Deletes(
     return list.isEmpty() ? 0 : list.getLast().id;
   }
 
-  public Optional<Delete> ofCall(long callId) {
-    return list.stream().filter(delete -> delete.callId == callId).findFirst();
-  }
-
   /** The deletes after an id. */
   public List<Delete> after(long id) {
     return list.stream().filter(delete -> delete.id > id).toList();
   }
 
   /**
-   * Adds a request, unless it is there. Its id is at least the time, so that ids still rise if the
-   * settings are restored from an older copy than the manifests.
+   * Adds a request. Its id is at least the time, so that ids still rise if the settings are
+   * restored from an older copy than the manifests.
    */
   public Deletes with(long callId, long wallMillis, Deletion deletion, Reach reach) {
-    if (ofCall(callId).isPresent()) {
-      return this;
-    }
     Delete added =
         new Delete(Math.max(lastId() + 1, wallMillis), callId, wallMillis, deletion, reach);
     return new Deletes(
@@ -106,24 +102,31 @@ public record Deletes(
             .toList();
     long last = later.isEmpty() ? lastId() : later.getLast().id;
     return new Deletes(
-        Stream.concat(list.stream(), later.stream()).toList(),
-        last,
-        later.isEmpty() ? purgeThrough : last,
-        0,
-        Math.min(purgedThrough, oldestStored - 1));
+            Stream.concat(list.stream(), later.stream()).toList(),
+            last,
+            later.isEmpty() ? purgeThrough : last,
+            0,
+            Math.min(purgedThrough, oldestStored - 1))
+        .reached(last, 0);
   }
 
   /** Records progress, unless more is recorded already. */
   public Deletes reached(long applied, long purged) {
     long nowPurged = Math.max(purgedThrough, purged);
+    long nowApplied = Math.max(appliedThrough, applied);
     List<Delete> kept = new ArrayList<>();
-    list.forEach(delete -> kept.add(delete.id <= nowPurged ? delete.withoutSelectors() : delete));
-    int excess = Math.max(0, kept.size() - after(nowPurged).size() - PURGED_KEPT);
+    int count = 0;
+    long characters = 0;
+    for (Delete delete : list.reversed()) {
+      kept.add(delete.id <= nowPurged ? delete.withoutSelectors() : delete);
+      if (delete.id <= nowApplied) {
+        characters += kept.getLast().deletion.characters();
+        if (++count == APPLIED_KEPT || characters >= APPLIED_CHARACTERS_KEPT) {
+          break;
+        }
+      }
+    }
     return new Deletes(
-        List.copyOf(kept.subList(excess, kept.size())),
-        Math.max(appliedThrough, applied),
-        purgeThrough,
-        hastenedThrough,
-        nowPurged);
+        List.copyOf(kept.reversed()), nowApplied, purgeThrough, hastenedThrough, nowPurged);
   }
 }

@@ -6,6 +6,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.format.LevelStore;
 import io.skerry.control.GatewayLink;
+import io.skerry.control.Requester;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.replicas.Replicas;
@@ -70,6 +71,7 @@ public final class AdminApi {
         Route.postOrPutForm(TSDB + "delete_series", Access.DELETE, deletes::prometheus),
         Route.postOrPutForm(TSDB + "clean_tombstones", Access.ADMIN, this::purge),
         Route.post("/api/v2/delete", Access.DELETE, deletes::influx),
+        Route.get("/admin/deletes/audit", Access.ADMIN, new AuditApi(context)::list),
         Route.post("/admin/flush", Access.BACKUP, http -> call(new AdminRequest.FlushAll(), http)));
   }
 
@@ -148,8 +150,13 @@ public final class AdminApi {
             () ->
                 link.call(
                     request,
-                    exchange::checkClientWaits,
+                    requesterOf(exchange),
                     reply -> answerOffLoop(request, exchange, reply)));
+  }
+
+  static Requester requesterOf(HttpExchange exchange) {
+    return new Requester(
+        exchange.caller().name() + " at " + exchange.remoteHost(), exchange::checkClientWaits);
   }
 
   /** A listing can be megabytes of JSON, and writes must not wait for it. */

@@ -170,7 +170,7 @@ record DeleteApi(
         listing.regionsLeft().get(index));
   }
 
-  private static @Nullable String time(long nanos) {
+  static @Nullable String time(long nanos) {
     return nanos == Long.MIN_VALUE || nanos == Long.MAX_VALUE
         ? null
         : Instant.EPOCH.plusNanos(nanos).toString();

@@ -129,7 +129,7 @@ public final class LimitsApi {
     }
     link.call(
         changes.getFirst(),
-        exchange::checkClientWaits,
+        AdminApi.requesterOf(exchange),
         reply -> {
           if (reply instanceof AdminReply.Failed failed) {
             exchange.fail(503, failed.cause());

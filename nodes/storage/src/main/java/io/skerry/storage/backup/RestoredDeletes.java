@@ -34,7 +34,9 @@ final class RestoredDeletes {
     Deletes deletes = settings.get(Deletes.SETTING);
     NavigableMap<Long, Delete> byId = new TreeMap<>();
     others.forEach(delete -> byId.put(delete.id(), delete));
-    deletes.after(deletes.purgedThrough()).forEach(delete -> byId.put(delete.id(), delete));
+    deletes.after(deletes.purgedThrough()).stream()
+        .filter(delete -> !delete.deletion().selectors().isEmpty())
+        .forEach(delete -> byId.put(delete.id(), delete));
     long oldestStored = Long.MAX_VALUE;
     for (ManifestKey key : manifests) {
       StoredManifest manifest = StoredManifest.load(target, key);

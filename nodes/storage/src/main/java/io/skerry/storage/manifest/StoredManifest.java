@@ -70,7 +70,9 @@ public final class StoredManifest {
   public StoredManifest followedBy(Collection<Delete> deletes) {
     Tombstones all = tombstones();
     for (Delete delete : deletes) {
-      if (delete.id() > all.appliedThrough() && delete.reach().includes(manifest.region())) {
+      if (delete.id() > all.appliedThrough()
+          && delete.reach().includes(manifest.region())
+          && !delete.deletion().selectors().isEmpty()) {
         all = all.with(delete.id(), delete.deletion(), files().size());
       }
     }

@@ -64,9 +64,11 @@ public sealed interface ControlMessage {
    * An operator's request, repeated until it is answered. The id is random.
    *
    * @param confirms whether the gateway answers a {@link Confirm}, which those of 0.4.0 do not
+   * @param asker who sent it, for the audit
    */
   @Tag(4)
-  record Call(long id, AdminRequest request, boolean confirms) implements ToController {}
+  record Call(long id, AdminRequest request, boolean confirms, String asker)
+      implements ToController {}
 
   /**
    * Says that a change has its place in the order, and asks whether its caller still waits.

@@ -1,0 +1,75 @@
+package io.skerry.series.retention;
+
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.Setting;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Since;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * A cluster's {@link AuditLine}s. A line is born in the settings, in the same version as its
+ * delete, and the controller later moves many at a time into an object that never changes, once the
+ * format level is 2. A purge that an operator asked for is answered only after that move. Calls
+ * block.
+ */
+public final class AuditLog {
+  public static final String PREFIX = "cluster/audit/";
+
+  /** Some lines, oldest first. */
+  @Since(2)
+  public record Page(List<AuditLine> lines) {
+    public static final Page EMPTY = new Page(List.of());
+  }
+
+  /** The lines that may be in no object yet. */
+  public static final Setting<Page> RECENT = Setting.of("audit", Page.class, Page.EMPTY);
+
+  private static final StoredFormat<Page> FORMAT = StoredFormat.of("skerry-audit", 1, Page.class);
+
+  private static final Comparator<AuditLine> OLDEST_FIRST =
+      Comparator.comparingLong(AuditLine::id)
+          .thenComparing(AuditLine::isPurge)
+          .thenComparingLong(AuditLine::askedAtMillis);
+
+  private AuditLog() {}
+
+  /** The key depends on the content, so that a late or repeated write replaces nothing. */
+  public static void store(ObjectStore store, Page page) throws IOException {
+    Slice bytes = FORMAT.encode(page);
+    int checksum = Bytes.crc32c(bytes.array(), bytes.offset(), bytes.length() - Integer.BYTES);
+    store.put("%s-%08x".formatted(keyOf(page.lines.getLast().id()), checksum), bytes);
+  }
+
+  /** The lines whose id is at least {@code fromId}, oldest first. */
+  public static List<AuditLine> load(ObjectStore store, long fromId) throws IOException {
+    // The settings come first, since a line leaves them only once it is in an object.
+    Set<AuditLine> lines = new LinkedHashSet<>(SettingsStore.load(store).get(RECENT).lines);
+    for (String key : store.list(PREFIX)) {
+      if (key.compareTo(keyOf(fromId)) >= 0) {
+        byte[] bytes = store.get(key).orElseThrow(() -> new NoSuchFileException(key));
+        lines.addAll(FORMAT.decode(bytes).lines);
+      }
+    }
+    return lines.stream().filter(line -> line.id() >= fromId).sorted(OLDEST_FIRST).toList();
+  }
+
+  /** The deletes that came before an operator last asked for a purge, oldest first. */
+  public static List<AuditLine> erasures(ObjectStore store) throws IOException {
+    List<AuditLine> all = load(store, 0);
+    long through = all.stream().filter(AuditLine::isPurge).mapToLong(AuditLine::id).max().orElse(0);
+    return all.stream().filter(line -> !line.isPurge() && line.id() <= through).toList();
+  }
+
+  private static String keyOf(long lastId) {
+    return String.format(Locale.ROOT, "%s%016x", PREFIX, lastId);
+  }
+}
