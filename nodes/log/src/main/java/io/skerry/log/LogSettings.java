@@ -48,6 +48,16 @@ public record LogSettings(
     return (int) Math.min(64 * MIB, topicBudgetBytes / 8);
   }
 
+  /** The mean size of entries below which a segment is regrouped by region. */
+  public int smallEntryBytes() {
+    return Math.min(1 << 10, segmentBytes() / 4);
+  }
+
+  /** The most that shares one checksum in a file of runs, unless it is a single entry. */
+  public int chunkBytes() {
+    return Math.min(32 << 10, segmentBytes() / 8);
+  }
+
   /** About how much one message carries between replicas. */
   public int pageBytes() {
     return tailBytes / 8;

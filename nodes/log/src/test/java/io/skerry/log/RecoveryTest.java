@@ -77,7 +77,9 @@ class RecoveryTest {
     client.write(lease, 20, 1000);
     Client.Lease neighbour = client.claim(1);
     SimDisk disk = cluster.host(cluster.leader(0)).disk();
-    disk.fileNames().stream().filter(name -> name.startsWith("journal-")).forEach(disk::corrupt);
+    disk.fileNames().stream()
+        .filter(name -> name.matches("(journal|copy)-.*"))
+        .forEach(disk::corrupt);
 
     client.write(neighbour, 3, 10);
     assertThat(client.readAll(0, 4096)).isEqualTo(20);

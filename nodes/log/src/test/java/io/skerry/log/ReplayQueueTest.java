@@ -117,7 +117,7 @@ class ReplayQueueTest {
   }
 
   private void damage(String id) {
-    byte[] entry = History.entry(0, 1, 3, PADDING).toArray();
+    byte[] entry = History.entry(0, 1, ENTRIES, PADDING).toArray();
     assertThat(cluster.host(id).disk().corruptEvery(entry)).as("copies on " + id).isPositive();
   }
 }

@@ -172,7 +172,8 @@ class IdentityTest {
   private static int damage(Path data, String text) throws IOException {
     int damaged = 0;
     try (Stream<Path> files = Files.list(data)) {
-      for (Path file : files.filter(path -> path.toString().contains("journal-")).toList()) {
+      for (Path file :
+          files.filter(path -> path.toString().matches(".*/(journal|copy)-[^/]*")).toList()) {
         String content = Files.readString(file, ISO_8859_1);
         if (content.contains(text)) {
           Files.writeString(file, content.replace(text, "?" + text.substring(1)), ISO_8859_1);

@@ -30,6 +30,7 @@ public final class SimHost {
   private @Nullable SimProcess process;
   private boolean powered = true;
   private int callsUntilPowerLoss;
+  private int formatLevel = Levels.OF_THIS_RELEASE.newest();
 
   SimHost(SimWorld world, NodeInfo info, SimStore store) {
     this.world = world;
@@ -96,6 +97,11 @@ public final class SimHost {
     return process != null && process.paused();
   }
 
+  /** Sets the format level of the processes that start from now on. At first it is the newest. */
+  public void setFormatLevel(int level) {
+    formatLevel = level;
+  }
+
   /** Starts a process with a new incarnation, and returns what it built. */
   public <N> N start(Function<NodeContext, N> main) {
     Invariant.check(process == null, "a host runs one process");
@@ -117,7 +123,7 @@ public final class SimHost {
             check,
             disk.openFor(started),
             objects,
-            new FormatLevel(Levels.OF_THIS_RELEASE.newest()),
+            new FormatLevel(formatLevel),
             metrics));
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -54,6 +55,7 @@ final class Catalog {
     topics = contents.topics.values();
     files.addAll(contents.files);
     generation = files.isEmpty() ? 0 : files.getLast().generation;
+    serial = files.stream().mapToLong(file -> file.serial).max().orElse(0);
     imageGeneration = contents.imageGeneration;
     awaitedByImage.put(imageGeneration, contents.segmentsAwaited);
   }
@@ -86,6 +88,11 @@ final class Catalog {
     return new StoredFile(kind, generation, numbered ? ++serial : 0);
   }
 
+  /** Names the file that takes over the entries of the segment just closed, and so has its age. */
+  StoredFile describeRegrouped() {
+    return new StoredFile(StoredFile.Kind.COPY, generation - 1, ++serial);
+  }
+
   void add(StoredFile file, long size) {
     file.size = size;
     space.spend(size);
@@ -99,6 +106,11 @@ final class Catalog {
   void onImageDurable(long of) {
     imageGeneration = of;
     awaitedByImage.headMap(of).clear();
+    for (StoredFile file : files) {
+      if (file.regroupedIn != null && file.generation < of) {
+        file.discharge();
+      }
+    }
   }
 
   /**
@@ -114,6 +126,19 @@ final class Catalog {
                     && file.size >= segmentBytes
                     && file.extents.isEmpty()
                     && topics.stream().noneMatch(log -> log.awaits(file)));
+  }
+
+  /** The mean size of the entries that were applied since the last call, if any were. */
+  OptionalLong takeMeanEntryBytes() {
+    long entries = 0;
+    long bytes = 0;
+    for (StoredFile file : files) {
+      entries += file.entries;
+      bytes += file.entryBytes;
+      file.entries = 0;
+      file.entryBytes = 0;
+    }
+    return entries == 0 ? OptionalLong.empty() : OptionalLong.of(bytes / entries);
   }
 
   long retainedBytes(int topic) {

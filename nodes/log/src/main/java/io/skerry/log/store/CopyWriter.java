@@ -1,14 +1,12 @@
 package io.skerry.log.store;
 
-import io.skerry.base.bytes.ByteReader;
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
+import io.skerry.log.LogSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,11 +23,13 @@ final class CopyWriter {
   record Part(RegionIndex region, long from, Slice entries, Consumer<Boolean> onDone) {}
 
   private final NodeContext context;
+  private final LogSettings settings;
   private final Catalog catalog;
   private List<Part> fetched = new ArrayList<>();
   private boolean writingFetched;
 
-  CopyWriter(NodeContext context, Catalog catalog) {
+  CopyWriter(NodeContext context, LogSettings settings, Catalog catalog) {
+    this.settings = settings;
     this.context = context;
     this.catalog = catalog;
   }
@@ -70,12 +70,10 @@ final class CopyWriter {
             () -> write(file, parts),
             layout -> {
               catalog.add(file, layout.size());
-              long slotStart = layout.slotStart();
               for (int i = 0; i < parts.size(); i++) {
-                IndexFile.Run run = layout.header().runs().get(i);
-                parts.get(i).region.add(run, file, layout.dataStart(), file, slotStart);
-                file.charge(run.topic(), run.bytes());
-                slotStart += run.slotBytes();
+                Layout.Placed placed = layout.runs().get(i);
+                parts.get(i).region.add(placed, file, file);
+                file.charge(placed.run().topic(), placed.bytes());
               }
               parts.forEach(part -> part.onDone.accept(true));
               then.run();
@@ -87,28 +85,13 @@ final class CopyWriter {
             });
   }
 
-  private IndexFile.Layout write(StoredFile file, List<Part> parts) throws IOException {
-    Slots checksums = new Slots();
-    ByteWriter slots = new ByteWriter();
-    List<IndexFile.Run> runs = new ArrayList<>();
-    List<Slice> body = new ArrayList<>();
-    int start = 0;
+  private Layout write(StoredFile file, List<Part> parts) throws IOException {
+    List<RunFile.Content> contents = new ArrayList<>();
     for (Part part : parts) {
-      int count = 0;
-      for (ByteReader in = new ByteReader(part.entries); in.hasRemaining(); count++) {
-        int length = in.readVarInt();
-        int offset = in.skip(length);
-        int position = start + offset - part.entries.offset();
-        checksums.add(slots, position, part.from + count, in.array(), offset, length);
-      }
-      int bytes = part.entries.length();
-      runs.add(
-          new IndexFile.Run(part.region.topic(), part.region.region(), part.from, count, bytes, 0));
-      body.add(part.entries);
-      start = Math.addExact(start, bytes);
+      List<Block> blocks = Block.cut(part.entries, settings.chunkBytes());
+      contents.add(
+          new RunFile.Content(part.region.topic(), part.region.region(), part.from, blocks));
     }
-    body.addFirst(slots.slice());
-    var header = new IndexFile.Header(Optional.empty(), runs);
-    return IndexFile.write(context.disk(), file.name(), header, body);
+    return RunFile.write(context, settings, file.name(), contents);
   }
 }

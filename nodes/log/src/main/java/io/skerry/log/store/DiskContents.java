@@ -27,6 +27,8 @@ public final class DiskContents implements TopicLog.Recorder {
   final Map<Integer, TopicLog> topics = new TreeMap<>();
   final List<StoredFile> files = new ArrayList<>();
   final FloorFiles floorFiles;
+  final RunMemory memory;
+  long freeBytes;
 
   /** The generation of the image that was loaded; 0 if none was. */
   long imageGeneration;
@@ -45,6 +47,7 @@ public final class DiskContents implements TopicLog.Recorder {
   private DiskContents(Disk disk, ClusterSpec cluster, LogSettings settings) {
     this.disk = disk;
     floorFiles = new FloorFiles(disk);
+    memory = new RunMemory(settings);
     this.cluster = cluster;
     this.settings = settings;
   }
@@ -55,6 +58,7 @@ public final class DiskContents implements TopicLog.Recorder {
     DiskContents contents = new DiskContents(disk, cluster, settings);
     List<Floors> floors = contents.floorFiles.load();
     contents.listFiles();
+    contents.freeBytes = disk.freeBytes();
     contents.loadImage();
     if (contents.imageGeneration > 0) {
       contents.replay();
@@ -72,8 +76,8 @@ public final class DiskContents implements TopicLog.Recorder {
 
   private void listFiles() throws IOException {
     for (String name : disk.list()) {
-      if (name.endsWith(IndexFile.UNFINISHED)) {
-        String finished = name.substring(0, name.length() - IndexFile.UNFINISHED.length());
+      if (name.endsWith(Framed.UNFINISHED)) {
+        String finished = name.substring(0, name.length() - Framed.UNFINISHED.length());
         if (StoredFile.parse(finished).isPresent()) {
           disk.delete(name);
         }
@@ -99,8 +103,8 @@ public final class DiskContents implements TopicLog.Recorder {
       return;
     }
     StoredFile newest = indexes.getLast();
-    Optional<Image> found =
-        IndexFile.read(disk, newest.name()).flatMap(layout -> layout.header().image());
+    Optional<Layout> layout = Layout.read(disk, newest.name());
+    Optional<Image> found = layout.flatMap(Layout::image);
     if (found.isEmpty()) {
       LOG.warn("{} is damaged, so every topic will be fetched from its peers", newest.name());
       return;
@@ -109,6 +113,13 @@ public final class DiskContents implements TopicLog.Recorder {
     imageGeneration = newest.generation;
     segmentsAwaited = image.segmentsAwaited();
     nextBatch = image.nextBatch();
+    if (layout.orElseThrow().runs().isEmpty()) {
+      // These were regrouped, so the scrub has not checked them. The image has the entries too.
+      segments.values().stream()
+          .filter(segment -> segment.generation < imageGeneration)
+          .filter(segment -> segmentsAwaited.contains(segment.generation))
+          .forEach(segment -> segment.regroupedIn = memory);
+    }
     for (Image.Topic topic : image.topics()) {
       TopicLog log = new TopicLog(cluster, topic, this);
       topics.put(log.topic(), log);
@@ -194,28 +205,24 @@ public final class DiskContents implements TopicLog.Recorder {
       if (file.kind == StoredFile.Kind.JOURNAL) {
         continue;
       }
-      Optional<IndexFile.Layout> layout = IndexFile.read(disk, file.name());
+      Optional<Layout> layout = Layout.read(disk, file.name());
       if (layout.isEmpty()) {
         LOG.warn("{} is damaged; its entries will be fetched from a peer", file.name());
         continue;
       }
-      long slotStart = layout.get().slotStart();
-      long dataStart = file.standalone() ? layout.get().dataStart() : 0;
-      for (IndexFile.Run run : layout.get().header().runs()) {
-        loadExtent(run, file, slotStart, dataStart);
-        slotStart += run.slotBytes();
-      }
+      layout.get().runs().forEach(placed -> loadExtent(placed, file));
     }
     topics.values().forEach(log -> log.regions().forEach(RegionIndex::dropMovedExtents));
   }
 
-  private void loadExtent(IndexFile.Run run, StoredFile file, long slotStart, long dataStart) {
+  private void loadExtent(Layout.Placed placed, StoredFile file) {
+    IndexFile.Run run = placed.run();
     TopicLog log = topics.get(run.topic());
     StoredFile data = file.standalone() ? file : segments.get(run.segment());
     if (log != null && data != null && file.generation >= log.since()) {
-      Objects.requireNonNull(log.region(run.region())).add(run, data, dataStart, file, slotStart);
-      file.charge(run.topic(), run.slotBytes());
-      if (data.generation < imageGeneration) {
+      Objects.requireNonNull(log.region(run.region())).add(placed, data, file);
+      file.charge(run.topic(), placed.bytes());
+      if (data != file && data.generation < imageGeneration) {
         data.charge(run.topic(), run.bytes());
       }
     }

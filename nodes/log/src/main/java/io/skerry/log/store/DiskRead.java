@@ -25,6 +25,7 @@ final class DiskRead {
       StoredFile data,
       long dataStart,
       long dataSize,
+      int @Nullable [] chunks,
       byte @Nullable [] slots,
       StoredFile slotFile,
       long slotStart,
@@ -36,6 +37,7 @@ final class DiskRead {
           extent.data,
           extent.dataStart,
           extent.data.size,
+          extent.chunks,
           extent.slots == null ? null : extent.slots.array(),
           Objects.requireNonNullElse(extent.slotFile, extent.data),
           extent.slotStart,
@@ -85,12 +87,33 @@ final class DiskRead {
   long run(List<Piece> pieces) throws IOException {
     for (Piece piece : pieces) {
       try (DiskFile file = disk.open(piece.data.name())) {
-        if (!read(piece, slotsOf(piece), file)) {
+        boolean whole =
+            piece.chunks == null
+                ? read(piece, slotsOf(piece), file)
+                : read(new ChunkCursor(piece, piece.chunks), file);
+        if (!whole) {
           break;
         }
       }
     }
     return bytesRead;
+  }
+
+  /** A page ends between chunks if it can, so that none is read twice. */
+  private boolean read(ChunkCursor chunk, DiskFile file) throws IOException {
+    for (; chunk.more(); chunk.advance()) {
+      if (!page.fits(chunk.length())) {
+        return false;
+      }
+      span = span.length < chunk.length() ? new byte[chunk.length()] : span;
+      bytesRead += chunk.length();
+      Block block = chunk.read(file, span);
+      int wanted = chunk.to() - chunk.from();
+      if (block == null || page.add(block, chunk.skipped(), wanted) < wanted) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private byte[] slotsOf(Piece piece) throws IOException {

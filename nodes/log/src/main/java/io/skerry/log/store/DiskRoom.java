@@ -27,6 +27,9 @@ public record DiskRoom(long reserveBytes, long freeBytes, long uncommittedBytes)
   /** Room is kept for the next segment's index file, and for those of two restarts. */
   private static final int INDEX_FILES_AHEAD = 3;
 
+  /** The open segment, its file of runs, the one before it and a spare. */
+  private static final int SEGMENTS_TO_REGROUP = 4;
+
   private static final int LEAST_SEGMENT_BYTES = 1 << 10;
 
   /**
@@ -41,6 +44,14 @@ public record DiskRoom(long reserveBytes, long freeBytes, long uncommittedBytes)
   /** Whether new writes may be admitted. Those in flight when this ends must fit in one reserve. */
   public boolean plenty() {
     return freeBytes - reserveBytes >= Math.max(1, reserveBytes);
+  }
+
+  /**
+   * Whether the next segment may be regrouped. That takes room and gives it back, so it ends early
+   * enough never to turn admission off and on.
+   */
+  public boolean mayRegroup(int segmentBytes) {
+    return freeBytes - 2 * reserveBytes >= (long) SEGMENTS_TO_REGROUP * segmentBytes;
   }
 
   /** What is free above the reserve, once the next index file is written. */

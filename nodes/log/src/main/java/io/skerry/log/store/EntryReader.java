@@ -69,17 +69,29 @@ final class EntryReader {
   private Slice fromMemory(Request request) {
     PageBuilder page = new PageBuilder(request.maxBytes);
     Extent extent = null;
-    for (long sequence = request.from; sequence <= request.until; sequence++) {
+    for (long sequence = request.from; sequence <= request.until; ) {
       if (extent == null || sequence > extent.last()) {
         extent = request.region.find(sequence);
       }
-      Slice entry = extent == null ? null : recent(extent, sequence);
-      if (entry == null || !page.fits(entry.length())) {
+      int added = extent == null ? 0 : addFromMemory(extent, sequence, request.until, page);
+      if (added == 0) {
         break;
       }
-      page.add(entry.array(), entry.offset(), entry.length());
+      sequence += added;
     }
     return page.entries();
+  }
+
+  private int addFromMemory(Extent extent, long from, long until, PageBuilder page) {
+    if (extent instanceof HeldExtent held) {
+      return held.copyTo(page, from, until);
+    }
+    Slice entry = recent(extent, from);
+    if (entry == null || !page.fits(entry.length())) {
+      return 0;
+    }
+    page.add(entry.array(), entry.offset(), entry.length());
+    return 1;
   }
 
   private @Nullable Slice recent(Extent extent, long sequence) {
@@ -135,12 +147,15 @@ final class EntryReader {
     long bytes = 0;
     while (sequence <= request.until && bytes < request.maxBytes && pieces.size() < MAX_PIECES) {
       Extent extent = request.region.find(sequence);
-      if (extent == null) {
+      if (extent == null || extent instanceof HeldExtent) {
         break;
       }
-      long average = extent.bytes / extent.count + 2;
-      long last = Math.min(request.until, sequence + (request.maxBytes - bytes) / average);
-      last = Math.min(last, extent.last());
+      long average = extent.bytes / extent.count + (extent.chunks == null ? 2 : 0);
+      long last = Math.min(request.until, extent.last());
+      if (extent.chunks == null) {
+        // Only as many slots are loaded as the page is likely to need.
+        last = Math.min(last, sequence + (request.maxBytes - bytes) / average);
+      }
       while (last >= sequence && recent(extent, last) != null) {
         last--;
       }

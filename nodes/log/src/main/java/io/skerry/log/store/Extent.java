@@ -5,10 +5,10 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive committed entries of one region in one file. Its {@link Slots} are in memory only
- * until the next index file is written.
+ * Consecutive committed entries of one region in one file. If they lie together it has {@link
+ * Chunks}. Otherwise it has {@link Slots}, in memory only until the next index file is written.
  */
-final class Extent {
+sealed class Extent permits HeldExtent {
   final RegionIndex region;
   final StoredFile data;
   final long first;
@@ -19,9 +19,10 @@ final class Extent {
   int count;
   long bytes;
 
-  /** What the slots' positions count from. */
+  /** Where the first chunk is, or what the slots' positions count from. */
   long dataStart;
 
+  int @Nullable [] chunks;
   @Nullable ByteWriter slots;
   @Nullable StoredFile slotFile;
   long slotStart;

@@ -63,7 +63,15 @@ final class FileCheck {
     window = new byte[(int) Math.min(WINDOW_BYTES, syncedBytes)];
     boolean framingIntact = false;
     try (DiskFile file = disk.open(stored.name())) {
-      for (long start = 0; start < syncedBytes && !cursors.isEmpty(); start += WINDOW_BYTES) {
+      boolean anySlots = false;
+      for (Cursor cursor : cursors) {
+        int[] chunks = cursor.piece.chunks();
+        anySlots |= chunks == null;
+        if (chunks != null) {
+          checkChunks(cursor, new ChunkCursor(cursor.piece, chunks), file);
+        }
+      }
+      for (long start = 0; start < syncedBytes && anySlots; start += WINDOW_BYTES) {
         slideTo(start, file);
         for (Cursor cursor : cursors) {
           advance(cursor, file);
@@ -80,12 +88,23 @@ final class FileCheck {
   private Cursor open(DiskRead.Piece piece) {
     Cursor cursor = new Cursor(piece);
     try {
-      cursor.slots = piece.loadSlots(disk);
+      cursor.slots = piece.chunks() == null ? piece.loadSlots(disk) : cursor.slots;
       bytesRead += cursor.slots.length;
     } catch (IOException unreadable) {
       cursor.giveUp();
     }
     return cursor;
+  }
+
+  private void checkChunks(Cursor cursor, ChunkCursor chunk, DiskFile file) throws IOException {
+    for (; chunk.more(); chunk.advance()) {
+      bytesRead += chunk.length();
+      byte[] buffer = chunk.length() <= window.length ? window : new byte[chunk.length()];
+      if (chunk.read(file, buffer) == null) {
+        cursor.damaged.set(chunk.from(), chunk.to());
+      }
+      cursor.next = chunk.to();
+    }
   }
 
   /** Checks the piece's entries that begin before the window's end. */

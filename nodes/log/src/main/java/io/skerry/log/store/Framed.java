@@ -4,12 +4,18 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /** A {@link StoredFormat} value behind its length, at the start of a file. */
 final class Framed {
+  static final String UNFINISHED = ".tmp";
+
+  private static final int WRITE_BYTES = 256 << 10;
+
   private Framed() {}
 
   static ByteWriter of(Slice encoded) {
@@ -17,6 +23,39 @@ final class Framed {
     out.writeInt(encoded.length());
     out.write(encoded);
     return out;
+  }
+
+  static long sizeOf(Slice encoded) {
+    return (long) Integer.BYTES + encoded.length();
+  }
+
+  /** Writes a file that is, after any crash, whole or absent, and returns its size. Blocks. */
+  static long write(Disk disk, String name, Slice encoded, List<Slice> body) throws IOException {
+    ByteWriter out = of(encoded);
+    long size = 0;
+    try (DiskFile file = disk.open(name + UNFINISHED)) {
+      for (Slice part : body) {
+        if (out.size() >= WRITE_BYTES) {
+          size += drain(out, file, size);
+        }
+        out.write(part);
+      }
+      size += drain(out, file, size);
+      file.sync();
+    } catch (IOException e) {
+      disk.delete(name + UNFINISHED);
+      throw e;
+    }
+    disk.rename(name + UNFINISHED, name);
+    disk.syncDirectory();
+    return size;
+  }
+
+  private static int drain(ByteWriter out, DiskFile file, long position) throws IOException {
+    int length = out.size();
+    file.write(position, out.array(), 0, length);
+    out.reset();
+    return length;
   }
 
   /**

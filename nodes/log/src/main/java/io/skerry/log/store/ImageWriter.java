@@ -3,6 +3,8 @@ package io.skerry.log.store;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
+import io.skerry.log.LogSettings;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,14 +15,27 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes each segment's index file in the background, in order, until it succeeds. */
+/**
+ * Writes each segment's index file in the background, in order, until it succeeds. The entries that
+ * were held in memory go to a file of runs first, since a start no longer replays their segment.
+ */
 final class ImageWriter {
   private static final Logger LOG = LoggerFactory.getLogger(ImageWriter.class);
   private static final Duration RETRY = Duration.ofMillis(200);
 
-  private record Task(StoredFile file, Image image, List<Extent> extents) {}
+  private record Task(StoredFile file, Image image, List<Extent> extents, Regrouped regrouped) {}
+
+  private record Regrouped(
+      StoredFile file,
+      List<HeldExtent> extents,
+      List<RunFile.Content> contents,
+      RunMemory.Lease memory) {}
+
+  private record Written(Layout index, Optional<Layout> runs) {}
 
   private final NodeContext context;
+  private final LogSettings settings;
+  private final RunMemory memory;
   private final Catalog catalog;
   private final Journal journal;
   private final Runnable onWritten;
@@ -29,7 +44,15 @@ final class ImageWriter {
   private boolean writing;
   private boolean failing;
 
-  ImageWriter(NodeContext context, Catalog catalog, Journal journal, Runnable onWritten) {
+  ImageWriter(
+      NodeContext context,
+      LogSettings settings,
+      RunMemory memory,
+      Catalog catalog,
+      Journal journal,
+      Runnable onWritten) {
+    this.settings = settings;
+    this.memory = memory;
     this.context = context;
     this.catalog = catalog;
     this.journal = journal;
@@ -42,18 +65,34 @@ final class ImageWriter {
 
   /** About how much the images that are not written yet will take. */
   long pendingBytes() {
-    return pendingBytes;
+    return pendingBytes + memory.bytes();
+  }
+
+  /** Whether an image has been taken and is not yet durable. */
+  boolean busy() {
+    return !tasks.isEmpty();
   }
 
   /** Takes the image for the segment that has just begun. */
   void capture(Collection<TopicLog> topics) {
     Image image = new Image(journal.nextBatch(), topics.stream().map(TopicLog::image).toList());
     List<Extent> extents = new ArrayList<>();
-    topics.forEach(log -> extents.addAll(log.takeUnwrittenExtents()));
+    List<HeldExtent> held = new ArrayList<>();
+    for (TopicLog log : topics) {
+      for (Extent extent : log.takeUnwrittenExtents()) {
+        if (extent instanceof HeldExtent inMemory) {
+          held.add(inMemory);
+        } else {
+          extents.add(extent);
+        }
+      }
+    }
+    List<RunFile.Content> contents = held.stream().map(HeldExtent::close).toList();
+    var regrouped = new Regrouped(catalog.describeRegrouped(), held, contents, memory.close());
     StoredFile file = catalog.describe(StoredFile.Kind.INDEX);
     catalog.onImageTaken(file.generation, image);
     pendingBytes += image.unappliedBytes();
-    tasks.addLast(new Task(file, image, extents));
+    tasks.addLast(new Task(file, image, extents, regrouped));
     proceed();
   }
 
@@ -76,8 +115,12 @@ final class ImageWriter {
         .loop()
         .offload(
             Loop.Pool.FLUSH,
-            () -> IndexFile.write(context.disk(), task.file.name(), header, slots),
-            layout -> finish(task, layout),
+            () -> {
+              Optional<Layout> runs = write(task.regrouped);
+              Layout index = IndexFile.write(context.disk(), task.file.name(), header, slots);
+              return new Written(index, runs);
+            },
+            written -> finish(task, written),
             failure -> {
               if (!failing) {
                 LOG.warn("cannot write {}: {}", task.file.name(), failure.toString());
@@ -87,15 +130,31 @@ final class ImageWriter {
             });
   }
 
-  private void finish(Task task, IndexFile.Layout layout) {
-    long slotStart = layout.slotStart();
-    for (Extent extent : task.extents) {
-      long slotBytes = (long) extent.count * Slots.BYTES;
-      extent.slotsAreIn(task.file, slotStart);
-      task.file.charge(extent.region.topic(), slotBytes);
-      slotStart += slotBytes;
+  private Optional<Layout> write(Regrouped regrouped) throws IOException {
+    return regrouped.contents.isEmpty()
+        ? Optional.empty()
+        : Optional.of(RunFile.write(context, settings, regrouped.file.name(), regrouped.contents));
+  }
+
+  private void finish(Regrouped regrouped, Layout layout) {
+    for (int i = 0; i < regrouped.extents.size(); i++) {
+      HeldExtent extent = regrouped.extents.get(i);
+      extent.region.replace(extent, layout.runs().get(i), regrouped.file);
+      regrouped.file.charge(extent.region.topic(), layout.runs().get(i).bytes());
     }
-    catalog.add(task.file, layout.size());
+    catalog.add(regrouped.file, layout.size());
+  }
+
+  private void finish(Task task, Written written) {
+    written.runs.ifPresent(layout -> finish(task.regrouped, layout));
+    memory.giveBack(task.regrouped.memory);
+    for (int i = 0; i < task.extents.size(); i++) {
+      Extent extent = task.extents.get(i);
+      Layout.Placed placed = written.index.runs().get(i);
+      extent.slotsAreIn(task.file, placed.slotStart());
+      task.file.charge(extent.region.topic(), placed.bytes());
+    }
+    catalog.add(task.file, written.index.size());
     catalog.onImageDurable(task.file.generation);
     journal.onImageDurable(task.file.generation);
     tasks.removeFirst();

@@ -31,6 +31,7 @@ public final class LogStore {
   private final Listener listener;
   private final Map<Integer, TopicLog> topics;
   private final TopicLog.Recorder recorder = new JournalRecorder();
+  private final RunMemory memory;
   private final FreeSpace space;
   private final Catalog catalog;
   private final Journal journal;
@@ -45,6 +46,7 @@ public final class LogStore {
   private long uncommittedBytes;
   private long journalledBytes;
   private long ticks;
+  private boolean entriesSmall = true;
 
   /** Begins a new segment, so that nothing is ever written behind a torn end. */
   public LogStore(
@@ -58,15 +60,20 @@ public final class LogStore {
     syncs = new GroupCommitTimer(context.loop(), settings.syncInterval(), this::sync);
     space = new FreeSpace(context, this::unwrittenBytes);
     catalog = new Catalog(context, settings, contents, space);
+    memory = contents.memory;
     StoredFile segment = catalog.nextSegment();
+    if (new DiskRoom(settings.diskReserveBytes(), contents.freeBytes, 0)
+        .mayRegroup(settings.segmentBytes())) {
+      segment.regroupedIn = memory;
+    }
     journal =
         new Journal(
             context, settings.pageBytes() / 4, segment, contents.nextBatch, this::onDurable);
     damage = new DamageCount(context.metrics());
     reader = new EntryReader(context, journal, damage);
-    copies = new CopyWriter(context, catalog);
+    copies = new CopyWriter(context, settings, catalog);
     trimmer = new Trimmer(this, catalog, copies, settings, context.metrics());
-    images = new ImageWriter(context, catalog, journal, this::onImageWritten);
+    images = new ImageWriter(context, settings, memory, catalog, journal, this::onImageWritten);
     scrubber = new Scrubber(context, catalog, damage, this::holdsUnapplied, () -> roll(false));
     journal.roll(segment, true);
     images.capture(topics.values());
@@ -252,9 +259,22 @@ public final class LogStore {
   }
 
   private void roll(boolean afterImage) {
-    journal.roll(catalog.nextSegment(), afterImage);
+    StoredFile next = catalog.nextSegment();
+    next.regroupedIn = worthRegrouping() ? memory : null;
+    journal.roll(next, afterImage);
     images.capture(topics.values());
     requestSync();
+  }
+
+  /**
+   * Regrouping writes every byte again. Large entries are quick to read where they are, and a disk
+   * that is nearly full or has not kept up has nothing to spare. The last also bounds the memory.
+   */
+  private boolean worthRegrouping() {
+    catalog
+        .takeMeanEntryBytes()
+        .ifPresent(mean -> entriesSmall = mean < settings.smallEntryBytes());
+    return entriesSmall && room().mayRegroup(settings.segmentBytes()) && !images.busy();
   }
 
   private void onDurable() {

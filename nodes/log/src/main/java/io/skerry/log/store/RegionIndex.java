@@ -1,9 +1,13 @@
 package io.skerry.log.store;
 
+import static java.util.stream.Collectors.toCollection;
+
 import io.skerry.base.bytes.ByteWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -135,19 +139,40 @@ public final class RegionIndex {
     open = null;
   }
 
+  HeldExtent beginHeld(StoredFile segment, long sequence) {
+    HeldExtent extent = new HeldExtent(this, segment, sequence);
+    extents.add(extent);
+    segment.extents.add(extent);
+    return extent;
+  }
+
+  /** Lets go of entries that were held in memory, now that they are durable in a file of runs. */
+  void replace(HeldExtent held, Layout.Placed placed, StoredFile file) {
+    int place = extents.lastIndexOf(held);
+    if (place >= 0) {
+      held.release();
+      extents.set(place, durable(placed, file, file));
+    }
+  }
+
+  private Extent durable(Layout.Placed placed, StoredFile data, StoredFile describedIn) {
+    Extent extent = new Extent(this, data, placed.run().first());
+    extent.count = placed.run().count();
+    extent.bytes = placed.run().bytes();
+    extent.dataStart = placed.dataStart();
+    extent.chunks = placed.chunks();
+    data.extents.add(extent);
+    extent.slotsAreIn(describedIn, placed.slotStart());
+    return extent;
+  }
+
   /** Takes in an extent that is durable in its files. */
-  void add(
-      IndexFile.Run run, StoredFile data, long dataStart, StoredFile slotFile, long slotStart) {
-    Extent extent = new Extent(this, data, run.first());
-    extent.count = run.count();
-    extent.bytes = run.bytes();
-    extent.dataStart = dataStart;
-    if (extent.last() <= floor) {
+  void add(Layout.Placed placed, StoredFile data, StoredFile describedIn) {
+    if (placed.run().first() + placed.run().count() - 1 <= floor) {
       return;
     }
+    Extent extent = durable(placed, data, describedIn);
     extents.add(extent);
-    extent.data.extents.add(extent);
-    extent.slotsAreIn(slotFile, slotStart);
     if (extent.first <= damaged && damaged <= extent.last()) {
       damaged = 0;
     }
@@ -185,12 +210,11 @@ public final class RegionIndex {
   }
 
   private void drop(Predicate<Extent> dead) {
-    for (Extent extent : extents.stream().filter(dead).toList()) {
-      extents.remove(extent);
-      extent.release();
-      if (extent == open) {
-        open = null;
-      }
+    Set<Extent> dropped = extents.stream().filter(dead).collect(toCollection(LinkedHashSet::new));
+    extents.removeAll(dropped);
+    dropped.forEach(Extent::release);
+    if (dropped.contains(open)) {
+      open = null;
     }
   }
 }

@@ -123,7 +123,10 @@ final class Scrubber {
   }
 
   private void check(StoredFile file, Runnable then) {
-    List<Extent> extents = file.extents.stream().filter(extent -> extent.data == file).toList();
+    List<Extent> extents =
+        file.extents.stream()
+            .filter(extent -> extent.data == file && !(extent instanceof HeldExtent))
+            .toList();
     List<DiskRead.Piece> pieces = extents.stream().map(DiskRead.Piece::liveOf).toList();
     boolean withFraming =
         file.kind != StoredFile.Kind.JOURNAL

@@ -36,10 +36,14 @@ final class Slots {
         == checksum(sequence, array, offset, length(slots, slot));
   }
 
-  /** Mixes the sequence in, so that neither a zeroed slot nor a neighbour's passes. */
   private int checksum(long sequence, byte[] array, int offset, int length) {
     crc.reset();
     crc.update(array, offset, length);
+    return mix(crc, sequence);
+  }
+
+  /** Mixes the sequence in, so that neither zeros nor a neighbour's bytes pass. */
+  static int mix(CRC32C crc, long sequence) {
     return (int) crc.getValue() ^ ((int) sequence << 1 | 1);
   }
 }

@@ -28,7 +28,7 @@ final class StoredFile {
     INDEX,
     /** One region's entries, moved out of segments that they pinned. */
     SIDE,
-    /** Regions' entries, fetched from a peer. */
+    /** Several regions' runs: a regrouped segment, or what was fetched from a peer. */
     COPY
   }
 
@@ -56,6 +56,14 @@ final class StoredFile {
 
   /** For how many ticks the file has been over the budget. */
   int overdueTicks;
+
+  /** For a segment whose entries are regrouped as they are applied, where they are held. */
+  @Nullable RunMemory regroupedIn;
+
+  /** How many of a segment's entries have been applied since the last roll, and their size. */
+  long entries;
+
+  long entryBytes;
 
   private long[] weightByTopic = {};
   private long weight;
@@ -89,7 +97,7 @@ final class StoredFile {
     return size - unsyncedBytes;
   }
 
-  /** Whether the file holds both entries and their slots. */
+  /** Whether the file holds both entries and their index. */
   boolean standalone() {
     return kind == Kind.SIDE || kind == Kind.COPY;
   }
@@ -105,6 +113,12 @@ final class StoredFile {
     }
     weightByTopic[topic] += bytes;
     weight += bytes;
+  }
+
+  /** Counts the file toward no topic's budget, since another file has taken over its entries. */
+  void discharge() {
+    weightByTopic = new long[0];
+    weight = 0;
   }
 
   /** The topic's share of the file's size, by what it put there, live or not. */

@@ -15,14 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Indexes a topic's records by region. They are noted in one array as they are applied, and sorted
- * out to their regions in bulk when someone looks, since reaching a region's slots for each record
- * costs four cache misses.
+ * out to their regions in bulk when someone looks, since reaching a region for each record costs
+ * several cache misses. Those of a segment that is regrouped go to the {@link Regrouper}, and the
+ * others get slots.
  */
 final class TopicIndex implements TopicState.Effects {
   private static final int MAX_NOTES = 1 << 14;
 
   private final TopicRegions regions;
   private final RegionIndex[] byPlace;
+  private final Regrouper regrouper;
   private final Slots checksums = new Slots();
 
   /** For each record not yet sorted out, all of which lie in {@link #segment}: its slot. */
@@ -32,7 +34,7 @@ final class TopicIndex implements TopicState.Effects {
   private long[] notedSequences = new long[16];
   private int notes;
 
-  /** The extents whose slots no index file has been given yet. */
+  /** The extents that no image has been given yet. */
   private List<Extent> unwritten = new ArrayList<>();
 
   private @Nullable StoredFile segment;
@@ -41,6 +43,7 @@ final class TopicIndex implements TopicState.Effects {
   TopicIndex(int topic, TopicRegions regions) {
     this.regions = regions;
     byPlace = new RegionIndex[regions.count()];
+    regrouper = new Regrouper(byPlace);
     Arrays.setAll(byPlace, place -> new RegionIndex(topic, regions.regionAt(place)));
   }
 
@@ -74,6 +77,20 @@ final class TopicIndex implements TopicState.Effects {
 
   @Override
   public void onStored(int place, AppendRecords record) {
+    StoredFile file = Objects.requireNonNull(segment);
+    file.entries++;
+    file.entryBytes += record.entryLength();
+    if (file.regroupedIn == null) {
+      note(place, record);
+    } else {
+      if (!regrouper.takes(place, record)) {
+        sortOut();
+      }
+      regrouper.note(place, record);
+    }
+  }
+
+  private void note(int place, AppendRecords record) {
     if (notes == MAX_NOTES) {
       sortOut();
     } else if (notes == notedPlaces.length) {
@@ -93,6 +110,9 @@ final class TopicIndex implements TopicState.Effects {
   }
 
   void sortOut() {
+    if (segment != null && segment.regroupedIn != null) {
+      regrouper.sortOut(segment, segment.regroupedIn, unwritten);
+    }
     for (int note = 0; note < notes; note++) {
       RegionIndex region = byPlace[notedPlaces[note]];
       long sequence = notedSequences[note];
@@ -123,11 +143,12 @@ final class TopicIndex implements TopicState.Effects {
     byPlace[place].raiseFloor(sequence);
   }
 
-  /** Closes and returns the live extents that belong in the next index file. */
+  /** Closes and returns the live extents that belong in the next image. */
   List<Extent> takeUnwritten() {
     sortOut();
     List<Extent> taken = unwritten;
     unwritten = new ArrayList<>();
+    regrouper.closeExtents();
     taken.forEach(extent -> extent.region.close());
     taken.removeIf(extent -> !extent.data.extents.contains(extent));
     return taken;

@@ -138,7 +138,12 @@ final class Trimmer {
     if (garbage <= settings.topicBudgetBytes() / 2 && store.room().plenty()) {
       sparse.removeIf(file -> file.overdueTicks < GRACE_TICKS);
     }
-    List<Extent> pinned = sparse.stream().flatMap(file -> file.extents.stream()).toList();
+    // What is held in memory leaves its segment with the next image anyway.
+    List<Extent> pinned =
+        sparse.stream()
+            .flatMap(file -> file.extents.stream())
+            .filter(extent -> !(extent instanceof HeldExtent))
+            .toList();
     for (Extent extent : pinned) {
       if (moving.size() < MAX_MOVES
           && !failed.contains(extent.region)

@@ -1,0 +1,63 @@
+package io.skerry.log.store;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.DiskFile;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Steps through the {@link Chunks} that hold a piece's entries. */
+final class ChunkCursor {
+  private final DiskRead.Piece piece;
+  private final int[] chunks;
+  private int chunk;
+  private long position;
+
+  /** The chunk's first entry, counted from the piece's first, which it may precede. */
+  private int start;
+
+  ChunkCursor(DiskRead.Piece piece, int[] chunks) {
+    this.piece = piece;
+    this.chunks = chunks;
+    position = piece.dataStart();
+    start = -piece.skipped();
+    while (start + Chunks.count(chunks, chunk) <= 0) {
+      advance();
+    }
+  }
+
+  boolean more() {
+    return start < piece.count();
+  }
+
+  void advance() {
+    position += length();
+    start += Chunks.count(chunks, chunk++);
+  }
+
+  int length() {
+    return Chunks.length(chunks, chunk);
+  }
+
+  /** How many of the chunk's entries come before the piece. */
+  int skipped() {
+    return Math.max(0, -start);
+  }
+
+  /** The first of the piece's entries that is in the chunk. */
+  int from() {
+    return Math.max(0, start);
+  }
+
+  /** The first of the piece's entries that is beyond the chunk. */
+  int to() {
+    return Math.min(piece.count(), start + Chunks.count(chunks, chunk));
+  }
+
+  /** Reads the chunk into a buffer of at least its length. Null if it fails its checksum. */
+  @Nullable Block read(DiskFile file, byte[] buffer) throws IOException {
+    file.read(position, buffer, 0, length());
+    return Chunks.matches(chunks, chunk, piece.first() + start, buffer)
+        ? new Block(new Slice(buffer, 0, length()), Chunks.count(chunks, chunk))
+        : null;
+  }
+}

@@ -1,0 +1,39 @@
+package io.skerry.log.store;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Disk;
+import io.skerry.base.env.DiskFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What the header of an {@link IndexFile} or a {@link RunFile} says. */
+record Layout(Optional<Image> image, List<Placed> runs, long size) {
+  /**
+   * A run, and where it lies.
+   *
+   * @param dataStart where its first chunk is, or what its slots' positions count from
+   * @param chunks null if it has slots
+   */
+  record Placed(IndexFile.Run run, long dataStart, long slotStart, int @Nullable [] chunks) {
+    /** What it takes of the file that describes it. */
+    long bytes() {
+      return (chunks == null ? run.slotBytes() : 0) + (run.segment() == 0 ? run.bytes() : 0);
+    }
+  }
+
+  /** Reads a header, unless it is damaged. Blocks. */
+  static Optional<Layout> read(Disk disk, String name) throws IOException {
+    try (DiskFile file = disk.open(name)) {
+      long size = file.size();
+      return Framed.read(file).map(header -> decode(Slice.of(header), size));
+    }
+  }
+
+  private static Layout decode(Slice header, long size) {
+    return RunFile.FORMAT.isNamedBy(header)
+        ? RunFile.layoutOf(RunFile.FORMAT.decode(header), Framed.sizeOf(header), size)
+        : IndexFile.layoutOf(IndexFile.FORMAT.decode(header), Framed.sizeOf(header), size);
+  }
+}

@@ -1,0 +1,96 @@
+package io.skerry.log.store;
+
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.format.Since;
+import io.skerry.log.LogSettings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A file of runs, each the consecutive entries of one region: a regrouped segment, a side file or a
+ * copy from a peer. It is a header with the runs' {@link Chunks}, and then their entries as a page
+ * holds them. Below format level 2 it is written as an {@link IndexFile}, with a slot for each
+ * entry.
+ */
+final class RunFile {
+  static final StoredFormat<Header> FORMAT = StoredFormat.of("skerry-log-runs", 1, Header.class);
+
+  @Since(2)
+  record Header(List<Run> runs) {}
+
+  record Run(int topic, int region, long first, int[] chunks) {}
+
+  /** A run that is to be written. */
+  record Content(int topic, int region, long first, List<Block> blocks) {}
+
+  private RunFile() {}
+
+  /** Blocks. The layout has one run for each content, in order. */
+  static Layout write(
+      NodeContext context, LogSettings settings, String name, List<Content> contents)
+      throws IOException {
+    List<Slice> body = new ArrayList<>();
+    contents.forEach(content -> content.blocks.forEach(block -> body.add(block.bytes())));
+    if (!context.formats().allows(Header.class)) {
+      ByteWriter slots = new ByteWriter();
+      var header = new IndexFile.Header(Optional.empty(), addSlots(contents, slots));
+      body.addFirst(slots.slice());
+      return IndexFile.write(context.disk(), name, header, body);
+    }
+    List<Run> runs = new ArrayList<>();
+    for (Content content : contents) {
+      int[] chunks = Chunks.of(content.first, content.blocks, settings.chunkBytes());
+      runs.add(new Run(content.topic, content.region, content.first, chunks));
+    }
+    Header header = new Header(runs);
+    Slice encoded = FORMAT.encode(header);
+    long size = Framed.write(context.disk(), name, encoded, body);
+    return layoutOf(header, Framed.sizeOf(encoded), size);
+  }
+
+  static Layout layoutOf(Header header, long bodyStart, long size) {
+    List<Layout.Placed> placed = new ArrayList<>();
+    long position = bodyStart;
+    for (Run run : header.runs) {
+      int count = 0;
+      long bytes = 0;
+      for (int chunk = 0; chunk < Chunks.size(run.chunks); chunk++) {
+        count += Chunks.count(run.chunks, chunk);
+        bytes += Chunks.length(run.chunks, chunk);
+      }
+      var whole = new IndexFile.Run(run.topic, run.region, run.first, count, bytes, 0);
+      placed.add(new Layout.Placed(whole, position, 0, run.chunks));
+      position += bytes;
+    }
+    return new Layout(Optional.empty(), placed, size);
+  }
+
+  private static List<IndexFile.Run> addSlots(List<Content> contents, ByteWriter slots) {
+    Slots checksums = new Slots();
+    List<IndexFile.Run> runs = new ArrayList<>();
+    int start = 0;
+    for (Content content : contents) {
+      int runStart = start;
+      int count = 0;
+      for (Block block : content.blocks) {
+        for (ByteReader in = new ByteReader(block.bytes()); in.hasRemaining(); count++) {
+          int length = in.readVarInt();
+          int offset = in.skip(length);
+          int position = start + offset - block.bytes().offset();
+          checksums.add(slots, position, content.first + count, in.array(), offset, length);
+        }
+        start = Math.addExact(start, block.bytes().length());
+      }
+      runs.add(
+          new IndexFile.Run(
+              content.topic, content.region, content.first, count, start - runStart, 0));
+    }
+    return runs;
+  }
+}

@@ -1,0 +1,102 @@
+package io.skerry.log;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.testkit.SimDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Small entries are regrouped by region, so that a replay costs a read for each segment. */
+class RegroupTest {
+  private static final int REGIONS = 50;
+  private static final int TICKS = 400;
+  private static final int PAGE_BYTES = 64 << 10;
+  private static final LogSettings SETTINGS = LogSettings.tiny().withTopicBudgetBytes(2 << 20);
+
+  private final LogCluster cluster = new LogCluster(1, REGIONS, 1, SETTINGS);
+  private final Client client = new Client(cluster, new History(cluster.world), "s1");
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aReplayOfInterleavedRowsTakesFewReads(int level) {
+    restartAt(level);
+    write(claimAll(), TICKS, 40);
+    cluster.world.runFor(Duration.ofSeconds(1));
+
+    long before = reads();
+    assertThat(client.readAll(7, PAGE_BYTES)).isEqualTo(TICKS);
+    assertThat(reads() - before).isBetween(1L, TICKS / 20L);
+    assertThat(anyFileHolds("skerry-log-runs")).isEqualTo(level == 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 3_000, PAGE_BYTES})
+  void pagesOfAnySizeCrossFilesOfBothLevelsAndMemory(int pageBytes) {
+    restartAt(1);
+    List<Client.Lease> leases = claimAll().subList(0, 10);
+    write(leases, TICKS, 70);
+    restartAt(2);
+    write(leases, TICKS, 100);
+
+    assertThat(client.readAll(3, pageBytes)).isEqualTo(2 * TICKS);
+    restartAt(2);
+    assertThat(client.readAll(4, pageBytes)).isEqualTo(2 * TICKS);
+    assertThat(cluster.sum("skerry_log_damaged_total")).isZero();
+  }
+
+  @Test
+  void regroupingUsesLessOfTheBudgetThanTheSegmentsDid() {
+    restartAt(2);
+    write(claimAll(), TICKS, 40);
+
+    double journalled = cluster.sum("skerry_log_written_bytes_total") / 3;
+    assertThat((double) cluster.leaderStatus(0).retainedBytes()).isLessThan(journalled);
+  }
+
+  @Test
+  void largeEntriesAreWrittenOnce() {
+    restartAt(2);
+    write(claimAll().subList(0, 2), 300, 2_000);
+
+    SimDisk disk = cluster.host("l1").disk();
+    assertThat(disk.fileNames().stream().filter(name -> name.startsWith("journal-")))
+        .hasSizeGreaterThan(3);
+    assertThat(disk.fileNames().stream().filter(name -> name.startsWith("copy-")))
+        .as("only the first segment, which nothing foretold, with its last uncommitted entries")
+        .hasSize(2);
+    assertThat(client.readAll(1, PAGE_BYTES)).isEqualTo(300);
+  }
+
+  private List<Client.Lease> claimAll() {
+    List<Client.Lease> leases = IntStream.range(0, REGIONS).mapToObj(client::claim).toList();
+    leases.forEach(lease -> lease.flushesWhenAsked = false);
+    return leases;
+  }
+
+  private void write(List<Client.Lease> leases, int ticks, int padding) {
+    for (int tick = 0; tick < ticks; tick++) {
+      client.run(() -> leases.forEach(lease -> lease.append(padding)));
+      client.settle();
+    }
+  }
+
+  private void restartAt(int level) {
+    cluster.ids().forEach(id -> cluster.host(id).setFormatLevel(level));
+    cluster.ids().forEach(cluster::restart);
+    cluster.awaitReady();
+  }
+
+  private long reads() {
+    return cluster.ids().stream().mapToLong(id -> cluster.host(id).disk().reads()).sum();
+  }
+
+  private boolean anyFileHolds(String text) {
+    return cluster.host("l1").disk().image().files().values().stream()
+        .anyMatch(content -> new String(content, ISO_8859_1).contains(text));
+  }
+}
