@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Chooses what to merge and drop, from a region's files, oldest first. Pure functions.
@@ -67,12 +68,26 @@ public final class CompactionPlanner {
 
   private CompactionPlanner() {}
 
-  /** The files with no point at or after {@code retainFromNanos}. */
+  /**
+   * The files with no point at or after {@code retainFromNanos}, but for those that must
+   * {@linkplain ExpiryOrder wait} for an older file.
+   */
   public static List<FileInfo> expired(List<FileInfo> files, long retainFromNanos) {
-    return files.stream().filter(file -> file.maxNanos() < retainFromNanos).toList();
+    List<FileInfo> kept = new ArrayList<>();
+    List<FileInfo> expired = new ArrayList<>();
+    for (FileInfo file : files) {
+      boolean goes =
+          file.maxNanos() < retainFromNanos
+              && ExpiryOrder.firstSharedNanos(kept, List.of(file)) >= retainFromNanos;
+      (goes ? expired : kept).add(file);
+    }
+    return expired;
   }
 
-  /** The worthwhile merge of the most groups, or else a file to rid of expired points. */
+  /**
+   * The worthwhile merge of the most groups, or else a file to rid of expired points. It is to be
+   * carried out within {@link ExpiryOrder#limit}.
+   */
   public static Optional<Compaction> plan(
       List<FileInfo> files, long retainFromNanos, LsmSettings settings) {
     List<Group> groups = groups(files, settings);
@@ -89,10 +104,33 @@ public final class CompactionPlanner {
       List<FileInfo> inputs = files.subList(best.getFirst().first, best.getLast().end);
       return Optional.of(new Compaction(inputs, retainFromNanos, coding));
     }
-    return files.stream()
-        .filter(file -> isPinnedByOutliers(file, retainFromNanos, settings))
+    return IntStream.range(0, files.size())
+        .filter(position -> files.get(position).medianNanos() < retainFromNanos)
+        .mapToObj(position -> toRidOfExpired(files, position, retainFromNanos, settings))
+        .flatMap(Optional::stream)
         .findFirst()
-        .map(file -> new Compaction(List.of(file), retainFromNanos, Coding.THRIFTY));
+        .map(inputs -> new Compaction(inputs, retainFromNanos, Coding.THRIFTY));
+  }
+
+  /**
+   * What to rewrite for the sake of a file that has mostly expired: itself, or an older file that
+   * holds it up. That one is given two windows to expire by itself, so that the late data of one
+   * day does not have the day's large file rewritten again and again.
+   */
+  private static Optional<List<FileInfo>> toRidOfExpired(
+      List<FileInfo> files, int position, long retainFromNanos, LsmSettings settings) {
+    FileInfo file = files.get(position);
+    if (file.maxNanos() >= retainFromNanos
+        && !isPinnedByOutliers(file, retainFromNanos, settings)) {
+      return Optional.empty();
+    }
+    long sharedNanos = ExpiryOrder.firstSharedNanos(files.subList(0, position), List.of(file));
+    if (isPinnedByOutliers(file, Math.min(retainFromNanos, sharedNanos), settings)) {
+      return Optional.of(List.of(file));
+    }
+    long waitNanos = 2 * settings.window().toNanos();
+    long overdueNanos = Math.max(retainFromNanos, Long.MIN_VALUE + waitNanos) - waitNanos;
+    return ExpiryOrder.firstInTheWay(List.of(file), files, overdueNanos, _ -> true);
   }
 
   private static List<Group> groups(List<FileInfo> files, LsmSettings settings) {

@@ -31,6 +31,14 @@ public final class Erasures {
     this.tombstones = tombstones;
   }
 
+  Cutoffs cutoffs() {
+    return cutoffs;
+  }
+
+  Erasures withoutRules() {
+    return new Erasures(Cutoffs.NONE, tombstones, ownership);
+  }
+
   /**
    * For a file at a position in the list, as far as a range of time goes. It may leave out the
    * earliest cutoff, which is cheaper to apply as a bound on that range.

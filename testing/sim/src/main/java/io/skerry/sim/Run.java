@@ -3,6 +3,7 @@ package io.skerry.sim;
 import io.skerry.base.cluster.Role;
 import io.skerry.log.LogSettings;
 import io.skerry.sim.cluster.Clients;
+import io.skerry.sim.cluster.Corrector;
 import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.Remover;
 import io.skerry.sim.cluster.Shape;
@@ -105,6 +106,7 @@ public final class Run {
         case DEATH_MID_MOVE -> deathMidMove();
         case DEATH_MID_SPLIT -> deathMidSplit();
         case DELETE_MID_SPLIT -> deleteMidSplit();
+        case LENGTHENED_RETENTION -> lengthenedRetention();
         case STORE_OUTAGE -> storeOutage();
         case CUT_FROM_GATEWAYS -> cutFromGateways();
         case TWIN_LOG_NODE -> twinLogNode();
@@ -279,6 +281,12 @@ public final class Run {
         .forEach(host -> world.store().limitUploads(host.id(), bytesPerSecond));
     world.runFor(Duration.ofSeconds(12));
     world.hosts(Role.STORAGE).forEach(host -> world.store().limitUploads(host.id(), 0));
+  }
+
+  private void lengthenedRetention() {
+    cluster.awaitReady(PATIENCE);
+    operator.awaitSettled(PATIENCE);
+    new Corrector(cluster, operator).run();
   }
 
   private void storeOutage() {

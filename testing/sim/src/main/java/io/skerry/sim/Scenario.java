@@ -42,7 +42,9 @@ public enum Scenario {
   /** Any node dies at a random step of a split: writes pause for 10 s at most. */
   DEATH_MID_SPLIT,
   /** Uploads crawl while regions split, so deletes come between a seal and the children's data. */
-  DELETE_MID_SPLIT;
+  DELETE_MID_SPLIT,
+  /** Corrected points expire, and retention is lengthened: no earlier value returns. */
+  LENGTHENED_RETENTION;
 
   /** Whether regions are split too, as in a third of the seeds of each scenario with many moves. */
   boolean splits(long seed) {

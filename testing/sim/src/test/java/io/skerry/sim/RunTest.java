@@ -51,6 +51,11 @@ final class RunTest {
   }
 
   @Test
+  void noCorrectedValueReturnsWhenRetentionIsLengthened() {
+    assertThat(run(Scenario.LENGTHENED_RETENTION, 30).reads()).isPositive();
+  }
+
+  @Test
   void splitsMeetEveryOtherKindOfTrouble() {
     for (Scenario scenario :
         List.of(Scenario.MOVES, Scenario.REMOVALS, Scenario.ROLLED_BACK_LOG, Scenario.RESTORE)) {

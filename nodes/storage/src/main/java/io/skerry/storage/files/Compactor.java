@@ -2,9 +2,9 @@ package io.skerry.storage.files;
 
 import io.skerry.base.env.Loop;
 import io.skerry.lsm.Compaction;
-import io.skerry.lsm.Compaction.Coding;
 import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.Erasures;
+import io.skerry.lsm.ExpiryOrder;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.lsm.Merge;
@@ -12,6 +12,7 @@ import io.skerry.series.retention.Cutoffs;
 import io.skerry.storage.manifest.DeletePurge;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Purge;
+import io.skerry.storage.manifest.RulePurge;
 import io.skerry.storage.manifest.SharedFiles;
 import io.skerry.storage.services.Services;
 import java.time.Duration;
@@ -81,50 +82,52 @@ public final class Compactor {
       return;
     }
     LsmSettings lsm = services.removals().adjust(services.settings().lsm());
-    Erasures erasures =
-        new Erasures(cutoffs, set.tombstones(), services.lineage().ownership(region.region()));
     Optional<Compaction> planned =
         CompactionPlanner.plan(set.files(), retainFromNanos, lsm)
             .or(() -> SharedFiles.planRewrite(set.files(), region.region(), retainFromNanos));
     if (planned.isPresent()) {
       running++;
-      merge(region, planned.get().erasing(set.files(), erasures), (current, _) -> current);
+      merge(
+          region,
+          ExpiryOrder.limit(planned.get(), set.files(), erasures(region, cutoffs)),
+          (current, _) -> current);
       return;
     }
     DeletePurge.plan(set, services.removals().deletes().purgeThrough())
         .or(
             () ->
                 region.rulePurge().plan(set, cutoffs, lsm.window(), services.settings().flushAge()))
-        .ifPresentOrElse(
-            purge ->
-                search(
-                    region,
-                    purge,
-                    purge.candidates().stream()
-                        .map(group -> new Compaction(group, retainFromNanos, Coding.THRIFTY))
-                        .map(rewrite -> rewrite.erasing(set.files(), erasures))
-                        .toList()),
-            region::cancelRewrite);
+        .ifPresentOrElse(purge -> search(region, purge, cutoffs), region::cancelRewrite);
+  }
+
+  private Erasures erasures(Checkpointer region, Cutoffs cutoffs) {
+    return new Erasures(
+        cutoffs,
+        region.data().manifest().tombstones(),
+        services.lineage().ownership(region.region()));
   }
 
   /** Carries out the first of a purge's rewrites that would drop anything. */
-  private void search(Checkpointer region, Purge purge, List<Compaction> rewrites) {
+  private void search(Checkpointer region, Purge purge, Cutoffs purgeable) {
     running++;
+    Cutoffs cutoffs = purge instanceof RulePurge.Step step ? step.cutoffs() : purgeable;
+    var search =
+        new PurgeSearch(
+            services.files(), region.data().manifest().files(), cutoffs, erasures(region, cutoffs));
     services
         .loop()
         .offload(
             Loop.Pool.BACKGROUND,
-            () ->
-                (int)
-                    rewrites.stream().takeWhile(each -> !services.files().erasesAny(each)).count(),
-            clean -> {
-              if (clean < rewrites.size() && !region.closed()) {
+            () -> search.run(purge),
+            found -> {
+              if (found.rewrite().isPresent() && !region.closed()) {
                 merge(
                     region,
-                    rewrites.get(clean),
-                    (current, outputs) -> purge.finish(current, clean + 1, outputs));
+                    found.rewrite().get(),
+                    (current, outputs) -> found.note(purge, current, outputs));
               } else {
-                region.finishRewrite(current -> purge.finish(current, clean, List.of()), List.of());
+                region.finishRewrite(
+                    current -> purge.finish(current, found.clean(), List.of()), List.of());
                 freeSlot();
               }
             },

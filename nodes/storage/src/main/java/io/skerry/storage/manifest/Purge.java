@@ -7,7 +7,7 @@ import java.util.List;
  * One step of ridding a region's files of points that reads already hide. The compactor searches
  * the candidates in turn, and rewrites the first that holds such points.
  */
-public interface Purge {
+public sealed interface Purge permits DeletePurge, RulePurge.Step {
   /** A step looks at no more groups than this, so that other regions get their turn. */
   int GROUPS_PER_STEP = 64;
 

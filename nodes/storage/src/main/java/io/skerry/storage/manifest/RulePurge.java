@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Purges one region's points that expire under a rule before the rest of their file does. A file is
@@ -30,11 +31,31 @@ public final class RulePurge {
   private long policies;
 
   /**
+   * The cutoffs stand still until every file that they make due is searched. A file waits for older
+   * ones to lose their expired points, and under advancing cutoffs those would always have more.
+   */
+  private @Nullable Cutoffs pass;
+
+  /**
    * The next step, if any file is due.
    *
    * @param flushAge how late old points may still reach a file
    */
   public Optional<Purge> plan(FileSet set, Cutoffs now, Duration window, Duration flushAge) {
+    if (pass != null
+        && pass.fingerprint() == now.fingerprint()
+        && pass.clockMillis() <= now.clockMillis()) {
+      Optional<Purge> unfinished = planAt(set, pass, window, flushAge);
+      if (unfinished.isPresent()) {
+        return unfinished;
+      }
+    }
+    Optional<Purge> first = planAt(set, now, window, flushAge);
+    pass = first.isPresent() ? now : null;
+    return first;
+  }
+
+  private Optional<Purge> planAt(FileSet set, Cutoffs now, Duration window, Duration flushAge) {
     if (now.latestNanos() == now.earliestNanos()) {
       return Optional.empty();
     } else if (policies != now.fingerprint()) {
@@ -61,7 +82,7 @@ public final class RulePurge {
                                     > stillListed.getOrDefault(file.name(), 0L)))
             .toList();
     Progress whenDone = new Progress(policies, now.clockMillis() - 2 * flushAge.toMillis());
-    return due.isEmpty() ? Optional.empty() : Optional.of(new Step(due, cutoffs, window, whenDone));
+    return due.isEmpty() ? Optional.empty() : Optional.of(new Step(due, now, window, whenDone));
   }
 
   private static long timesDue(FileInfo file, long[] cutoffs, Duration window) {
@@ -74,17 +95,23 @@ public final class RulePurge {
     return times;
   }
 
-  private final class Step implements Purge {
+  /** A step of a pass. */
+  public final class Step implements Purge {
     private final List<List<FileInfo>> due;
-    private final long[] cutoffs;
+    private final Cutoffs cutoffs;
     private final Duration window;
     private final Progress whenDone;
 
-    Step(List<List<FileInfo>> due, long[] cutoffs, Duration window, Progress whenDone) {
+    Step(List<List<FileInfo>> due, Cutoffs cutoffs, Duration window, Progress whenDone) {
       this.due = due;
       this.cutoffs = cutoffs;
       this.window = window;
       this.whenDone = whenDone;
+    }
+
+    /** Those of the pass. */
+    public Cutoffs cutoffs() {
+      return cutoffs;
     }
 
     @Override
@@ -100,7 +127,8 @@ public final class RulePurge {
     }
 
     private void markSearched(List<FileInfo> files) {
-      files.forEach(file -> searchedAt.put(file.name(), timesDue(file, cutoffs, window)));
+      long[] times = cutoffs.all().toArray();
+      files.forEach(file -> searchedAt.put(file.name(), timesDue(file, times, window)));
     }
   }
 }
