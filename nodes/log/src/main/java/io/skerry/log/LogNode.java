@@ -174,6 +174,9 @@ public final class LogNode implements Node {
       clients.hurry(from);
     } else if (message instanceof LogMessage.Appends appends) {
       appends.forEach(append -> onClientMessage(from, append));
+    } else if (message instanceof LogMessage.Testimony testimony && exists(testimony.topic())) {
+      Optional.ofNullable(replicas.of(testimony.topic()))
+          .ifPresent(replica -> replica.rollbackGuard().onTestimony(from, testimony.sightings()));
     }
     if (!(message instanceof LogMessage.Request request) || !exists(request.topic())) {
       return;

@@ -264,7 +264,8 @@ class ReplicaRulesTest {
     client.send(host.info().address(), new LogMessage.Confirm(0, 1, new int[] {0}));
     world.runFor(LogCluster.MOMENT);
     second.acknowledge(before, 1);
-    assertThat(answers).isEmpty();
+    assertThat(answers).containsExactly(new LogMessage.Summons(0));
+    answers.clear();
 
     second.acknowledge(second.next(PeerMessage.AppendEntries.class), 1);
     assertThat(answers).singleElement().isInstanceOf(LogMessage.Confirmed.class);

@@ -8,6 +8,7 @@ import io.skerry.log.raft.RollbackGuard;
 import io.skerry.log.state.ProgressNote;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.logclient.RegionState;
 import io.skerry.testkit.SimDisk;
@@ -27,6 +28,7 @@ class RollbackTest {
   private final Client client = new Client(cluster, new History(world), "s1");
   private Client.Lease lease = client.claim(0);
   private long manifests;
+  private boolean deaf = true;
 
   /** Stores the next manifest, as a leader does before it publishes the checkpoint. */
   private ManifestKey storeManifest() {
@@ -80,6 +82,44 @@ class RollbackTest {
     assertThat(cluster.leaderStatus(0).waiting())
         .startsWith(RollbackGuard.BEHIND)
         .contains("force-recovery --store STORE --topic 0 --survivors l1,l2,l3");
+  }
+
+  @Test
+  void aWriterExposesARollbackOfWhichTheStoreHasNoTrace() {
+    client.write(lease, 5, 10);
+    var old = images();
+    client.write(lease, 1, 10);
+    var right = images();
+    restartOn(old);
+    List<Object> answers = new ArrayList<>();
+    client.run(() -> client.log.describe(0, answers::add));
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(answers).isEmpty();
+    assertThat(cluster.leaderStatus(0).waiting())
+        .startsWith(RollbackGuard.BEHIND_CLIENTS + ", such as region 0 at epoch 1 and entry 6.");
+
+    startOn(right);
+    assertThat(state().nextSequence()).isEqualTo(7);
+  }
+
+  @Test
+  void aWriterThatIsHeardLateKeepsItsProofThoughItsCheckpointIsRefused() {
+    client.write(lease, 5, 10);
+    var old = images();
+    client.write(lease, 1, 10);
+    images();
+    world
+        .network()
+        .addFilter((_, _, message) -> !deaf || !(message instanceof LogMessage.Testimony));
+    restartOn(old);
+    assertThat(state().nextSequence()).as("nobody has objected").isEqualTo(6);
+
+    ManifestKey key = storeManifest();
+    client.run(() -> lease.writer.publish(key.checkpoint(), () -> {}));
+    world.runFor(Duration.ofSeconds(2));
+    deaf = false;
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.leaderStatus(0).waiting()).startsWith(RollbackGuard.BEHIND_CLIENTS);
   }
 
   @Test

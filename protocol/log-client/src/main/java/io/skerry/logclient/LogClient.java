@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A process's one client of the log. It paces appends and hands each topic to its own link. */
@@ -42,6 +43,9 @@ public final class LogClient implements Log {
 
   /** The last writer given out for each region, open or not: no epoch may get a second. */
   private final Map<Integer, Writer> writers = new HashMap<>();
+
+  /** The furthest that answers have shown each region, apart from what its writer knows. */
+  private final Map<Integer, Sighting> sightings = new HashMap<>();
 
   private long lastSendNanos;
   private final List<TopicLink> unsent = new ArrayList<>();
@@ -80,6 +84,7 @@ public final class LogClient implements Log {
         LogMessage.State.class,
         reply -> {
           RegionState state = reply.state();
+          sight(region, state);
           Writer earlier = writers.get(region);
           if (state.epoch() != expectedEpoch + 1
               || !state.owner().equals(self)
@@ -162,7 +167,22 @@ public final class LogClient implements Log {
             known.checkpoint().version(),
             false),
         LogMessage.Entries.class,
-        reply -> onPage.accept(Page.of(reply)));
+        reply -> {
+          sight(region, reply.state());
+          onPage.accept(Page.of(reply));
+        });
+  }
+
+  private void sight(int region, RegionState state) {
+    sightings.merge(region, Sighting.of(region, state), Sighting::furthest);
+  }
+
+  private LogMessage.Testimony testimony(int topic) {
+    return new LogMessage.Testimony(
+        topic,
+        Stream.concat(sightings.values().stream(), writers.values().stream().map(Writer::seen))
+            .filter(seen -> context.cluster().topicOf(seen.region()) == topic)
+            .toList());
   }
 
   @Override
@@ -308,7 +328,11 @@ public final class LogClient implements Log {
             }
           }
         }
-        case LogMessage.Request _, LogMessage.Appends _, LogMessage.Hurry _ -> {}
+        case LogMessage.Summons(int topic) -> nodes.send(from, testimony(topic));
+        case LogMessage.Request _,
+            LogMessage.Testimony _,
+            LogMessage.Appends _,
+            LogMessage.Hurry _ -> {}
       }
     }
 

@@ -77,7 +77,14 @@ public sealed interface LogMessage {
    */
   @Tag(3)
   record Publish(int topic, long id, int region, long epoch, Checkpoint checkpoint)
-      implements Request {}
+      implements Request {
+    /** Whether the log lacks something that it had committed before this was sent. */
+    boolean showsRollbackIn(RegionState state) {
+      return new Sighting(region, epoch, checkpoint.sequence() + 1, checkpoint.version() - 1)
+              .isAheadOf(state)
+          && state.epoch() <= epoch;
+    }
+  }
 
   /** Asks for the regions' epochs, backed by a quorum round that began after this arrived. */
   @Tag(4)
@@ -184,4 +191,12 @@ public sealed interface LogMessage {
   /** To owners, from a new leader, so that they need not search for it. */
   @Tag(22)
   record Leading(int topic) implements LogMessage {}
+
+  /** To a client, from a replica that has started since it last heard its {@link Testimony}. */
+  @Tag(60)
+  record Summons(int topic) implements LogMessage {}
+
+  /** How far the client has seen the topic's regions committed. A region may be listed twice. */
+  @Tag(61)
+  record Testimony(int topic, List<Sighting> sightings) implements LogMessage {}
 }

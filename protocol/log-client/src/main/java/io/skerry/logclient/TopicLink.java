@@ -189,8 +189,16 @@ final class TopicLink {
       onAnswer(appended.id(), appended.refusals(), false);
       return;
     }
-    Pending pending = calls.remove(reply.id());
+    Pending pending = calls.get(reply.id());
+    if (pending != null
+        && pending.request instanceof LogMessage.Publish publish
+        && reply instanceof LogMessage.State answer
+        && publish.showsRollbackIn(answer.state())) {
+      // The topic stops serving once it has this client's testimony, which each resend asks for.
+      return;
+    }
     if (pending != null) {
+      calls.remove(reply.id());
       pending.onReply.accept(reply);
     }
   }

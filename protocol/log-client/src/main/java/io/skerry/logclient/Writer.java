@@ -12,6 +12,7 @@ final class Writer implements Log.RegionWriter {
   private final long epoch;
   private long nextSequence;
   private long committedSequence;
+  private RegionState lastTold;
   private Log.@Nullable Call publishing;
 
   /** Null once closed, so that a closed writer keeps nothing of its region alive. */
@@ -27,6 +28,7 @@ final class Writer implements Log.RegionWriter {
     this.nodes = nodes;
     this.region = region;
     this.listener = listener;
+    lastTold = claimed;
     epoch = claimed.epoch();
     nextSequence = claimed.nextSequence();
     committedSequence = nextSequence - 1;
@@ -34,6 +36,12 @@ final class Writer implements Log.RegionWriter {
 
   int region() {
     return region;
+  }
+
+  /** How far it knows the region to be committed. */
+  Sighting seen() {
+    return Sighting.of(region, lastTold)
+        .furthest(new Sighting(region, epoch, committedSequence + 1, 0));
   }
 
   @Override
@@ -72,6 +80,7 @@ final class Writer implements Log.RegionWriter {
                 Invariant.check(
                     reply.state().checkpoint().equals(checkpoint),
                     "the owner's checkpoint is accepted");
+                lastTold = reply.state();
                 onCommitted.run();
               }
             });
@@ -95,6 +104,7 @@ final class Writer implements Log.RegionWriter {
   }
 
   void onFenced(RegionState state) {
+    lastTold = state;
     Log.WriterListener last = listener;
     close();
     if (last != null) {

@@ -121,6 +121,7 @@ public final class Run {
         case TWO_LOG_NODES_LOST -> loseLogNodes(LogLosses::loseBoth);
         case VOTER_CHURN -> voterChurn();
         case ROLLED_BACK_LOG -> disasters().rollBackTheLog();
+        case BRIEF_ROLLBACK -> disasters().rollBackBriefly();
         case RESTORE -> disasters().restoreFromTheStore();
       }
       converge();

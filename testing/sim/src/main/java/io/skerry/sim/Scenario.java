@@ -44,13 +44,15 @@ public enum Scenario {
   /** Uploads crawl while regions split, so deletes come between a seal and the children's data. */
   DELETE_MID_SPLIT,
   /** Corrected points expire, and retention is lengthened: no earlier value returns. */
-  LENGTHENED_RETENTION;
+  LENGTHENED_RETENTION,
+  /** Every log disk goes back too little for the store to show it, so the writers must. */
+  BRIEF_ROLLBACK;
 
   /** Whether regions are split too, as in a third of the seeds of each scenario with many moves. */
   boolean splits(long seed) {
     return switch (this) {
       case DEATH_MID_SPLIT, DELETE_MID_SPLIT -> true;
-      case CHAOS, MOVES, REMOVALS, ROLLED_BACK_LOG, RESTORE, VOTER_CHURN ->
+      case CHAOS, MOVES, REMOVALS, ROLLED_BACK_LOG, BRIEF_ROLLBACK, RESTORE, VOTER_CHURN ->
           Math.floorMod(seed / (2L * values().length), 3) == 2;
       default -> false;
     };

@@ -100,6 +100,11 @@ final class RunTest {
   }
 
   @Test
+  void theWritersExposeARollbackThatTheStoreDoesNot() {
+    assertThat(run(Scenario.BRIEF_ROLLBACK, 12).acknowledged()).isPositive();
+  }
+
+  @Test
   void whatWasFlushedOrBackedUpSurvivesARestore() {
     assertThat(run(Scenario.RESTORE, 20).reads()).isGreaterThan(40);
   }

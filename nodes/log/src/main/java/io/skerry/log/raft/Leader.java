@@ -260,8 +260,8 @@ final class Leader implements Phase {
     reviewHighWaterMark();
     if (replica.rollbackGuard().reached()) {
       reconfiguration.proceed();
-      replica.rollbackGuard().noteProgress();
     }
+    replica.rollbackGuard().noteProgress(this);
     sendTimeoutNow();
   }
 

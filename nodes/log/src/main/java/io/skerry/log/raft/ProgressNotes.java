@@ -4,6 +4,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.log.state.ProgressNote;
 import io.skerry.log.state.TopicRegions;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,14 +28,24 @@ final class ProgressNotes {
   }
 
   void tick() {
+    tick(this::ofState);
+  }
+
+  private ProgressNote ofState() {
+    int topic = replica.log().topic();
+    return ProgressNote.of(
+        replica.log().state(), TopicRegions.of(replica.host().context().cluster(), topic).ids());
+  }
+
+  /** Stores this note instead of one of the replica's state. */
+  void tick(Supplier<ProgressNote> current) {
     if (storing || ++ticks < intervalTicks) {
       return;
     }
     ticks = 0;
     NodeContext context = replica.host().context();
     int topic = replica.log().topic();
-    ProgressNote note =
-        ProgressNote.of(replica.log().state(), TopicRegions.of(context.cluster(), topic).ids());
+    ProgressNote note = current.get();
     if (note.equals(stored)) {
       return;
     }

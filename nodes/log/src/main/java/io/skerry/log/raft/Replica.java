@@ -84,6 +84,7 @@ public final class Replica {
   }
 
   public void onRequest(Address client, LogMessage.Request request) {
+    rollbackGuard.onRequest(client, request);
     if (phase instanceof Leader leader && rollbackGuard.reached()) {
       leader.requests().onRequest(client, request);
     } else {
@@ -430,7 +431,7 @@ public final class Replica {
     return snapshotRequests;
   }
 
-  RollbackGuard rollbackGuard() {
+  public RollbackGuard rollbackGuard() {
     return rollbackGuard;
   }
 

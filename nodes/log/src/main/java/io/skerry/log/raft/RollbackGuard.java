@@ -1,11 +1,15 @@
 package io.skerry.log.raft;
 
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.HighWaterMark;
 import io.skerry.log.state.TopicState;
+import io.skerry.logclient.LogMessage;
+import io.skerry.logclient.Sighting;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a replica from serving clients until it has seen its state reach the store's {@link
- * HighWaterMark}.
+ * HighWaterMark}, and all that its {@link Witnesses} have seen.
  *
  * <p>Peers cannot tell that they were all rolled back together, but a rollback restarts them all.
  * So the mark is read once at each start and forced recovery, and neither elections nor flushes
@@ -25,6 +29,9 @@ public final class RollbackGuard {
   /** How a replica's {@code waiting} starts while its topic is held. */
   public static final String BEHIND = "its log is behind the object store";
 
+  /** The same, while only its clients have the proof. */
+  public static final String BEHIND_CLIENTS = "its log is behind what its clients have seen";
+
   /** Is in every complaint that only an operator can end. */
   public static final String PUT_BACK = "Put back the log nodes' latest directories.";
 
@@ -32,16 +39,26 @@ public final class RollbackGuard {
   private static final int TICKS_AFTER_FAILURE = 5;
   private static final int TICKS_BETWEEN_READS_WHILE_HELD = 100;
 
+  /** A leader that has been replaced may be behind its clients too, but steps down sooner. */
+  private static final int TICKS_UNTIL_COMPLAINT = 20;
+
   private final Replica replica;
+  private final Witnesses witnesses;
   private final ProgressNotes notes;
 
   /** Those that have restarted since the topic last had a leader. */
   private final Set<String> restartedPeers = new HashSet<>();
 
-  /** Null until it is read, and again once it is {@link #reached}. */
+  /** Null until it is read, and again once it is {@link #markReached}. */
   private @Nullable HighWaterMark mark;
 
+  private boolean markReached;
+  private long baselineEpoch;
+
+  /** Whether the state has reached both the mark and the witnesses' sightings. */
   private boolean reached;
+
+  private int ticksContradicted;
 
   /** Counts the readings begun, so that only the last one is used. */
   private int readings;
@@ -58,13 +75,16 @@ public final class RollbackGuard {
 
   RollbackGuard(Replica replica) {
     this.replica = replica;
+    witnesses = new Witnesses(replica);
     notes = new ProgressNotes(replica);
   }
 
   /** Forgets what it knew, as at a start. */
   void restart() {
     mark = null;
+    markReached = false;
     reached = false;
+    witnesses.restart();
     complaint = "";
     askedInTerm = -1;
     read();
@@ -82,42 +102,89 @@ public final class RollbackGuard {
     restartedPeers.clear();
   }
 
+  /**
+   * Appends are spared the look-up: a client finds each new leader with another kind of request.
+   */
+  void onRequest(Address client, LogMessage.Request request) {
+    if (!(request instanceof LogMessage.Append)) {
+      witnesses.summon(client);
+    }
+  }
+
+  /** A witness that was paused or cut off may be heard late, and then stops a topic that serves. */
+  public void onTestimony(Address client, List<Sighting> seen) {
+    witnesses.onTestimony(client, seen);
+    reached = reached && witnesses.against(baselineEpoch).isEmpty();
+  }
+
   void tick() {
-    if (ticksUntilReading > 0 && --ticksUntilReading == 0 && !reached) {
+    witnesses.tick(!reached);
+    if (ticksUntilReading > 0 && --ticksUntilReading == 0 && !markReached) {
       read();
     }
   }
 
-  /** Runs each tick of a leader that has reached the mark, which its notes then raise. */
-  void noteProgress() {
-    notes.tick();
+  /** Runs each tick of a leader, whose notes raise the mark to its state or to its witnesses'. */
+  void noteProgress(Leader leader) {
+    if (reached) {
+      notes.tick();
+      return;
+    }
+    List<Sighting> proof =
+        markReached && leader.established() ? witnesses.against(baselineEpoch) : List.of();
+    ticksContradicted = proof.isEmpty() ? 0 : ticksContradicted + 1;
+    if (!proof.isEmpty()) {
+      notes.tick(() -> Witnesses.noteOf(proof));
+    }
+    if (ticksContradicted == TICKS_UNTIL_COMPLAINT) {
+      complaint =
+          "%s, such as region %d at epoch %d and entry %d%s"
+              .formatted(
+                  BEHIND_CLIENTS,
+                  proof.getFirst().region(),
+                  proof.getFirst().epoch(),
+                  proof.getFirst().nextSequence() - 1,
+                  wayOut(replica));
+      LOG.error("topic {} serves nothing: {}", replica.log().topic(), complaint);
+    }
   }
 
   /** Whether it could judge its state without the store, and so is fit to lead. */
   boolean informed() {
-    return reached || mark != null;
+    return markReached || mark != null;
   }
 
   boolean reached() {
     return reached;
   }
 
-  /** Compares a leader's state with the mark. Says whether it has just been found to reach it. */
+  /** Judges a leader's state. Says whether it has just been found fit to serve. */
   boolean review(Leader leader) {
-    if (mark == null) {
+    if (reached) {
       return false;
+    } else if (mark != null) {
+      compareWith(mark, leader);
     }
+    reached = markReached && witnesses.allHeard() && witnesses.against(baselineEpoch).isEmpty();
+    if (reached) {
+      ticksContradicted = 0;
+      complaint = "";
+    }
+    return reached;
+  }
+
+  private void compareWith(HighWaterMark stored, Leader leader) {
     TopicState state = replica.log().state();
-    Optional<Command.Advance> advance = mark.advance(state);
-    Optional<String> proof = mark.proofAgainst(state);
+    Optional<Command.Advance> advance = stored.advance(state);
+    Optional<String> proof = stored.proofAgainst(state);
     if (advance.isEmpty() && proof.isEmpty()) {
       mark = null;
-      reached = true;
+      markReached = true;
+      baselineEpoch = stored.baselineEpoch();
       complaint = "";
     } else if (leader.established()) {
       advance.ifPresentOrElse(command -> propose(leader, command), () -> hold(proof.orElseThrow()));
     }
-    return reached;
   }
 
   private void propose(Leader leader, Command.Advance advance) {
@@ -167,7 +234,7 @@ public final class RollbackGuard {
               failing = false;
               if (number == readings) {
                 reading = false;
-                mark = reached ? null : result;
+                mark = markReached ? null : result;
               }
             },
             failure -> {
@@ -184,6 +251,8 @@ public final class RollbackGuard {
 
   /** Why a leader serves nothing yet. */
   String waiting() {
-    return complaint.isEmpty() ? "comparing its log with the object store" : complaint;
+    return complaint.isEmpty()
+        ? "comparing its log with the object store and its clients"
+        : complaint;
   }
 }

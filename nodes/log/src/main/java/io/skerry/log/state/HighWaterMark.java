@@ -53,6 +53,11 @@ public final class HighWaterMark {
         topic, regions, Baseline.load(store, topic), manifests, ProgressNote.load(store, topic));
   }
 
+  /** An operator has given up whatever this epoch and earlier ones had not flushed. */
+  public long baselineEpoch() {
+    return baseline.epoch();
+  }
+
   /** The command that brings a state up to the baseline, unless it is there. */
   public Optional<Command.Advance> advance(TopicState state) {
     Map<Integer, ManifestKey> newest = new HashMap<>();

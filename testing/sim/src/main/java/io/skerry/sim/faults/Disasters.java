@@ -81,6 +81,59 @@ public final class Disasters {
       world.runFor(QUIET);
       stopEverything();
     }
+    forceEveryTopic();
+  }
+
+  /** Puts every log disk back by a few seconds, of which the store shows nothing. */
+  public void rollBackBriefly() throws IOException {
+    runUpTo(3);
+    long flushedNanos = flushEveryRegion();
+    stallUploads(world.hosts(), true);
+    Map<SimHost, SimDisk.Image> old = logDisks();
+    clients.writeEveryRegion(PATIENCE);
+    // By then the writers have heard of every commit.
+    world.runFor(Duration.ofSeconds(2));
+    world.hosts(Role.LOG).forEach(SimHost::losePower);
+    stallUploads(world.hosts(Role.LOG), false);
+    if (world.chance(0.5)) {
+      rollBackAndRepent(old);
+      stallUploads(world.hosts(), false);
+    } else {
+      onLoss.accept(flushedNanos);
+      rollBackWhileTheWritersSleep(old);
+      onLoss.accept(flushedNanos);
+      forceEveryTopic();
+    }
+  }
+
+  /** A put that fails may land all the same, but one that times out leaves no trace. */
+  private void stallUploads(List<SimHost> hosts, boolean stalled) {
+    hosts.forEach(host -> world.store().limitUploads(host.id(), stalled ? 1 : 0));
+  }
+
+  /** The topics serve until the writers wake, and must then be held, through a full restart too. */
+  private void rollBackWhileTheWritersSleep(Map<SimHost, SimDisk.Image> old) {
+    clients.stop();
+    List<SimHost> others = world.hosts().stream().filter(host -> !old.containsKey(host)).toList();
+    others.forEach(SimHost::pause);
+    others.forEach(host -> cluster.history().disturb(host.id()));
+    LOG.info("ROLL BACK every log disk");
+    old.forEach((host, image) -> host.disk().restore(image));
+    old.keySet().forEach(cluster::start);
+    world.runFor(Duration.ofSeconds(4));
+    others.forEach(SimHost::resume);
+    world.runFor(QUIET);
+    stopEverything();
+    stallUploads(world.hosts(), false);
+    world.hosts().forEach(cluster::start);
+    world.runFor(QUIET);
+    if (world.hosts().stream().allMatch(cluster::ready)) {
+      throw world.failure("RollbacksAreSeen: the cluster serves from a log that was rolled back");
+    }
+    stopEverything();
+  }
+
+  private void forceEveryTopic() throws IOException {
     LOG.info("FORCE every topic");
     for (Map.Entry<Integer, List<String>> topic : ForcedRecovery.voters(world.store()).entrySet()) {
       List<String> voters = topic.getValue();
