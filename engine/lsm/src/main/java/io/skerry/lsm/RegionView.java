@@ -1,5 +1,6 @@
 package io.skerry.lsm;
 
+import io.skerry.lsm.buffer.BufferContents;
 import io.skerry.lsm.scan.ErasingSource;
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.lsm.scan.Source;
@@ -12,6 +13,8 @@ import io.skerry.series.SeriesSnapshot;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** A region's files and buffers, each oldest first, read as one. */
 record RegionView(
@@ -23,27 +26,42 @@ record RegionView(
     Runnable onClose)
     implements SeriesSnapshot {
 
+  /**
+   * A file or buffer that a read needs.
+   *
+   * @param stored with its expired and deleted points
+   * @param shown without those, but for the ones before {@code retainFromNanos}
+   * @param beginsBefore whether it may have a point before a time
+   */
+  private record Part(Source stored, Source shown, LongPredicate beginsBefore) {}
+
   @Override
   public SeriesCursor open(Selection asked, ScanGuard guard) {
+    return open(parts(asked).stream().map(Part::shown).toList(), asked, guard);
+  }
+
+  private SeriesCursor open(List<Source> sources, Selection asked, ScanGuard guard) {
     Selection selection =
         asked.minNanos() >= retainFromNanos
             ? asked
             : new Selection(asked.matchers(), retainFromNanos, asked.maxNanos(), asked.need());
-    return MergingCursor.open(sources(selection), selection, guard);
+    return MergingCursor.open(sources, selection, guard);
   }
 
-  /** With no matchers, names come from the indexes, and time is judged a file at a time. */
   @Override
   public void labelNames(Selection selection, ScanGuard guard, LabelSink names) {
     if (!selection.matchers().isEmpty()) {
       SeriesSnapshot.super.labelNames(selection, guard, names);
       return;
     }
-    for (Source source : sources(selection)) {
-      guard.check();
-      names.accept(Labels.METRIC_NAME);
-      source.labelNames(guard, names);
-    }
+    listAll(
+        selection,
+        guard,
+        index -> {
+          names.accept(Labels.METRIC_NAME);
+          index.labelNames(guard, names);
+        },
+        series -> series.labelNames(selection, guard, names));
   }
 
   @Override
@@ -52,35 +70,82 @@ record RegionView(
       SeriesSnapshot.super.labelValues(name, selection, guard, values);
       return;
     }
-    for (Source source : sources(selection)) {
+    listAll(
+        selection,
+        guard,
+        index -> {
+          if (name.equals(Labels.METRIC_NAME)) {
+            index.metrics(guard, values);
+          } else {
+            index.labelValues(name.getBytes(StandardCharsets.UTF_8), guard, values);
+          }
+        },
+        series -> series.labelValues(name, selection, guard, values));
+  }
+
+  /**
+   * With no matchers, labels come from the indexes, and time is judged a file at a time. A file or
+   * buffer that holds expired points is scanned instead, since its index still lists their series.
+   */
+  private void listAll(
+      Selection selection,
+      ScanGuard guard,
+      Consumer<Source> byIndex,
+      Consumer<SeriesSnapshot> byScan) {
+    ExpiredSeries expired = new ExpiredSeries(erasures.cutoffs());
+    for (Part part : parts(selection)) {
       guard.check();
-      if (name.equals(Labels.METRIC_NAME)) {
-        source.metrics(guard, values);
+      if (part.beginsBefore.test(retainFromNanos)
+          || (part.beginsBefore.test(erasures.cutoffs().latestNanos())
+              && expired.anyIn(part.stored, guard))) {
+        byScan.accept(only(part.shown));
       } else {
-        source.labelValues(name.getBytes(StandardCharsets.UTF_8), guard, values);
+        byIndex.accept(part.shown);
       }
     }
   }
 
+  private SeriesSnapshot only(Source source) {
+    return new SeriesSnapshot() {
+      @Override
+      public SeriesCursor open(Selection selection, ScanGuard guard) {
+        return RegionView.this.open(List.of(source), selection, guard);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
   /** Those that may have a retained point in the selection's time range, oldest first. */
-  private List<Source> sources(Selection selection) {
+  private List<Part> parts(Selection selection) {
     long from = Math.max(selection.minNanos(), retainFromNanos);
     long to = selection.maxNanos();
-    List<Source> sources = new ArrayList<>();
+    List<Part> parts = new ArrayList<>();
     if (from <= to) {
       for (int position = 0; position < files.size(); position++) {
         FileInfo file = files.get(position);
         if (file.overlaps(from, to)) {
-          sources.add(ErasingSource.of(opener.source(file), erasures.of(file, position, from, to)));
+          Source stored = opener.source(file);
+          parts.add(
+              new Part(
+                  stored,
+                  ErasingSource.of(stored, erasures.of(file, position, from, to)),
+                  nanos -> file.spans().getFirst().minNanos() < nanos));
         }
       }
       for (BufferSnapshot buffer : buffers) {
-        if (buffer.contents().overlaps(from, to)) {
-          sources.add(ErasingSource.of(buffer.contents(), erasures.of(buffer, from)));
+        BufferContents stored = buffer.contents();
+        if (stored.overlaps(from, to)) {
+          parts.add(
+              new Part(
+                  stored,
+                  ErasingSource.of(stored, erasures.of(buffer, from)),
+                  nanos -> nanos > Long.MIN_VALUE && stored.overlaps(Long.MIN_VALUE, nanos - 1)));
         }
       }
     }
-    return sources;
+    return parts;
   }
 
   @Override

@@ -139,7 +139,7 @@ final class CompactionTest {
     List<FileInfo> again = compact(files, new Compaction(files, 0, Coding.DENSE));
     assertThat(again).hasSizeLessThan(files.size());
     model.check(store.view(again, List.of(), 0, () -> {}), Selection.of());
-    model.checkLabels(store.view(again, List.of(), 0, () -> {}), true);
+    model.checkLabels(store.view(again, List.of(), 0, () -> {}));
   }
 
   @Test

@@ -82,7 +82,7 @@ final class Model {
   }
 
   /** Checks that the names and values are those of the series, with none from nowhere. */
-  void checkLabels(SeriesSnapshot snapshot, boolean exactly) {
+  void checkLabels(SeriesSnapshot snapshot) {
     Set<String> found = new TreeSet<>();
     snapshot.labelNames(
         Selection.of(),
@@ -101,9 +101,6 @@ final class Model {
             labels.forEach((name, value) -> expected.add(name + "=" + value));
           }
         });
-    if (!exactly) {
-      found.retainAll(expected);
-    }
     assertThat(found).isEqualTo(expected);
   }
 

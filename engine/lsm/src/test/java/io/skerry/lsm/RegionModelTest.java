@@ -93,20 +93,20 @@ final class RegionModelTest {
     earlyModel.check(early, Selection.of());
     earlyModel.check(early, writes.selection());
     model.check(view(), Selection.of());
-    model.checkLabels(view(), retainFromNanos == Long.MIN_VALUE && ruled.isEmpty());
+    model.checkLabels(view());
     freeze();
     flush();
     if (seed % 2 == 1 && retainFromNanos == Long.MIN_VALUE) {
       purge();
       model.check(view(), Selection.of());
-      model.checkLabels(view(), true);
+      model.checkLabels(view());
     }
     if (!files.isEmpty()) {
       compact(new Compaction(files, retainFromNanos, Coding.DENSE));
     }
     forgetErasures();
     model.check(view(), Selection.of());
-    model.checkLabels(view(), true);
+    model.checkLabels(view());
     for (int query = 0; query < 5; query++) {
       model.check(view(), writes.selection());
     }

@@ -104,6 +104,11 @@ public final class Cutoffs {
     return policies.stream().flatMapToLong(Policy::periods).map(period -> nanosFor(period, millis));
   }
 
+  /** The policies, under all of which an expired point has expired. */
+  public List<Policy> policies() {
+    return policies;
+  }
+
   public long clockMillis() {
     return clockMillis;
   }

@@ -80,7 +80,7 @@ final class ErasingScan implements SourceScan {
             sink.accept(keyNumber, handle, maxNanos);
           } else if (!gone.covers(selection.minNanos(), last)) {
             partlyGone.put(handle, gone);
-            if (mustLook) {
+            if (mustLook || mayHaveExpired(maxNanos)) {
               doubtful.add(new Piece(keyNumber, handle, maxNanos));
             } else {
               sink.accept(keyNumber, handle, maxNanos);
@@ -101,6 +101,11 @@ final class ErasingScan implements SourceScan {
       lastGone = erasure.of(key);
     }
     return lastGone;
+  }
+
+  /** A piece that ends within the range ends with a point. Of any other, the end is not known. */
+  private boolean mayHaveExpired(long pieceMaxNanos) {
+    return selection.need() == Selection.Need.LABELS && pieceMaxNanos >= selection.maxNanos();
   }
 
   private boolean hasPoints(long handle) {
