@@ -34,7 +34,9 @@ class StoreKeysDocumentedTest {
         .contains("probes/", "control/", "log/members/")
         .allSatisfy(
             key -> {
-              assertThat(page).containsPattern("(?m)^\\| [^|]*`" + key);
+              assertThat(page)
+                  .withFailMessage("docs/formats.md has no row for %s", key)
+                  .containsPattern("(?m)^\\| [^|]*`" + key);
               assertThat(policy).contains("`" + key.substring(0, key.indexOf('/') + 1) + "`");
             });
   }

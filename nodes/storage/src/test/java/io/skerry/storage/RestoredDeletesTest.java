@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.Tombstones;
+import io.skerry.series.retention.AuditLine;
+import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
@@ -17,9 +20,11 @@ import io.skerry.storage.backup.Workforce;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
+import io.skerry.testkit.WatchedStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,11 +44,18 @@ class RestoredDeletesTest {
     rig.flush(0);
     Deletes deletes =
         Deletes.NONE.with(1, 7, ALL, Deletes.Reach.EVERYWHERE).reached(finished ? 7 : 0, 0);
-    SettingsStore.update(source, old -> old.with(Deletes.SETTING, deletes));
+    ObjectStore deleting =
+        new WatchedStore(
+            source,
+            key -> {
+              if (key.endsWith(".data")) {
+                SettingsStore.update(source, old -> old.with(Deletes.SETTING, deletes));
+              }
+            });
 
     SimStore backups = emptyStore();
     SimStore restored = emptyStore();
-    new Backup(new Copier(source, backups, Workforce.SERIAL)).run(0);
+    new Backup(new Copier(deleting, backups, Workforce.SERIAL)).run(0);
     new Restore(new Copier(backups, restored, Workforce.SERIAL), OptionalLong.empty(), false)
         .run("new", rig.world.cluster().founders());
 
@@ -62,6 +74,33 @@ class RestoredDeletesTest {
             });
     rig.runMillis(1_000);
     rig.assertWhole(0);
+  }
+
+  /** As in a restored cluster, whose regions without files never record its earlier deletes. */
+  @Test
+  void anErasureThatHadFinishedBeforeTheBackupTakesNoLaterWrites() throws IOException {
+    SimStore source = rig.world.store();
+    rig.world.cluster().format(source);
+    Deletes deletes = Deletes.NONE.with(1, 7, ALL, Deletes.Reach.EVERYWHERE).reached(7, 0);
+    SettingsStore.update(source, old -> old.with(Deletes.SETTING, deletes));
+    AuditLog.store(
+        source,
+        new AuditLog.Page(
+            List.of(
+                AuditLine.ofDelete(deletes.list().getFirst(), "", "salt"),
+                AuditLine.ofPurge(7, 8, ""))));
+    rig.write(0, 2, 0);
+    rig.flush(0);
+
+    SimStore backups = emptyStore();
+    SimStore restored = emptyStore();
+    new Backup(new Copier(source, backups, Workforce.SERIAL)).run(0);
+    new Restore(new Copier(backups, restored, Workforce.SERIAL), OptionalLong.empty(), false)
+        .run("new", rig.world.cluster().founders());
+
+    ManifestKey key = Baseline.load(restored, 0).manifests().getFirst();
+    assertThat(Manifest.load(restored, 0, key.checkpoint()).tombstones().list()).isEmpty();
+    assertThat(AuditLog.erasures(restored)).extracting(AuditLine::id).containsExactly(7L);
   }
 
   private SimStore emptyStore() {

@@ -8,6 +8,8 @@ import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +44,67 @@ class BackupCareTest {
       assertThat(skerry("backup", "--verify", "--backup=1", to)).contains("backup 1 is whole");
       assertThat(skerry("backup", "--list", to)).hasLineCount(2).contains("4 regions");
     }
+  }
+
+  @Test
+  void aRestoreUndoesAMistakenDeleteButNoErasure() throws Exception {
+    String from = "--from=" + dir.resolve("backups");
+    String kept;
+    try (var cluster = LocalCluster.start(dir.resolve("first"), SHAPE)) {
+      String url = "--url=" + cluster.url();
+      for (String customer : List.of("kept", "mistaken", "erased")) {
+        String lines =
+            """
+            meter,customer=%1$s kwh=0.1,count=3i,note="Infinity" 1700000000000000001
+            meter,customer=%1$s kwh=2,count=4.5,note="ä" 1700000000000100000
+            meter,customer=%1$s kwh=7 1700000900000000000
+            """
+                .formatted(customer);
+        assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
+      }
+      skerry("split", "0", url);
+      kept = export(url, "kept");
+      String mistaken = export(url, "mistaken");
+      skerry("backup", url, "--to=" + dir.resolve("backups"));
+      skerry("delete", url, "--yes", "--match={customer=\"erased\"}");
+      skerry("delete", url, "--yes", "--purge");
+      skerry("delete", url, "--yes", "--match={customer=\"mistaken\"}");
+
+      assertThat(
+              skerry(
+                  "restore",
+                  from,
+                  url,
+                  "--match={customer=~\"mistaken|erased\"}",
+                  "--start=2023-11-14T22:20:00Z"))
+          .contains("restored 1 points of 1 series");
+      assertThat(
+              skerry(
+                  "restore",
+                  from,
+                  url,
+                  "--match={customer=~\"mistaken|erased\"}",
+                  "--match=meter_kwh{customer=\"mistaken\"}"))
+          .contains("restored 7 points of 3 series", "left out what was erased");
+      assertThat(export(url, "mistaken")).isEqualTo(mistaken);
+      assertThat(export(url, "erased")).isEmpty();
+    }
+
+    String store = dir.resolve("restored").toString();
+    assertThat(skerry("restore", from, "--store=" + store)).contains("5 of 5 regions");
+    try (var cluster = LocalCluster.start(dir.resolve("second"), SHAPE + " --store " + store)) {
+      String url = "--url=" + cluster.url();
+      assertThat(export(url, "kept")).isEqualTo(kept).hasLineCount(3);
+      assertThat(export(url, "erased")).isEmpty();
+    }
+  }
+
+  private static String export(String url, String customer) throws Exception {
+    return skerry("export", url, "--precision=ns", "{customer=\"" + customer + "\"}")
+        .lines()
+        .filter(line -> line.startsWith("{"))
+        .sorted()
+        .collect(Collectors.joining("\n"));
   }
 
   private static String skerry(String... arguments) throws IOException, InterruptedException {

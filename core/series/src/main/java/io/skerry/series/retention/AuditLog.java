@@ -64,7 +64,11 @@ public final class AuditLog {
 
   /** The deletes that came before an operator last asked for a purge, oldest first. */
   public static List<AuditLine> erasures(ObjectStore store) throws IOException {
-    List<AuditLine> all = load(store, 0);
+    return erasuresAmong(load(store, 0));
+  }
+
+  /** The same, in the order given. */
+  public static List<AuditLine> erasuresAmong(List<AuditLine> all) {
     long through = all.stream().filter(AuditLine::isPurge).mapToLong(AuditLine::id).max().orElse(0);
     return all.stream().filter(line -> !line.isPurge() && line.id() <= through).toList();
   }

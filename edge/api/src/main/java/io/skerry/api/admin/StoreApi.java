@@ -41,15 +41,22 @@ public final class StoreApi {
   }
 
   private final ObjectStore store;
+  private final String location;
   private final Semaphore requests = new Semaphore(MAX_REQUESTS);
 
-  public StoreApi(ObjectStore store) {
+  /** The location is as the gateway was given it, with a directory's path made absolute. */
+  public StoreApi(ObjectStore store, String location) {
     this.store = store;
+    this.location = location;
   }
 
   public List<Route> routes() {
     return List.of(
         Route.get("/admin/store/keys", Access.BACKUP, this::list),
+        Route.get(
+            "/admin/store/location",
+            Access.BACKUP,
+            exchange -> exchange.respond(200, "text/plain", location)),
         Route.get("/admin/store/object", Access.BACKUP, this::get),
         Route.post("/admin/store/hold", Access.BACKUP, exchange -> hold(exchange, true)),
         Route.post("/admin/store/release", Access.BACKUP, exchange -> hold(exchange, false)));

@@ -88,14 +88,16 @@ final class Parameters {
 
   /** A time given as seconds since 1970 or in RFC 3339, exactly, in seconds. */
   Optional<BigDecimal> seconds(String name) {
-    return text(name)
-        .map(
-            value -> Objects.requireNonNullElseGet(decimal(value), () -> dateSeconds(name, value)));
+    return text(name).map(value -> seconds(name, value));
+  }
+
+  static BigDecimal seconds(String name, String value) {
+    return Objects.requireNonNullElseGet(decimal(value), () -> dateSeconds(name, value));
   }
 
   /** Whether a time is given as a number rather than a date. */
-  boolean isNumber(String name) {
-    return text(name).map(Parameters::decimal).isPresent();
+  static boolean isNumber(String time) {
+    return decimal(time) != null;
   }
 
   Optional<Long> millis(String name) {

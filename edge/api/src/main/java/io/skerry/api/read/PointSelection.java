@@ -1,13 +1,14 @@
 package io.skerry.api.read;
 
 import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.syntax.Parser;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.Selection;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
-import java.util.Optional;
 
 /** The raw points that a request names, so that a delete removes just what an export shows. */
 public final class PointSelection {
@@ -30,12 +31,48 @@ public final class PointSelection {
   }
 
   static List<ReadTask.Filter> of(Parameters parameters) {
-    long start = nanos(parameters, "start", RoundingMode.CEILING).orElse(Long.MIN_VALUE);
-    long end = nanos(parameters, "end", RoundingMode.FLOOR).orElse(Long.MAX_VALUE);
-    // An end in milliseconds includes every point whose timestamp is shown as equal to it.
-    boolean exact = inNanos(parameters) || isFinerThanMillis(parameters, "end");
-    long last = exact ? end : Math.max(end, Grid.lastNano(Grid.toMillis(end)));
-    return parameters.filters(start, last, Selection.Need.ALL_POINTS, false);
+    return parameters.filters(
+        first(parameters.text("start").orElse("")),
+        last(parameters.text("end").orElse(""), inNanos(parameters)),
+        Selection.Need.ALL_POINTS,
+        false);
+  }
+
+  /**
+   * The same for a command that reads points itself. An empty time sets no bound.
+   *
+   * @throws IllegalArgumentException naming what cannot be read
+   */
+  public static List<Selection> of(List<String> selectors, String start, String end) {
+    try {
+      long first = first(start);
+      long last = last(end, false);
+      if (last < first) {
+        throw new IllegalArgumentException("the end must not be before the start");
+      }
+      return selectors.stream()
+          .map(
+              text ->
+                  new Selection(Parser.parseSelector(text), first, last, Selection.Need.ALL_POINTS))
+          .toList();
+    } catch (QueryException unreadable) {
+      throw new IllegalArgumentException(unreadable.getMessage(), unreadable);
+    }
+  }
+
+  private static long first(String start) {
+    return start.isEmpty() ? Long.MIN_VALUE : nanos(seconds("start", start), RoundingMode.CEILING);
+  }
+
+  /** An end in milliseconds includes every point whose timestamp is shown as equal to it. */
+  private static long last(String end, boolean inNanos) {
+    if (end.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    long nanos = nanos(seconds("end", end), RoundingMode.FLOOR);
+    return inNanos || isFinerThanMillis(end)
+        ? nanos
+        : Math.max(nanos, Grid.lastNano(Grid.toMillis(nanos)));
   }
 
   static boolean inNanos(Parameters parameters) {
@@ -43,23 +80,20 @@ public final class PointSelection {
   }
 
   /** Goes by the digits that were written, zeros included. */
-  private static boolean isFinerThanMillis(Parameters parameters, String name) {
-    return parameters.isNumber(name)
-        ? seconds(parameters, name).orElseThrow().scale() > 3
-        : parameters.text(name).filter(date -> date.matches(".*\\.\\d{4}.*")).isPresent();
+  private static boolean isFinerThanMillis(String end) {
+    return Parameters.isNumber(end)
+        ? seconds("end", end).scale() > 3
+        : end.matches(".*\\.\\d{4}.*");
   }
 
-  private static Optional<Long> nanos(Parameters parameters, String name, RoundingMode inwards) {
-    return seconds(parameters, name)
-        .map(time -> time.movePointRight(9).min(LONG_MAX).max(LONG_MIN).setScale(0, inwards))
-        .map(BigDecimal::longValue);
+  private static long nanos(BigDecimal seconds, RoundingMode inwards) {
+    return seconds.movePointRight(9).min(LONG_MAX).max(LONG_MIN).setScale(0, inwards).longValue();
   }
 
   /** Only a number can be in another unit than seconds. */
-  private static Optional<BigDecimal> seconds(Parameters parameters, String name) {
-    return parameters
-        .seconds(name)
-        .map(time -> parameters.isNumber(name) ? scaleToSeconds(time) : time);
+  private static BigDecimal seconds(String name, String text) {
+    BigDecimal time = Parameters.seconds(name, text);
+    return Parameters.isNumber(text) ? scaleToSeconds(time) : time;
   }
 
   private static BigDecimal scaleToSeconds(BigDecimal time) {

@@ -138,13 +138,13 @@ public final class BackupCommand extends AdminCommand {
       throw new StartupException("--keep must be at least 1");
     }
     long startedMillis = System.currentTimeMillis();
-    Copier copier =
-        new Copier(GatewayStore.connect(client, admin), s3.create(to), new CopyThreads());
+    GatewayStore source = GatewayStore.connect(client, admin);
+    Copier copier = new Copier(source, s3.create(to), new CopyThreads());
     Backup backup = new Backup(copier);
     postWithProgress(client, admin + "/flush", () -> "waiting for every region to flush");
     Catalog catalog =
         withProgress(
-            () -> backup.run(startedMillis),
+            () -> backup.run(startedMillis, source.location()),
             () -> CopyThreads.describe(copier.progress().counts()));
     int deleted = keep == null ? 0 : backup.prune(keep);
     Progress.Counts counts = copier.progress().counts();

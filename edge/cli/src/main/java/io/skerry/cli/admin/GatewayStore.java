@@ -36,6 +36,11 @@ final class GatewayStore implements ObjectStore {
     return store;
   }
 
+  /** Where the store itself is; empty if the gateway is too old to say. */
+  String location() throws IOException {
+    return new String(fetch("location").orElse(new byte[0]), StandardCharsets.UTF_8);
+  }
+
   @Override
   public Optional<byte[]> get(String key) throws IOException {
     return fetch("object?key=" + ClusterClient.escape(key));

@@ -6,8 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,8 +17,6 @@ import tools.jackson.databind.node.JsonNodeFactory;
     name = "import",
     description = "Import the JSON lines that Skerry or VictoriaMetrics exported.")
 public final class ImportCommand extends AdminCommand {
-  private static final int LANES = 4;
-  private static final int SERIES_MEMORY_BYTES = 16 << 20;
   private static final int GZIP_BUFFER_BYTES = 64 << 10;
 
   @Parameters(
@@ -40,9 +36,6 @@ public final class ImportCommand extends AdminCommand {
       description = "A label for every series. May be repeated.")
   List<String> extraLabels = List.of();
 
-  private final ImportLane.Totals totals =
-      new ImportLane.Totals(new AtomicLong(), new AtomicLong());
-
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
     StringBuilder target =
@@ -50,26 +43,22 @@ public final class ImportCommand extends AdminCommand {
             gateway() + "/api/v1/import?precision=" + ClusterClient.escape(precision));
     extraLabels.forEach(
         label -> target.append("&extra_label=").append(ClusterClient.escape(label)));
-    String url = target.toString();
-    // An empty request finds a wrong address, token or option before anything is retried.
-    ClusterClient.check(url, client.upload(url, new byte[0]));
-    List<ImportLane> lanes =
-        Stream.generate(() -> new ImportLane(client, url, totals)).limit(LANES).toList();
+    Importer importer = new Importer(client, target.toString());
     long series;
     try {
       series =
           withProgress(
-              () -> sendAll(lanes), () -> "imported %,d points".formatted(totals.stored().get()));
+              () -> sendAll(importer), () -> "imported %,d points".formatted(importer.stored()));
     } catch (NoSuchFileException missing) {
       throw missing;
     } catch (IOException failure) {
       throw new IOException(
           failure.getMessage() + ". The import stopped partway, and is safe to repeat", failure);
     }
-    long stored = totals.stored().get();
-    if (totals.rejected().get() > 0) {
+    long stored = importer.stored();
+    if (importer.rejected() > 0) {
       throw new IOException(
-          "imported %,d points, and left out %,d".formatted(stored, totals.rejected().get()));
+          "imported %,d points, and left out %,d".formatted(stored, importer.rejected()));
     }
     return new Result(
         JsonNodeFactory.instance.objectNode().put("series", series).put("points", stored),
@@ -77,24 +66,14 @@ public final class ImportCommand extends AdminCommand {
   }
 
   /** Returns the number of series. */
-  private long sendAll(List<ImportLane> lanes) throws IOException {
+  private long sendAll(Importer importer) throws IOException {
     long count = 0;
     for (String file : files) {
-      try (InputStream in = open(file);
-          var reader =
-              new SeriesReader(
-                  file.equals("-") ? "standard input" : file, in, SERIES_MEMORY_BYTES)) {
-        for (SeriesReader.Series series; (series = reader.next()) != null; count++) {
-          lanes.get(Math.floorMod(series.labels().hashCode(), LANES)).add(series);
-        }
+      try (InputStream in = open(file)) {
+        count += importer.add(file.equals("-") ? "standard input" : file, in);
       }
     }
-    for (ImportLane lane : lanes) {
-      lane.flush();
-    }
-    for (ImportLane lane : lanes) {
-      lane.await();
-    }
+    importer.finish();
     return count;
   }
 

@@ -1,31 +1,48 @@
 package io.skerry.cli.admin;
 
+import io.skerry.api.read.PointSelection;
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.node.LogNodes;
 import io.skerry.cli.options.S3Options;
-import io.skerry.cli.options.StoreLocation;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.StoreCheck;
+import io.skerry.series.Selection;
+import io.skerry.storage.backup.BackupScan;
+import io.skerry.storage.backup.Backups;
+import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.DataLossException;
+import io.skerry.storage.backup.LaterErasures;
+import io.skerry.storage.backup.Progress;
 import io.skerry.storage.backup.Restore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code skerry restore}. It only reads its source. */
 @Command(
     name = "restore",
-    description = "Make a new cluster in an empty store, from a backup or a cluster's own store.")
-public final class RestoreCommand implements Callable<Integer> {
+    description =
+        "Make a new cluster from a backup or a cluster's own store, or with --match write some of a"
+            + " backup's points into a running one.")
+public final class RestoreCommand extends AdminCommand {
+  @Spec CommandSpec command = CommandSpec.create();
+
   @Option(
       names = "--from",
       required = true,
@@ -33,7 +50,26 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "A store of backups, or a cluster's own store.")
   String from;
 
-  @Mixin StoreLocation store = new StoreLocation();
+  @Option(
+      names = "--store",
+      paramLabel = "STORE",
+      description = "The new cluster's store: an empty directory, or s3://bucket/prefix.")
+  @Nullable String store;
+
+  @Option(
+      names = "--match",
+      paramLabel = "SELECTOR",
+      description = "Write only these series, into the cluster at --url. May be repeated.")
+  List<String> matches = List.of();
+
+  @Option(
+      names = "--start",
+      paramLabel = "TIME",
+      description = "With --match: Unix seconds or RFC 3339, inclusive.")
+  String start = "";
+
+  @Option(names = "--end", paramLabel = "TIME", description = "Likewise.")
+  String end = "";
 
   @Option(names = "--backup", paramLabel = "N", description = "Which one (default: the latest).")
   @Nullable Long number;
@@ -50,40 +86,183 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Go on without files that the source has lost, and name them.")
   boolean acceptLoss;
 
+  @Option(
+      names = "--erasures-from",
+      paramLabel = "STORE",
+      description =
+          "The store, or a gateway's URL, of the cluster whose erasures since the backup are to be"
+              + " applied (default: the store that was backed up).")
+  @Nullable String erasuresFrom;
+
+  @Option(
+      names = "--undo-erasure",
+      split = ",",
+      paramLabel = "ID",
+      description = "Bring back the points of a purged delete that was a mistake.")
+  List<Long> undone = List.of();
+
   @Mixin S3Options s3 = new S3Options();
 
   @Override
-  public Integer call() throws IOException {
+  Result run(ClusterClient client, String admin) throws IOException {
+    OptionalLong chosen = number == null ? OptionalLong.empty() : OptionalLong.of(number);
+    if (!matches.isEmpty()) {
+      refuse(
+          "makes a new cluster, so it cannot go with --match",
+          "--store",
+          "--log-nodes",
+          "--accept-data-loss");
+      return restorePoints(client, admin, chosen);
+    }
+    refuse("goes with --match", "--start", "--end", "--url");
+    if (store == null) {
+      throw new ParameterException(
+          command.commandLine(), "give --store for a new cluster, or --match for some points");
+    }
+    return restoreCluster(client, store, chosen);
+  }
+
+  /** Only what was typed counts, since a file of settings serves other commands too. */
+  private void refuse(String reason, String... options) {
+    for (String option : options) {
+      if (command.commandLine().getParseResult().hasMatchedOption(option)) {
+        throw new ParameterException(command.commandLine(), option + " " + reason);
+      }
+    }
+  }
+
+  private Result restorePoints(ClusterClient client, String admin, OptionalLong chosen)
+      throws IOException {
+    List<Selection> selections;
+    try {
+      selections = PointSelection.of(matches, start, end);
+    } catch (IllegalArgumentException mistake) {
+      throw new StartupException(String.valueOf(mistake.getMessage()), mistake);
+    }
     ObjectStore source = s3.open(from);
-    ObjectStore target = s3.create(store.location);
+    try (PointRestore restore = new PointRestore()) {
+      BackupScan scan = restore.open(source, chosen);
+      Importer importer = new Importer(client, gateway() + "/api/v1/import?precision=ns");
+      ObjectStore running = GatewayStore.connect(client, admin);
+      scan.erasures().learnFrom(running);
+      boolean isOriginal = holds(running, scan.backup().cluster());
+      learnErasures(
+          scan.erasures(), client, isOriginal ? Optional.empty() : new Backups(source).latest());
+      long series;
+      try {
+        series =
+            withProgress(
+                () -> PointRestore.copy(scan, selections, importer),
+                () -> "restored %,d points".formatted(importer.stored()));
+      } catch (IOException | MalformedException failure) {
+        throw new IOException(
+            failure.getMessage() + ". The restore stopped partway, and is safe to repeat", failure);
+      }
+      String text =
+          "restored %,d points of %,d series from %s"
+              .formatted(importer.stored(), series, name(scan.backup()));
+      if (importer.rejected() > 0) {
+        throw new IOException(
+            text + ", and the cluster refused %,d".formatted(importer.rejected()));
+      }
+      return result(
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("series", series)
+              .put("points", importer.stored()),
+          text,
+          scan.erasures());
+    }
+  }
+
+  private Result restoreCluster(ClusterClient client, String location, OptionalLong chosen)
+      throws IOException {
+    ObjectStore source = s3.open(from);
+    ObjectStore target = s3.create(location);
     Copier copier = new Copier(source, target, new CopyThreads());
-    Restore restore =
-        new Restore(
-            copier, number == null ? OptionalLong.empty() : OptionalLong.of(number), acceptLoss);
+    Restore restore = new Restore(copier, chosen, acceptLoss);
     List<List<String>> founders = founders(restore.original());
+    learnErasures(restore.erasures(), client, new Backups(source).latest());
     StoreCheck.run(target);
     ClusterSpec cluster;
     try {
       cluster =
-          AdminCommand.withProgress(
+          withProgress(
               () -> restore.run(UUID.randomUUID().toString(), founders),
               () -> CopyThreads.describe(copier.progress().counts()));
     } catch (DataLossException loss) {
       throw new StartupException(
           loss.getMessage() + "; --accept-data-loss restores the rest", loss);
     }
-    String origin =
-        restore
-            .backup()
-            .map(backup -> "backup %d of %s".formatted(backup.number(), backup.started()))
-            .orElse("all that was flushed");
-    System.out.printf(
-        "restored %s as cluster %s: %s%nstart it on empty directories, with the log nodes %s%n",
-        origin,
-        cluster.id(),
-        CopyThreads.describe(copier.progress().counts()),
-        String.join(", ", founders.stream().flatMap(List::stream).distinct().sorted().toList()));
-    return 0;
+    Progress.Counts counts = copier.progress().counts();
+    return result(
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("cluster", cluster.id())
+            .put("regions", counts.regions()),
+        "restored %s as cluster %s: %s%nstart it on empty directories, with the log nodes %s"
+            .formatted(
+                restore.backup().map(RestoreCommand::name).orElse("all that was flushed"),
+                cluster.id(),
+                CopyThreads.describe(counts),
+                String.join(
+                    ", ", founders.stream().flatMap(List::stream).distinct().sorted().toList())),
+        restore.erasures());
+  }
+
+  /**
+   * Adds the erasures that came after the latest backup, which only their cluster knows of. A
+   * restore must work when that cluster's store is lost, so only one that was named has to answer.
+   */
+  private void learnErasures(LaterErasures erasures, ClusterClient client, Optional<Catalog> latest)
+      throws IOException {
+    if (erasuresFrom != null) {
+      ObjectStore named =
+          erasuresFrom.matches("https?://.+")
+              ? GatewayStore.connect(client, erasuresFrom.replaceAll("/+$", "") + "/admin")
+              : s3.open(erasuresFrom);
+      if (ClusterSpec.load(named).isEmpty()) {
+        throw new StartupException(erasuresFrom + " holds no cluster");
+      }
+      erasures.learnFrom(named);
+    } else if (latest.isPresent()) {
+      try {
+        erasures.learnFrom(originOf(latest.get()));
+      } catch (IOException | MalformedException lost) {
+        System.err.printf(
+            "erasures after %s are not applied, since the cluster's own store cannot be read (%s)."
+                + " If it has moved or has a successor, restore with --erasures-from%n",
+            name(latest.get()), lost.getMessage());
+      }
+    }
+    erasures.undo(Set.copyOf(undone));
+  }
+
+  private ObjectStore originOf(Catalog backup) throws IOException {
+    if (backup.source().store().isEmpty()) {
+      throw new IOException("the backup does not say where it is");
+    }
+    ObjectStore origin = s3.open(backup.source().store());
+    if (!holds(origin, backup.cluster())) {
+      throw new IOException(backup.source().store() + " no longer holds it");
+    }
+    return origin;
+  }
+
+  private static boolean holds(ObjectStore store, ClusterSpec cluster) throws IOException {
+    return ClusterSpec.load(store).filter(found -> found.id().equals(cluster.id())).isPresent();
+  }
+
+  private static String name(Catalog backup) {
+    return "backup %d of %s".formatted(backup.number(), backup.started());
+  }
+
+  private static Result result(ObjectNode summary, String text, LaterErasures erasures) {
+    List<Long> ids = erasures.ids();
+    ids.forEach(summary.putArray("erasures")::add);
+    return new Result(
+        summary,
+        ids.isEmpty() ? text : text + "\nleft out what was erased since, by the deletes " + ids);
   }
 
   private List<List<String>> founders(ClusterSpec original) {

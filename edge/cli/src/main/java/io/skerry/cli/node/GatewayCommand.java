@@ -1,5 +1,6 @@
 package io.skerry.cli.node;
 
+import io.skerry.cli.options.S3Options;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -10,6 +11,7 @@ public final class GatewayCommand extends NodeCommand {
 
   @Override
   RoleOptions roleOptions() {
+    options.storeLocation = S3Options.absolute(store.location);
     return options;
   }
 }

@@ -52,6 +52,9 @@ public final class GatewayOptions implements RoleOptions {
       description = "A gateway's memory for queries (default: a quarter of its heap).")
   @Nullable ByteSize queryMemory;
 
+  /** Not an option of the role. The command sets it, for backups to note. */
+  String storeLocation = "";
+
   @Override
   public Role role() {
     return Role.GATEWAY;
@@ -89,7 +92,7 @@ public final class GatewayOptions implements RoleOptions {
     routes.addAll(new WriteApi(context, gateway, limiter).routes());
     routes.addAll(
         new LimitsApi(context.loop(), gateway.controlLink(), limiter, tokens.writers()).routes());
-    routes.addAll(new StoreApi(context.store()).routes());
+    routes.addAll(new StoreApi(context.store(), storeLocation).routes());
     ReadSettings reads =
         ReadSettings.defaults()
             .withMemoryBytes(

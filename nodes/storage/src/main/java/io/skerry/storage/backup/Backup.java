@@ -9,12 +9,15 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
+import io.skerry.series.retention.AuditLog;
+import io.skerry.series.retention.Deletes;
 import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -62,12 +65,19 @@ public final class Backup {
 
   /** Adds a backup. If another one finishes first, it takes in what that has and comes after it. */
   public Catalog run(long startedMillis) throws IOException {
+    return run(startedMillis, "");
+  }
+
+  /** The same, and notes where the cluster's store is, for a restore to learn of later erasures. */
+  public Catalog run(long startedMillis, String origin) throws IOException {
     while (true) {
       List<Long> numbers = Catalog.numbers(target);
       long last = numbers.isEmpty() ? 0 : numbers.getLast();
       Map<Integer, ManifestKey> before = new HashMap<>();
       Catalog.loadIfSound(target, last)
           .ifPresent(catalog -> catalog.manifests().forEach(key -> before.put(key.region(), key)));
+      long deletedThrough =
+          SettingsStore.load(copier.source()).get(Deletes.SETTING).appliedThrough();
       long sinceMillis = Catalog.storedMillis(target, last);
       List<ManifestKey> manifests =
           copier.forNewestManifests(
@@ -84,13 +94,32 @@ public final class Backup {
               });
       // After the manifests, so that no region has dropped what the settings would still show.
       ClusterSettings settings = SettingsStore.load(copier.source());
+      copyAuditLog();
       int level = new LevelStore(copier.source()).level();
-      Catalog catalog = new Catalog(last + 1, startedMillis, cluster, settings, manifests, level);
+      ClusterSettings noted =
+          settings.with(Catalog.SOURCE, new Catalog.Source(deletedThrough, origin));
+      Catalog catalog = new Catalog(last + 1, startedMillis, cluster, noted, manifests, level);
       if (Catalog.numbers(target).equals(numbers) && catalog.store(target)) {
         copier.progress().finish(catalog.layout());
         return catalog;
       }
     }
+  }
+
+  /** All backups share it, so that the older ones learn of erasures from the newer. */
+  private void copyAuditLog() throws IOException {
+    copier
+        .workforce()
+        .map(
+            copier.source().list(AuditLog.PREFIX),
+            key -> {
+              byte[] page =
+                  copier.source().get(key).orElseThrow(() -> new NoSuchFileException(key));
+              if (!Arrays.equals(page, target.get(key).orElse(null))) {
+                target.put(key, Slice.of(page));
+              }
+              return key;
+            });
   }
 
   private ManifestKey copy(ManifestKey key, @Nullable ManifestKey before, Trust trust, Hold hold)

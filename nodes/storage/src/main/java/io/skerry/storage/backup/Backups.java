@@ -4,6 +4,7 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
+import io.skerry.series.retention.AuditLog;
 import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -42,6 +43,17 @@ public final class Backups {
     return Catalog.loadIfSound(store, number);
   }
 
+  /** The newest whose catalog can be read. */
+  public Optional<Catalog> latest() throws IOException {
+    for (long number : numbers().reversed()) {
+      Optional<Catalog> catalog = catalog(number);
+      if (catalog.isPresent()) {
+        return catalog;
+      }
+    }
+    return Optional.empty();
+  }
+
   /** The number that was asked for, or the latest. Throws if there is no such backup. */
   public long choose(OptionalLong wanted) throws IOException {
     List<Long> numbers = numbers();
@@ -65,6 +77,11 @@ public final class Backups {
       catalog = Catalog.load(store, number);
     } catch (MalformedException damage) {
       return new Verdict(number, 0, 0, List.of("its catalog: " + damage.getMessage()));
+    }
+    try {
+      AuditLog.load(store, 0);
+    } catch (MalformedException damage) {
+      return new Verdict(number, 0, 0, List.of(AuditLog.PREFIX + ": " + damage.getMessage()));
     }
     Set<FileInfo> read = ConcurrentHashMap.newKeySet();
     List<String> problems =

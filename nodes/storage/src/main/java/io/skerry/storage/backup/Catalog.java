@@ -4,14 +4,19 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.cluster.Setting;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * One finished backup. It is written last, so an interrupted backup leaves the earlier ones as they
@@ -19,6 +24,7 @@ import java.util.Optional;
  *
  * @param number counts a store's backups from 1
  * @param manifests under their keys in the store of backups
+ * @param settings the cluster's, and among them the backup's own {@link Source}
  */
 public record Catalog(
     long number,
@@ -27,6 +33,18 @@ public record Catalog(
     ClusterSettings settings,
     List<ManifestKey> manifests,
     int formatLevel) {
+  /**
+   * What a backup notes of its cluster. It travels as a setting, which 0.4.0 passes over, so that
+   * the catalog stays one that 0.4.0 can restore.
+   *
+   * @param deletedThrough the deletes up to this id had finished before any region was copied
+   * @param store where the cluster's own store is; empty if that is not known
+   */
+  public record Source(long deletedThrough, String store) {}
+
+  static final Setting<Source> SOURCE =
+      Setting.of("backup-source", Source.class, new Source(0, ""));
+
   /** Holds all that is not a data file. */
   static final String FOLDER = "backup/";
 
@@ -67,6 +85,17 @@ public record Catalog(
         .orElse(0);
   }
 
+  public Source source() {
+    return settings.get(SOURCE);
+  }
+
+  /** The settings as the cluster had them. */
+  ClusterSettings clusterSettings() {
+    Map<String, byte[]> values = new TreeMap<>(settings.values());
+    values.remove(SOURCE.name());
+    return new ClusterSettings(settings.version(), values);
+  }
+
   /** To the second. */
   public Instant started() {
     return Instant.ofEpochSecond(startedMillis / 1000);
@@ -74,6 +103,22 @@ public record Catalog(
 
   public RegionLayout layout() {
     return RegionLayout.of(cluster, settings);
+  }
+
+  /** The manifest that has each region's points: its own, or else its nearest ancestor's. */
+  static Map<Integer, ManifestKey> byLeaf(RegionLayout layout, List<ManifestKey> manifests) {
+    Map<Integer, ManifestKey> byRegion = new HashMap<>();
+    manifests.forEach(key -> byRegion.put(key.region(), key));
+    Map<Integer, ManifestKey> byLeaf = new TreeMap<>();
+    for (int leaf : layout.leaves().toArray()) {
+      layout
+          .lineage(leaf)
+          .mapToObj(byRegion::get)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .ifPresent(nearest -> byLeaf.put(leaf, nearest));
+    }
+    return byLeaf;
   }
 
   static void delete(ObjectStore store, long number) throws IOException {

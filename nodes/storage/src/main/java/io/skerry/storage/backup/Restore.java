@@ -12,16 +12,15 @@ import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
+import io.skerry.series.retention.Deletes;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -44,6 +43,7 @@ public final class Restore {
   private final ObjectStore target;
   private final ClusterSpec original;
   private final boolean acceptLoss;
+  private final LaterErasures erasures;
 
   /** Null if the source is a cluster's own store. */
   private final @Nullable Catalog backup;
@@ -75,6 +75,17 @@ public final class Restore {
         || !target.list(Catalog.FOLDER).isEmpty()) {
       throw new IOException("the target holds a cluster or its backups; restore to an empty store");
     }
+    erasures =
+        new LaterErasures(
+            backup == null
+                ? SettingsStore.load(source).get(Deletes.SETTING).appliedThrough()
+                : backup.source().deletedThrough());
+    erasures.learnFromSource(source);
+  }
+
+  /** Those that the source knows of. More may be added before the run. */
+  public LaterErasures erasures() {
+    return erasures;
   }
 
   public ClusterSpec original() {
@@ -106,12 +117,19 @@ public final class Restore {
           copier.forRegions(backup.manifests(), key -> copy(Optional.of(key))).stream()
               .flatMap(Optional::stream)
               .toList();
-      settings = backup.settings();
+      settings = backup.clusterSettings();
       level = backup.formatLevel();
     }
     new LevelStore(target).format(new Levels(level, level));
     RegionLayout layout = restored(RegionLayout.of(cluster, settings));
-    ClusterSettings placed = RestoredDeletes.place(target, manifests, settings, List.of());
+    ClusterSettings placed =
+        RestoredDeletes.place(
+            target,
+            manifests,
+            settings,
+            erasures.afterId(),
+            erasures.deletesFor(target, manifests, copier.workforce()));
+    erasures.storeIn(target);
     SettingsStore.update(
         target,
         _ -> placed.has(Splits.SETTING) ? placed.with(Splits.SETTING, layout.splits()) : placed);
@@ -143,20 +161,13 @@ public final class Restore {
   /** A child that had no manifest yet takes that of its nearest ancestor with one. */
   private List<ManifestKey> inheritWhereMissing(RegionLayout layout, List<ManifestKey> manifests)
       throws IOException {
-    Map<Integer, ManifestKey> byRegion = new HashMap<>();
-    manifests.forEach(key -> byRegion.put(key.region(), key));
     List<ManifestKey> ofLeaves = new ArrayList<>();
-    for (int leaf : layout.leaves().toArray()) {
-      ManifestKey nearest =
-          layout
-              .lineage(leaf)
-              .mapToObj(byRegion::get)
-              .filter(Objects::nonNull)
-              .findFirst()
-              .orElse(null);
-      if (nearest != null && nearest.region() == leaf) {
+    for (Map.Entry<Integer, ManifestKey> each : Catalog.byLeaf(layout, manifests).entrySet()) {
+      int leaf = each.getKey();
+      ManifestKey nearest = each.getValue();
+      if (nearest.region() == leaf) {
         ofLeaves.add(nearest);
-      } else if (nearest != null) {
+      } else {
         ManifestKey key =
             ManifestKey.of(layout.cluster(), leaf, nearest.epoch(), nearest.counter(), 1, 0);
         StoredManifest.load(target, nearest).inheritedBy(leaf).save(target, key.key());

@@ -7,6 +7,7 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -23,24 +24,22 @@ final class RestoredDeletes {
   /**
    * Rewrites the target's manifests that lack a delete, and returns the new cluster's settings.
    *
+   * @param afterId the deletes up to this had finished before the copy began
    * @param others deletes that the settings may not list, or list without their selectors
    */
   static ClusterSettings place(
       ObjectStore target,
       List<ManifestKey> manifests,
       ClusterSettings settings,
+      long afterId,
       List<Delete> others)
       throws IOException {
     Deletes deletes = settings.get(Deletes.SETTING);
-    NavigableMap<Long, Delete> byId = new TreeMap<>();
-    others.forEach(delete -> byId.put(delete.id(), delete));
-    deletes.after(deletes.purgedThrough()).stream()
-        .filter(delete -> !delete.deletion().selectors().isEmpty())
-        .forEach(delete -> byId.put(delete.id(), delete));
+    Collection<Delete> late = late(deletes, afterId, others);
     long oldestStored = Long.MAX_VALUE;
     for (ManifestKey key : manifests) {
       StoredManifest manifest = StoredManifest.load(target, key);
-      StoredManifest placed = manifest.followedBy(byId.values());
+      StoredManifest placed = manifest.followedBy(late);
       if (placed.tombstones().appliedThrough() > manifest.tombstones().appliedThrough()) {
         placed.save(target, key.key());
       }
@@ -48,8 +47,21 @@ final class RestoredDeletes {
         oldestStored = Math.min(oldestStored, placed.tombstones().list().getFirst().id());
       }
     }
-    return byId.isEmpty() && deletes.list().isEmpty()
+    return late.isEmpty() && deletes.list().isEmpty()
         ? settings
         : settings.with(Deletes.SETTING, deletes.restored(others, oldestStored));
+  }
+
+  /**
+   * The deletes that a copy may have missed, oldest first. A manifest can lack an earlier one too,
+   * if its region had no files when its cluster was restored, and then it holds only later writes.
+   */
+  static Collection<Delete> late(Deletes listed, long afterId, List<Delete> others) {
+    NavigableMap<Long, Delete> byId = new TreeMap<>();
+    listed
+        .after(Math.max(afterId, listed.purgedThrough()))
+        .forEach(delete -> byId.put(delete.id(), delete));
+    others.forEach(delete -> byId.put(delete.id(), delete));
+    return byId.values();
   }
 }

@@ -1,0 +1,81 @@
+package io.skerry.cli.admin;
+
+import io.skerry.api.read.ExactLines;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.lsm.FileStore;
+import io.skerry.lsm.LsmSettings;
+import io.skerry.runtime.PrometheusMetrics;
+import io.skerry.runtime.store.LocalDisk;
+import io.skerry.series.Points;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
+import io.skerry.storage.backup.BackupScan;
+import java.io.ByteArrayInputStream;
+import java.io.Closeable;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+
+/** Writes a backup's points into a running cluster, through its import endpoint. */
+final class PointRestore implements Closeable {
+  private static final long DISK_CACHE_BYTES = 1L << 30;
+  private static final int BATCH_BYTES = 1 << 20;
+
+  /** Parts of the backup's files, which must not outlive the command. */
+  private final Path cache;
+
+  PointRestore() throws IOException {
+    cache = Files.createTempDirectory("skerry-restore-");
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  BackupScan open(ObjectStore backups, OptionalLong number) throws IOException {
+    LsmSettings caches = LsmSettings.defaults().withDiskCacheBytes(DISK_CACHE_BYTES);
+    return new BackupScan(
+        backups,
+        new FileStore(backups, new LocalDisk(cache), new PrometheusMetrics(), caches),
+        number);
+  }
+
+  /** Returns the number of series. */
+  static long copy(BackupScan scan, List<Selection> selections, Importer importer)
+      throws IOException {
+    long series = scan.run(selections, new CopyThreads(), () -> new Batches(importer));
+    importer.finish();
+    return series;
+  }
+
+  @Override
+  public void close() {
+    for (File part : Objects.requireNonNullElse(cache.toFile().listFiles(), new File[0])) {
+      var _ = part.delete();
+    }
+    var _ = cache.toFile().delete();
+  }
+
+  private static final class Batches implements BackupScan.Sink {
+    private final Importer importer;
+    private final ExactLines lines = new ExactLines();
+
+    Batches(Importer importer) {
+      this.importer = importer;
+    }
+
+    @Override
+    public void add(SeriesKey key, Points part) throws IOException {
+      lines.add(key, part);
+      if (lines.bytes() >= BATCH_BYTES) {
+        finish();
+      }
+    }
+
+    @Override
+    public void finish() throws IOException {
+      importer.add("a batch of the backup", new ByteArrayInputStream(lines.take()));
+    }
+  }
+}

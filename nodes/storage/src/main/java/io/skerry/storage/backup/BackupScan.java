@@ -1,0 +1,129 @@
+package io.skerry.storage.backup;
+
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.lsm.Erasures;
+import io.skerry.lsm.FileStore;
+import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
+import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Retention;
+import io.skerry.storage.manifest.StoredManifest;
+import io.skerry.storage.services.Lineage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** Reads some of a backup's points, as a cluster that was restored from it would show them. */
+public final class BackupScan {
+  /** Takes one region's points, on one thread. */
+  public interface Sink {
+    /** A long series comes in several parts. */
+    void add(SeriesKey key, Points part) throws IOException;
+
+    void finish() throws IOException;
+  }
+
+  private static final int PART_POINTS = 4096;
+
+  private static final ScanGuard IN_PARTS =
+      new ScanGuard() {
+        @Override
+        public void check() {}
+
+        @Override
+        public int partPoints() {
+          return PART_POINTS;
+        }
+      };
+
+  private final ObjectStore store;
+  private final FileStore files;
+  private final Catalog catalog;
+  private final LaterErasures erasures;
+  private final Lineage lineage;
+  private final Cutoffs visible;
+
+  /**
+   * Chooses the backup.
+   *
+   * @param files reads from {@code store}
+   * @param number the latest by default
+   */
+  public BackupScan(ObjectStore store, FileStore files, OptionalLong number) throws IOException {
+    this.store = store;
+    this.files = files;
+    catalog = Catalog.load(store, new Backups(store).choose(number));
+    erasures = new LaterErasures(catalog.source().deletedThrough());
+    erasures.learnFromSource(store);
+    lineage = new Lineage(catalog.cluster());
+    lineage.update(catalog.settings());
+    visible = catalog.settings().get(Retention.SETTING).visible();
+  }
+
+  public Catalog backup() {
+    return catalog;
+  }
+
+  /** Those that the store of backups knows of. More may be added before the run. */
+  public LaterErasures erasures() {
+    return erasures;
+  }
+
+  /** Returns the number of series. The selections must all have one range of time. */
+  public long run(List<Selection> selections, Workforce workforce, Supplier<Sink> sinks)
+      throws IOException {
+    Map<Integer, ManifestKey> regions = Catalog.byLeaf(lineage.layout(), catalog.manifests());
+    Collection<Deletes.Delete> deletes =
+        RestoredDeletes.late(
+            catalog.settings().get(Deletes.SETTING),
+            catalog.source().deletedThrough(),
+            erasures.deletesFor(store, regions.values().stream().distinct().toList(), workforce));
+    AtomicLong series = new AtomicLong();
+    workforce.map(
+        List.copyOf(regions.entrySet()),
+        region -> {
+          StoredManifest manifest =
+              StoredManifest.load(store, region.getValue()).followedBy(deletes);
+          Erasures hidden =
+              new Erasures(visible, manifest.tombstones(), lineage.ownership(region.getKey()));
+          try (SeriesSnapshot view =
+              files.view(manifest.files(), List.of(), visible.earliestNanos(), hidden, () -> {})) {
+            return series.addAndGet(scan(view, selections, sinks.get()));
+          } catch (UncheckedIOException failure) {
+            throw new IOException(failure.getMessage(), failure);
+          }
+        });
+    return series.get();
+  }
+
+  private static long scan(SeriesSnapshot view, List<Selection> selections, Sink sink)
+      throws IOException {
+    long series = 0;
+    for (int index = 0; index < selections.size(); index++) {
+      List<Selection> earlier = selections.subList(0, index);
+      try (SeriesCursor cursor = view.open(selections.get(index), IN_PARTS)) {
+        while (cursor.next()) {
+          if (earlier.stream().noneMatch(other -> other.matches(cursor.key()))) {
+            series++;
+            do {
+              sink.add(cursor.key(), cursor.points());
+            } while (cursor.nextPart());
+          }
+        }
+      }
+    }
+    sink.finish();
+    return series;
+  }
+}

@@ -1,0 +1,124 @@
+package io.skerry.storage.backup;
+
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.FileLabels;
+import io.skerry.series.retention.AuditLine;
+import io.skerry.series.retention.AuditLog;
+import io.skerry.series.retention.Deletes.Delete;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Unmasker;
+import io.skerry.storage.manifest.StoredManifest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * What a restore must not bring back. An <i>erasure</i> is a delete after which an operator asked
+ * for a purge. Any other delete may have been a mistake, and a restore undoes it.
+ */
+public final class LaterErasures {
+  private final long afterId;
+  private final NavigableMap<Long, AuditLine> erasures = new TreeMap<>();
+  private final Set<AuditLine> allLines = new LinkedHashSet<>();
+  private Set<Long> undone = Set.of();
+
+  /**
+   * The deletes up to {@code afterId} had finished when the copy began. They are left alone, since
+   * the copy may hold writes that came after them.
+   */
+  LaterErasures(long afterId) {
+    this.afterId = afterId;
+  }
+
+  /** Takes in the audit log of a restore's source, which may be a store of backups. */
+  void learnFromSource(ObjectStore store) throws IOException {
+    List<AuditLine> lines = new ArrayList<>(AuditLog.load(store, 0));
+    // The newest lines are in the settings, which a store of backups has in its catalogs.
+    new Backups(store)
+        .latest()
+        .ifPresent(backup -> lines.addAll(backup.settings().get(AuditLog.RECENT).lines()));
+    learn(lines);
+  }
+
+  /** Takes in the audit log of a cluster's own store. */
+  public void learnFrom(ObjectStore cluster) throws IOException {
+    learn(AuditLog.load(cluster, 0));
+  }
+
+  private void learn(List<AuditLine> lines) {
+    allLines.addAll(lines);
+    for (AuditLine line : AuditLog.erasuresAmong(lines)) {
+      if (line.id() > afterId) {
+        erasures.put(line.id(), line);
+      }
+    }
+  }
+
+  /** Lets the points of these deletes come back, since they were mistakes. */
+  public void undo(Set<Long> ids) throws IOException {
+    if (!erasures.keySet().containsAll(ids)) {
+      throw new IOException(
+          "only erasures made since the backup can be undone, and those are " + erasures.keySet());
+    }
+    undone = Set.copyOf(ids);
+  }
+
+  /** The ids of those that will be applied, ascending. */
+  public List<Long> ids() {
+    return erasures.keySet().stream().filter(id -> !undone.contains(id)).toList();
+  }
+
+  long afterId() {
+    return afterId;
+  }
+
+  /**
+   * The erasures as deletes, oldest first. The log has only digests of label values, so they are
+   * exact for the files of these manifests alone. One that is undone selects nothing, and is there
+   * so that the new cluster counts it as finished.
+   */
+  List<Delete> deletesFor(ObjectStore store, List<ManifestKey> manifests, Workforce workforce)
+      throws IOException {
+    Unmasker unmasker = new Unmasker(List.copyOf(erasures.values()));
+    Set<String> labels = unmasker.labels();
+    if (!labels.isEmpty()) {
+      workforce.map(
+          manifests,
+          key -> {
+            for (FileInfo file : StoredManifest.load(store, key).files()) {
+              FileLabels.read(store, file, labels, unmasker::offer);
+            }
+            return key;
+          });
+    }
+    return unmasker.deletes().stream()
+        .map(delete -> undone.contains(delete.id()) ? ofNothing(delete) : delete)
+        .toList();
+  }
+
+  private static Delete ofNothing(Delete delete) {
+    return new Delete(
+        delete.id(),
+        delete.callId(),
+        delete.startedAtMillis(),
+        new Deletion(List.of(), 0, 0),
+        delete.reach());
+  }
+
+  /** Hands the audit log on, so that the new cluster too keeps the erased out of older backups. */
+  void storeIn(ObjectStore target) throws IOException {
+    if (!allLines.isEmpty()) {
+      AuditLog.store(
+          target,
+          new AuditLog.Page(
+              allLines.stream().sorted(Comparator.comparingLong(AuditLine::id)).toList()));
+    }
+  }
+}
