@@ -86,6 +86,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public long busyNanos() {
+    return BusyTime.threadNanos() + BusyTime.gcPauseMillis() * 1_000_000;
+  }
+
+  @Override
   public RandomGenerator random() {
     return random;
   }

@@ -33,11 +33,12 @@ public final class PrometheusMetrics implements Metrics {
 
   /** Starts with the figures that every process has. */
   public PrometheusMetrics() {
-    CounterWithCallback.builder()
-        .name("process_cpu_seconds_total")
-        .help("User and system CPU time")
-        .callback(out -> out.call(cpuSeconds()))
-        .register(registry);
+    total("process_cpu_seconds_total", "User and system CPU time", PrometheusMetrics::cpuSeconds);
+    total("skerry_gc_pauses_total", "Stops for the collector", () -> (double) BusyTime.gcPauses());
+    total(
+        "skerry_gc_pause_seconds_total",
+        "Time stopped for the collector",
+        () -> (double) BusyTime.gcPauseMillis() / 1e3);
     long startMillis = System.currentTimeMillis();
     sample("process_start_time_seconds", "When the process started", () -> startMillis / 1e3);
     Runtime jvm = Runtime.getRuntime();
@@ -102,6 +103,14 @@ public final class PrometheusMetrics implements Metrics {
   /** Adds a gauge that is read at each scrape, on the scraping thread. */
   public void sample(String name, String help, DoubleSupplier value) {
     GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(out -> out.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  private void total(String name, String help, DoubleSupplier value) {
+    CounterWithCallback.builder()
         .name(name)
         .help(help)
         .callback(out -> out.call(value.getAsDouble()))

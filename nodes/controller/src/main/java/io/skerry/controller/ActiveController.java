@@ -5,6 +5,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.timing.TimingMessage;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.ControlMessage.Heartbeat;
 import io.skerry.control.wire.Feed;
@@ -33,6 +34,7 @@ final class ActiveController implements ControllerNode.Duty {
   private final Moves moves;
   private final RegionKeeper regionKeeper;
   private final StoreChecks storeChecks;
+  private final SlowNodes slowNodes;
   private final Quarantine quarantine;
   private final Drainer drainer;
   private final Surveys surveys;
@@ -74,6 +76,8 @@ final class ActiveController implements ControllerNode.Duty {
     moves = new Moves(around, roster, regions);
     regionKeeper = new RegionKeeper(around, roster, regions, moves);
     storeChecks = new StoreChecks(around, roster, this::onChange);
+    WaitBoard waits = new WaitBoard(around.loop());
+    slowNodes = new SlowNodes(around, roster, waits, this::onChange);
     quarantine = new Quarantine(around, roster, regions, moves);
     drainer = new Drainer(around.ticks(), roster, regions, moves);
     surveys = new Surveys(around, regions);
@@ -82,7 +86,7 @@ final class ActiveController implements ControllerNode.Duty {
     balancer = new Balancer(around, roster, regions, moveQueue, surveys);
     topicKeeper = new TopicKeeper(around, roster);
     identities = new Identities(around.context(), writer);
-    views = new Views(around, roster, regions);
+    views = new Views(around, roster, regions, waits);
     settings = new SettingsKeeper(around, roster);
     retention = new RetentionKeeper(around, roster, settings);
     deletes = new DeleteKeeper(around, roster, regions, settings);
@@ -114,6 +118,14 @@ final class ActiveController implements ControllerNode.Duty {
 
   RollCall rollCall() {
     return rollCall;
+  }
+
+  void onTiming(Address from, TimingMessage message) {
+    messages.increment();
+    slowNodes.onMessage(from, message);
+    if (message instanceof TimingMessage.Findings && topicKeeper.anySlowLeader()) {
+      topicKeeper.deposeSlowLeaders(views.topics());
+    }
   }
 
   void onMessage(Address from, ControlMessage.ToController message) {
@@ -170,6 +182,7 @@ final class ActiveController implements ControllerNode.Duty {
       roster.reviewLogContact(topics.allLed());
       rollCall.everySecond();
       storeChecks.everySecond();
+      slowNodes.everySecond();
       quarantine.everySecond();
     }
     act();

@@ -206,8 +206,8 @@ final class Admin {
     } else if (undecided(target) || (!region.atRest() && undecided(region))) {
       // This controller has only just taken over. The gateway will ask again.
       waiting.remove(id);
-    } else if (target.up() && target.health.sick()) {
-      answer(id, conflict(Moves.sickness(target)));
+    } else if (target.up() && !target.ailment().isEmpty()) {
+      answer(id, conflict(target.ailment()));
     } else if (!target.usable()) {
       answer(
           id,

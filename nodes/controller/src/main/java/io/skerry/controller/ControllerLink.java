@@ -4,6 +4,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.control.ControlLink;
+import io.skerry.control.timing.TimingMessage;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.NodeStatus;
 import io.skerry.control.wire.RollCallMessage;
@@ -19,20 +20,28 @@ final class ControllerLink extends ControlLink {
 
     void onRollCall(Address from, RollCallMessage message);
 
+    void onTiming(Address from, TimingMessage message);
+
     void onDisconnect(Address peer);
   }
 
   private final Listener listener;
   private final Network.Channel<RollCallMessage> rollCall;
+  private final Network.Channel<TimingMessage> timing;
 
   ControllerLink(NodeContext context, Listener listener) {
     super(context);
     this.listener = listener;
     rollCall = context.network().open(RollCallMessage.PROTOCOL, listener::onRollCall);
+    timing = context.network().open(TimingMessage.PROTOCOL, listener::onTiming);
   }
 
   void sendRollCall(Address gateway, RollCallMessage.Call call) {
     rollCall.send(gateway, call);
+  }
+
+  void sendTiming(Address gateway, TimingMessage.Watch watch) {
+    timing.send(gateway, watch);
   }
 
   void watch(Address active) {

@@ -5,6 +5,7 @@ import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
+import io.skerry.control.timing.TimingMessage;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.RollCallMessage;
 import io.skerry.controller.state.ControlState;
@@ -147,6 +148,13 @@ public final class ControllerNode implements Node {
     public void onRollCall(Address from, RollCallMessage message) {
       if (duty instanceof ActiveController controller) {
         controller.rollCall().onMessage(from, message);
+      }
+    }
+
+    @Override
+    public void onTiming(Address from, TimingMessage message) {
+      if (duty instanceof ActiveController controller) {
+        controller.onTiming(from, message);
       }
     }
 

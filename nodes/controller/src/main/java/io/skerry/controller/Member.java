@@ -104,6 +104,7 @@ final class Member {
   NodeStatus.Storage storage = NodeStatus.Storage.NOTHING;
 
   final StoreHealth health = new StoreHealth();
+  final Pace pace = new Pace();
 
   /** For how many seconds it has said that the log is silent, while every topic had a leader. */
   int secondsCutOff;
@@ -147,13 +148,26 @@ final class Member {
     return record.drained() || (up() && process != null && process.leaving);
   }
 
-  /** Whether it may be given work. */
+  /** Whether its regions should go elsewhere at once, without its help. */
+  boolean relieved() {
+    return health.relieved() || pace.slow();
+  }
+
+  /** Why it is given no region though it is up; empty if it is neither sick nor slow. */
+  String ailment() {
+    if (health.sick()) {
+      return id() + " is sick: " + health.cause();
+    }
+    return pace.slow() ? id() + " is slow: " + pace.evidence() : "";
+  }
+
+  /** Whether it may be given work. A slow log node may still be given a replica to follow. */
   boolean usable() {
     return up()
         && !evacuating()
         && !health.sick()
         && process != null
-        && (role() != Role.STORAGE || process.reported());
+        && (role() != Role.STORAGE || (process.reported() && !pace.slow()));
   }
 
   int leadsIn(int topic) {

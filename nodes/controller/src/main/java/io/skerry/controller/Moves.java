@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +33,16 @@ final class Moves {
   private static final int AVOID_TICKS = 5 * Ticks.PER_SECOND;
   private static final int HISTORY = 200;
 
+  /**
+   * How a failover from a slow node is shown. {@link Reason} is stored, so it has no such value.
+   */
+  private static final String SLOW = "slow";
+
   private record Running(
       Member from,
       Member to,
       Reason reason,
+      String label,
       long startedAtTick,
       long startedAtMillis,
       long startedAtNanos,
@@ -58,9 +65,10 @@ final class Moves {
         around
             .metrics()
             .durations("skerry_controller_move_pause_seconds", "The write pause of finished moves");
-    for (Reason reason : Reason.values()) {
-      counter(reason, "done").add(0);
-      counter(reason, "aborted").add(0);
+    for (String label :
+        Stream.concat(Stream.of(Reason.values()).map(Reason::label), Stream.of(SLOW)).toList()) {
+      counter(label, "done").add(0);
+      counter(label, "aborted").add(0);
     }
     for (Region region : regions.all()) {
       region.placement.move().ifPresent(m -> track(region, roster.get(m.target()), m.reason()));
@@ -110,12 +118,8 @@ final class Moves {
     Running earlier = running.get(region);
     if (earlier != null) {
       Member to = earlier.to;
-      end(region, earlier, 0, to.down() ? to.id() + " went down as well" : sickness(to));
+      end(region, earlier, 0, to.down() ? to.id() + " went down as well" : to.ailment());
     }
-  }
-
-  static String sickness(Member node) {
-    return node.id() + " is sick: " + node.health.cause();
   }
 
   /** Ends the move of a region that has been retired. */
@@ -159,7 +163,7 @@ final class Moves {
         move.to.avoidUntil = around.ticks().now() + AVOID_TICKS;
         region.retryAt = around.ticks().now() + Ticks.PER_SECOND;
         conclude(region, move, placement.ledBy(placement.leader()), 0, cause);
-      } else if ((move.from.down() || move.from.health.relieved()) && move.to.up()) {
+      } else if ((move.from.down() || move.from.relieved()) && move.to.up()) {
         regions.place(region, placement.ledBy(move.to.id()));
       }
     }
@@ -188,8 +192,8 @@ final class Moves {
     String target = move.to.id();
     if (move.to.down()) {
       return target + " went down";
-    } else if (move.to.health.sick() && !move.to.equals(region.holder)) {
-      return sickness(move.to);
+    } else if (!move.to.ailment().isEmpty() && !move.to.equals(region.holder)) {
+      return move.to.ailment();
     } else if (report != null
         && report.phase() == Phase.DECLINED
         && report.epoch() == plan.epoch()) {
@@ -213,12 +217,20 @@ final class Moves {
     } else if (region.home != null && (reason == Reason.OPERATOR || reason == Reason.BALANCE)) {
       forgetHome(region);
     }
+    String label = reason == Reason.SICK && !from.health.relieved() ? SLOW : reason.label();
     Loop loop = around.loop();
     long tick = around.ticks().now();
     running.put(
         region,
         new Running(
-            from, target, reason, tick, loop.wallMillis(), loop.nowNanos(), new ArrayList<>()));
+            from,
+            target,
+            reason,
+            label,
+            tick,
+            loop.wallMillis(),
+            loop.nowNanos(),
+            new ArrayList<>()));
   }
 
   private static void forgetHome(Region region) {
@@ -243,7 +255,7 @@ final class Moves {
     if (history.size() > HISTORY) {
       history.removeLast();
     }
-    counter(move.reason, outcome).increment();
+    counter(move.label, outcome).increment();
     LOG.info(
         "region {} epoch {}: move from {} to {} ({}) {} after {} ms {}",
         region.id,
@@ -271,14 +283,14 @@ final class Moves {
     return reply;
   }
 
-  private Metrics.Counter counter(Reason reason, String outcome) {
+  private Metrics.Counter counter(String reason, String outcome) {
     return around
         .metrics()
         .counter(
             "skerry_controller_moves_total",
             "Changes of a region's leader",
             "reason",
-            reason.label(),
+            reason,
             "outcome",
             outcome);
   }
@@ -297,7 +309,7 @@ final class Moves {
         region.id,
         move.from.id(),
         move.to.id(),
-        move.reason.label(),
+        move.label,
         phase,
         move.startedAtMillis,
         (around.loop().nowNanos() - move.startedAtNanos) / 1_000_000,

@@ -48,6 +48,7 @@ final class Problems {
     List<Problem> found = new ArrayList<>(ofBlockedTopics());
     addRegions(regions, found);
     addSickNodes(found);
+    addSlowNodes(found);
     addFullBuffers(regions, found);
     addThinTopics(found);
     addDownNodes(found);
@@ -148,6 +149,23 @@ final class Problems {
               "Mend the store, or the nodes' network or credentials. Regions move by themselves to"
                   + " any node that is well."));
     }
+  }
+
+  private void addSlowNodes(List<Problem> found) {
+    List<NodeView> slow = select(nodes.values(), node -> node.state().equals("slow"), node -> node);
+    if (slow.isEmpty()) {
+      return;
+    }
+    List<String> leading = select(slow, node -> node.leads() > 0, NodeView::id);
+    found.add(
+        new Problem(
+            false,
+            "The cluster has set aside slow "
+                + named("node", slow.stream().map(NodeView::id).toList())
+                + (leading.isEmpty() ? "." : ", but writes still wait for " + names(leading) + "."),
+            "%s is slow: %s.".formatted(slow.getFirst().id(), slow.getFirst().reason()),
+            "Check the machine's network, disk and CPU limits. A node gets work again once it has"
+                + " kept up for a while. Drain it if that keeps failing."));
   }
 
   private void addFullBuffers(List<RegionView> regions, List<Problem> found) {

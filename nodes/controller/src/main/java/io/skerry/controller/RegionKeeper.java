@@ -75,8 +75,10 @@ final class RegionKeeper {
     Member holder = region.holder;
     if (leader.down()) {
       failOver(region, gathering ? null : heir(region, placer), Reason.FAILOVER);
-    } else if (leader.health.relieved() && !placer.nodes().isEmpty()) {
-      // There is no catching up first: the node may be full, and cannot flush to shorten a replay.
+    } else if (leader.relieved() && !placer.nodes().isEmpty()) {
+      // There is no catching up first. A sick node may be full and cannot flush to shorten a
+      // replay,
+      // and a slow one holds up every shuffled write meanwhile.
       failOver(region, wellHeir(region, placer), Reason.SICK);
     } else if (leader.health.sick()
         && holder != null
@@ -87,7 +89,7 @@ final class RegionKeeper {
       region.retryAt = around.ticks().now() + SETTLE_TICKS;
       moves.leaveWith(region, holder);
     } else {
-      if (leader.health.relieved()) {
+      if (leader.relieved()) {
         wanting.add(region.id);
       }
       keepFollowers(region, leader, placer);
@@ -115,7 +117,7 @@ final class RegionKeeper {
     if (heir != null) {
       return heir;
     }
-    // A sick or drained node is better than none, and a follower needs no store to open.
+    // A sick, slow or drained node is better than none, and a follower needs no store to open.
     return roster.withRole(Role.STORAGE).stream()
         .filter(node -> node.up() && node.process != null && !node.process.leaving)
         .min(
@@ -136,7 +138,7 @@ final class RegionKeeper {
     for (String id : placement.followers()) {
       Member follower = roster.get(id);
       boolean gone =
-          follower.evacuating() || follower.health.relieved() || (follower.down() && !gathering);
+          follower.evacuating() || follower.relieved() || (follower.down() && !gathering);
       if (!gone && followers.size() < wanted) {
         followers.add(id);
         if (follower.down()) {

@@ -5,6 +5,7 @@ import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.Session;
+import io.skerry.control.wire.TopicStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -57,8 +58,7 @@ final class TopicKeeper {
     goals.entrySet().removeIf(goal -> !stillWanted(topics, goal.getKey(), goal.getValue()));
     goals.forEach((topic, goal) -> expect(topics, topic, goal));
     List<Member> usable = roster.usable(Role.LOG);
-    @Nullable Member[] planned =
-        leaderPlan.review(topics, usable.stream().filter(this::stable).toList());
+    @Nullable Member[] planned = plan(topics);
     transfersLeft = TRANSFERS_PER_REVIEW;
     for (int topic = 0; topic < topics.count(); topic++) {
       Member leader = topics.leader(topic);
@@ -94,6 +94,50 @@ final class TopicKeeper {
         }
       }
     }
+  }
+
+  boolean anySlowLeader() {
+    return roster.withRole(Role.LOG).stream()
+        .filter(node -> node.up() && node.pace.slow())
+        .anyMatch(
+            node ->
+                node.process != null
+                    && node.process.replicas.stream().anyMatch(TopicStatus::leader));
+  }
+
+  /**
+   * Has a follower take each topic that a slow node leads. A hand-over would stop the topic for
+   * several of the leader's round trips. It takes both followers, since otherwise the slow node's
+   * vote is needed, and so is its part in every commit.
+   */
+  void deposeSlowLeaders(Topics topics) {
+    @Nullable Member[] planned = plan(topics);
+    for (int topic = 0; topic < topics.count(); topic++) {
+      Member leader = topics.leader(topic);
+      if (leader == null || !leader.pace.slow()) {
+        continue;
+      }
+      List<Member> heirs =
+          topics.readyFollowers(topic).stream().filter(TopicKeeper::mayLead).toList();
+      if (heirs.size() >= ClusterSpec.REPLICAS - 1) {
+        Member best = planned[topic];
+        Member heir = best != null && heirs.contains(best) ? best : heirs.getFirst();
+        LOG.info("topic {}: asking {} to take over from {}", topic, heir.id(), leader.id());
+        Session session = Objects.requireNonNull(heir.process).session;
+        around
+            .link()
+            .send(heir.address(), new ControlMessage.TakeLead(session, topic, topics.term(topic)));
+      }
+    }
+  }
+
+  private @Nullable Member[] plan(Topics topics) {
+    return leaderPlan.review(
+        topics, roster.usable(Role.LOG).stream().filter(this::stable).toList());
+  }
+
+  private static boolean mayLead(Member node) {
+    return node.usable() && !node.pace.slow();
   }
 
   private static boolean stillWanted(Topics topics, int topic, List<Member> goal) {
@@ -182,6 +226,7 @@ final class TopicKeeper {
         .filter(node -> !topics.replicas(topic).contains(node.id()) && !kept.contains(node))
         .min(
             Comparator.<Member>comparingLong(node -> inZone(kept, node))
+                .thenComparing(node -> node.pace.slow())
                 .thenComparing(node -> !topics.learners(topic).contains(node.id()))
                 .thenComparingInt(topics::replicasOn))
         .filter(node -> copying.getOrDefault(node, 0) < limit)
@@ -209,7 +254,7 @@ final class TopicKeeper {
     Member next =
         topics.inSync(topic).stream()
             .map(roster::find)
-            .filter(node -> node != null && node.usable() && !node.equals(leader))
+            .filter(node -> node != null && mayLead(node) && !node.equals(leader))
             .min(Comparator.comparingInt(topics::ledBy))
             .orElse(null);
     if (next == null || leader.record.drained()) {
@@ -217,6 +262,7 @@ final class TopicKeeper {
     }
     boolean transfers =
         around.settings().balance()
+            && !leader.pace.slow()
             && topics.count() > 1
             && planned != null
             && !planned.equals(leader)
@@ -226,7 +272,7 @@ final class TopicKeeper {
   }
 
   private boolean stable(Member node) {
-    return around.ticks().since(node.presenceChangedAt) > STABLE_TICKS;
+    return around.ticks().since(node.presenceChangedAt) > STABLE_TICKS && !node.pace.slow();
   }
 
   private boolean dead(Member node) {

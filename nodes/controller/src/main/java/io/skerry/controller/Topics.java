@@ -21,6 +21,7 @@ final class Topics {
   private final @Nullable TopicStatus[] newest;
   private final @Nullable Member[] leaders;
   private final List<List<String>> waiting = new ArrayList<>();
+  private final List<List<Member>> following = new ArrayList<>();
   private final Map<String, Integer> replicaCounts = new HashMap<>();
   private final Map<String, Integer> leadCounts = new HashMap<>();
   private final Set<String> joined = new HashSet<>();
@@ -32,6 +33,7 @@ final class Topics {
     leaders = new Member[layout.topics()];
     for (int topic = 0; topic < count(); topic++) {
       waiting.add(new ArrayList<>());
+      following.add(new ArrayList<>());
     }
     for (Member node : roster.withRole(Role.LOG)) {
       joined.add(node.id());
@@ -113,6 +115,16 @@ final class Topics {
     return status == null || !status.leader() ? List.of() : status.inSync();
   }
 
+  /** The voters that follow and lack nothing, by their own word and not the leader's. */
+  List<Member> readyFollowers(int topic) {
+    return following.get(topic).stream().filter(node -> voters(topic).contains(node.id())).toList();
+  }
+
+  long term(int topic) {
+    TopicStatus status = newest[topic];
+    return status == null ? 0 : status.term();
+  }
+
   int replicasOn(Member node) {
     return replicaCounts.getOrDefault(node.id(), 0);
   }
@@ -126,7 +138,7 @@ final class Topics {
     replicaCounts.merge(node, change, Integer::sum);
   }
 
-  TopicView view(int topic) {
+  TopicView view(int topic, long waitMicros) {
     TopicStatus status = newest[topic];
     Member leader = leaders[topic];
     return new TopicView(
@@ -137,7 +149,8 @@ final class Topics {
         status == null ? 0 : status.retainedBytes(),
         status == null ? List.of() : status.pinnedBy(),
         String.join("; ", waiting.get(topic)),
-        blocked(topic));
+        blocked(topic),
+        waitMicros);
   }
 
   private void add(Member node, TopicStatus status) {
@@ -147,6 +160,8 @@ final class Topics {
     }
     if (!status.waiting().isEmpty()) {
       waiting.get(topic).add(node.id() + ": " + status.waiting());
+    } else if (!status.leader()) {
+      following.get(topic).add(node);
     }
     TopicStatus best = newest[topic];
     // A follower's higher term is no reason to overlook a leader: it may only have been recovering.

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Metrics;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminReply.NodeView;
 import io.skerry.control.admin.AdminReply.RegionView;
@@ -22,20 +23,22 @@ import java.util.Set;
 /** The cluster as operators see it, in answers and in metrics. */
 final class Views {
   private static final List<String> NODE_STATES =
-      List.of("up", "recovering", "sick", "draining", "drained", "down", "standby");
+      List.of("up", "recovering", "sick", "slow", "draining", "drained", "down", "standby");
   private static final int OUTAGES_TOLD = 3;
   private static final int HOT_KEYS_TOLD = 8;
 
   private final Surroundings around;
   private final Roster roster;
   private final RegionMap regions;
+  private final WaitBoard waits;
   private final Set<Region> unserved = new HashSet<>();
   private final Set<Region> held = new HashSet<>();
 
-  Views(Surroundings around, Roster roster, RegionMap regions) {
+  Views(Surroundings around, Roster roster, RegionMap regions, WaitBoard waits) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;
+    this.waits = waits;
     unserved.addAll(regions.all());
   }
 
@@ -134,8 +137,8 @@ final class Views {
         .toList();
   }
 
-  private static List<TopicView> topicViews(Topics topics) {
-    return topics.ids().mapToObj(topics::view).toList();
+  private List<TopicView> topicViews(Topics topics) {
+    return topics.ids().mapToObj(topic -> topics.view(topic, waits.topicMicros(topic))).toList();
   }
 
   /** Whether a node holds no region or replica. */
@@ -164,6 +167,30 @@ final class Views {
     gauge("regions_held", "Regions that are suspected of killing leaders", scale * held.size());
     gauge("topics_without_leader", "Topics that no live log node leads", leaderless);
     gauge("topics_under_replicated", "Topics with fewer than three replicas in sync", thin);
+    publishWaits(topics, scale);
+  }
+
+  private void publishWaits(Topics topics, int scale) {
+    Metrics metrics = around.metrics();
+    for (Role role : List.of(Role.STORAGE, Role.LOG)) {
+      for (Member node : roster.withRole(role)) {
+        metrics
+            .gauge("skerry_controller_node_wait_seconds", "Writes' mean wait", "node", node.id())
+            .set((double) (scale * waitMicros(node, topics)) / 1e6);
+        metrics
+            .gauge("skerry_controller_node_slow", "1 if it is set aside", "node", node.id())
+            .set(node.up() && node.pace.slow() ? scale : 0);
+      }
+    }
+    for (int topic = 0; topic < topics.count(); topic++) {
+      metrics
+          .gauge(
+              "skerry_controller_topic_wait_seconds",
+              "Writes' mean wait",
+              "topic",
+              Integer.toString(topic))
+          .set((double) (scale * waits.topicMicros(topic)) / 1e6);
+    }
   }
 
   private void gauge(String name, String help, int value) {
@@ -222,7 +249,23 @@ final class Views {
             : storage.bytesPerSecond(),
         storage.bufferBytes(),
         storage.bufferLimit(),
-        node.up() ? node.health.cause() : "");
+        node.up() ? reasonOf(node) : "",
+        waitMicros(node, topics));
+  }
+
+  private static String reasonOf(Member node) {
+    return node.health.sick() ? node.health.cause() : node.pace.evidence();
+  }
+
+  private long waitMicros(Member node, Topics topics) {
+    return node.role() != Role.LOG
+        ? waits.micros(node)
+        : topics
+            .ids()
+            .filter(topic -> node.equals(topics.leader(topic)))
+            .mapToLong(waits::topicMicros)
+            .max()
+            .orElse(0);
   }
 
   /** A node's own figure is smoothed, and would go on showing writes that have stopped. */
@@ -243,6 +286,8 @@ final class Views {
       return empty(node, topics) ? "drained" : "draining";
     } else if (node.health.sick()) {
       return "sick";
+    } else if (node.pace.slow()) {
+      return "slow";
     } else if (node.process == null || !node.process.ready) {
       return "recovering";
     }

@@ -13,12 +13,13 @@ import org.junit.jupiter.api.Test;
 
 final class ProblemsTest {
   private static final List<String> LOGS = List.of("l1", "l2", "l3");
-  private static final TopicView WELL = new TopicView(0, "l1", LOGS, LOGS, 0, List.of(), "", false);
+  private static final TopicView WELL =
+      new TopicView(0, "l1", LOGS, LOGS, 0, List.of(), "", false, 0);
 
   private static NodeView node(String id, String state, long bufferBytes, String reason) {
     boolean log = id.startsWith("l");
     return new NodeView(
-        id, log ? "log" : "storage", state, "", "", 0, 0, 0, bufferBytes, log ? 0 : 100, reason);
+        id, log ? "log" : "storage", state, "", "", 0, 0, 0, bufferBytes, log ? 0 : 100, reason, 0);
   }
 
   private static RegionView region(int id, String state, long bufferBytes) {
@@ -45,9 +46,17 @@ final class ProblemsTest {
     List<TopicView> topics =
         List.of(
             new TopicView(
-                0, "l3", List.of("l1", "l3", "l4"), List.of("l3", "l4"), 0, List.of(), "", false),
-            new TopicView(1, "", LOGS, List.of(), 0, List.of(), "l3: no leader", true),
-            new TopicView(2, "", LOGS, List.of(), 0, List.of(), "l3: no leader", true));
+                0,
+                "l3",
+                List.of("l1", "l3", "l4"),
+                List.of("l3", "l4"),
+                0,
+                List.of(),
+                "",
+                false,
+                0),
+            new TopicView(1, "", LOGS, List.of(), 0, List.of(), "l3: no leader", true, 0),
+            new TopicView(2, "", LOGS, List.of(), 0, List.of(), "l3: no leader", true, 0));
     List<String> told =
         told(
             topics,
@@ -64,7 +73,7 @@ final class ProblemsTest {
   @Test
   void aTopicThatWaitsWithEveryNodeUpQuotesItsReplicas() {
     TopicView held =
-        new TopicView(0, "l1", LOGS, LOGS, 0, List.of(), "l1: its log is behind", true);
+        new TopicView(0, "l1", LOGS, LOGS, 0, List.of(), "l1: its log is behind", true, 0);
     assertThat(told(List.of(held), List.of()))
         .singleElement()
         .asString()

@@ -209,6 +209,16 @@ class TopicKeeperTest {
     }
 
     @Override
+    public long diskNanos() {
+      return 0;
+    }
+
+    @Override
+    public void onTakeLead(int topic, long term) {
+      throw new AssertionError("no node is slow");
+    }
+
+    @Override
     public long journalledBytes() {
       return journalledBytes;
     }

@@ -239,5 +239,18 @@ public final class LogNode implements Node {
     public void onTransferLeader(int topic, String to) {
       transferLeader(topic, to);
     }
+
+    @Override
+    public void onTakeLead(int topic, long term) {
+      Replica replica = replicas.of(topic);
+      if (replica != null) {
+        replica.takeLead(term);
+      }
+    }
+
+    @Override
+    public long diskNanos() {
+      return host == null ? 0 : host.store().diskNanos();
+    }
   }
 }

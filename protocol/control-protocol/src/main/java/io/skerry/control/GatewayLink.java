@@ -6,6 +6,7 @@ import io.skerry.base.env.Address;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.admin.Problem;
+import io.skerry.control.timing.Examiner;
 import io.skerry.control.timing.WaitMeter;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.Delta;
@@ -27,7 +28,7 @@ public final class GatewayLink extends ControlLink {
   private final Consumer<GatewayIdentity> onIdentity;
   private final AdminCalls calls;
   private final RollCaller rollCaller;
-  private final WaitMeter waits = new WaitMeter();
+  private final Examiner examiner;
   private boolean identified;
   private boolean complaining;
   private volatile ControlMessage.@Nullable Outage outage;
@@ -45,6 +46,7 @@ public final class GatewayLink extends ControlLink {
     routes = new RouteTable(context.cluster().regions());
     rollCaller = new RollCaller(context);
     calls = new AdminCalls(context.loop(), this);
+    examiner = new Examiner(context, this::active);
     watchSettings(settings -> routes.apply(RegionLayout.of(context.cluster(), settings)));
   }
 
@@ -54,7 +56,7 @@ public final class GatewayLink extends ControlLink {
 
   /** Where the gateway records how long its writes wait. */
   public WaitMeter waits() {
-    return waits;
+    return examiner.waits();
   }
 
   /**
@@ -131,6 +133,7 @@ public final class GatewayLink extends ControlLink {
 
   @Override
   protected void beforeBeat(boolean withStatus) {
+    examiner.beat(withStatus);
     if (outageBeatsLeft > 0 && --outageBeatsLeft == 0) {
       outage = null;
     }

@@ -3,6 +3,7 @@ package io.skerry.control;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.env.Address;
+import io.skerry.control.timing.Responder;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.NodeStatus;
 import io.skerry.control.wire.TopicStatus;
@@ -29,6 +30,9 @@ public final class LogLink extends ControlLink {
     /** A running count of the bytes that this process has journalled. */
     long journalledBytes();
 
+    /** How long a write to the journal takes at present; 0 if there has been none lately. */
+    long diskNanos();
+
     /**
      * Take the next step toward exactly these voters: drop a learner that is not among them, add a
      * missing node as a learner, promote it once it has caught up, and then remove a voter that is
@@ -38,12 +42,16 @@ public final class LogLink extends ControlLink {
 
     /** Hand the topic's leadership to this voter. */
     void onTransferLeader(int topic, String to);
+
+    /** Stand for election at once, if this replica still follows in that term. */
+    void onTakeLead(int topic, long term);
   }
 
   public LogLink(NodeContext context, Listener listener) {
     super(context);
     this.listener = listener;
     windowNanos = context.loop().nowNanos();
+    Responder.start(context, listener::diskNanos);
   }
 
   /** Sends the status soon, as after an election or a change of members. */
@@ -79,6 +87,8 @@ public final class LogLink extends ControlLink {
           listener.onReconfigure(wish.topic(), wish.voters());
       case ControlMessage.TransferLeader wish when wish.session().equals(session()) ->
           listener.onTransferLeader(wish.topic(), wish.to());
+      case ControlMessage.TakeLead wish when wish.session().equals(session()) ->
+          listener.onTakeLead(wish.topic(), wish.term());
       default -> {}
     }
   }

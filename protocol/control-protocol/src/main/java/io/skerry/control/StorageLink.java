@@ -3,6 +3,7 @@ package io.skerry.control;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
+import io.skerry.control.timing.Responder;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.Delta;
 import io.skerry.control.wire.Fact;
@@ -79,6 +80,7 @@ public final class StorageLink extends ControlLink {
     meter = new LoadMeter(listener::usage);
     this.listener = listener;
     rollCall = context.network().open(RollCallMessage.PROTOCOL, this::answerRollCall);
+    Responder.start(context, () -> 0);
   }
 
   /** Tells the controller of a region's new phase. A drop needs no report. */

@@ -315,7 +315,7 @@ class ConsoleTest {
     String zone = number == 77 ? MARKUP : "zone-" + number % 3;
     String state = number == 77 ? "down" : "up";
     return new AdminReply.NodeView(
-        "s" + number, "storage", state, zone, "host:1", 80, 0, rate, rate * 900, 2L << 30, "");
+        "s" + number, "storage", state, zone, "host:1", 80, 0, rate, rate * 900, 2L << 30, "", 0);
   }
 
   private static Route listing(String name, Supplier<List<?>> items) {

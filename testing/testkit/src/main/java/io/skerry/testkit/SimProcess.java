@@ -38,6 +38,7 @@ final class SimProcess implements Loop {
   private boolean inTurn;
   private boolean inJob;
   private long jobNanos;
+  private long busyNanos;
 
   SimProcess(SimWorld world, SimHost host) {
     this.world = world;
@@ -62,6 +63,16 @@ final class SimProcess implements Loop {
   @Override
   public long wallMillis() {
     return WALL_ORIGIN_MILLIS + (world.nowNanos() + wallOffsetNanos) / 1_000_000;
+  }
+
+  @Override
+  public long busyNanos() {
+    return busyNanos;
+  }
+
+  /** Counts a pause as one that the process's own load has caused. */
+  void chargeBusy(long nanos) {
+    busyNanos += nanos;
   }
 
   @Override

@@ -18,6 +18,12 @@ public interface Loop {
   /** Time since 1970. It may jump either way. */
   long wallMillis();
 
+  /**
+   * A running count of the time that this thread has lost to the process's own load: running,
+   * waiting for a core, or stopped by the garbage collector.
+   */
+  long busyNanos();
+
   RandomGenerator random();
 
   Timer after(Duration delay, Runnable task);

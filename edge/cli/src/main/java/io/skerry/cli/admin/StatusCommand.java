@@ -27,7 +27,10 @@ public final class StatusCommand extends AdminCommand {
     }
     JsonNode regions = status.path("regions");
     String text =
-        Table.of("node", status.path("nodes"), "id role state zone leads follows buffer_bytes")
+        Table.of(
+                "node",
+                status.path("nodes"),
+                "id role state zone leads follows buffer_bytes wait_micros")
             + Table.of(
                 "topic",
                 status.path("topics"),

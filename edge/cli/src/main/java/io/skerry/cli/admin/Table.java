@@ -17,7 +17,11 @@ final class Table {
     List<List<String>> rows = new ArrayList<>();
     rows.add(
         fields.stream()
-            .map(field -> field.equals(fields.getFirst()) ? subject : field.replace("_bytes", ""))
+            .map(
+                field ->
+                    field.equals(fields.getFirst())
+                        ? subject
+                        : field.replaceAll("_(bytes|micros)", ""))
             .map(title -> title.toUpperCase(Locale.ROOT))
             .toList());
     items.forEach(item -> rows.add(fields.stream().map(field -> cell(field, item)).toList()));
@@ -42,6 +46,9 @@ final class Table {
     JsonNode value = item.path(field);
     if (field.endsWith("_bytes")) {
       return value.asLong(0) == 0 ? "-" : "%.1f MiB".formatted(value.asLong(0) / 1048576.0);
+    }
+    if (field.endsWith("_micros")) {
+      return value.asLong(0) == 0 ? "-" : Math.ceilDiv(value.asLong(0), 1000) + " ms";
     }
     String text =
         value.isArray()

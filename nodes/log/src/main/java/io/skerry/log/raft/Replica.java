@@ -245,6 +245,13 @@ public final class Replica {
     }
   }
 
+  /** Stands for election as if the leader of this term had handed over, but without its help. */
+  public void takeLead(long term) {
+    if (phase instanceof Follower && log.term() == term && mayStand()) {
+      become(new Candidate(this, true));
+    }
+  }
+
   /** Stops standing for election, and says whether the lead is still being handed over. */
   public boolean retire() {
     stopping = true;

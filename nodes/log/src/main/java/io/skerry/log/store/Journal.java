@@ -19,6 +19,7 @@ final class Journal {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final int RECENT_CHUNKS = 4;
+  private static final long LATELY_NANOS = 500_000_000;
   private static final long SLOW_NANOS = 20_000_000;
 
   /** Whole batches that lie one after another in a segment. */
@@ -57,6 +58,9 @@ final class Journal {
   private long pendingBytes;
   private long writeBeganNanos;
   private long lastWriteNanos;
+  private long writeBeganNanos;
+  private long writeEndedNanos;
+  private long lastWriteNanos;
   private boolean writing;
   private boolean failing;
 
@@ -90,6 +94,14 @@ final class Journal {
 
   long pendingBytes() {
     return pendingBytes;
+  }
+
+  /** The age of the write under way or the time of the last one, if that ended lately. */
+  long writeNanos() {
+    long nowNanos = loop.nowNanos();
+    return Math.max(
+        writing ? nowNanos - writeBeganNanos : 0,
+        nowNanos - writeEndedNanos < LATELY_NANOS ? lastWriteNanos : 0);
   }
 
   boolean failing() {
@@ -190,6 +202,7 @@ final class Journal {
   }
 
   private void write(Batch batch) {
+    writeBeganNanos = loop.nowNanos();
     loop.offload(
         Loop.Pool.JOURNAL,
         () -> {
@@ -202,6 +215,8 @@ final class Journal {
         },
         nanos -> {
           syncs.recordNanos(nanos);
+          writeEndedNanos = loop.nowNanos();
+          lastWriteNanos = nanos;
           writtenBytes.add(batch.bytes.length());
           closed.removeFirst();
           batch.segment.unsyncedBytes -= batch.bytes.length();

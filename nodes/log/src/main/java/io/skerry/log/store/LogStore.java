@@ -177,6 +177,11 @@ public final class LogStore {
     return uncommittedBytes > (long) TAILS * settings.tailBytes();
   }
 
+  /** How long a write to the journal takes at present; 0 if there has been none lately. */
+  public long diskNanos() {
+    return journal.writeNanos();
+  }
+
   public long journalledBytes() {
     return journalledBytes;
   }

@@ -95,11 +95,12 @@ public sealed interface AdminReply {
   /**
    * One node.
    *
-   * @param state {@code up}, {@code recovering}, {@code sick}, {@code draining}, {@code drained},
-   *     {@code down} or {@code standby}
+   * @param state {@code up}, {@code recovering}, {@code sick}, {@code slow}, {@code draining},
+   *     {@code drained}, {@code down} or {@code standby}
    * @param leads how many regions or topics it leads
    * @param follows how many more it has a copy of
-   * @param reason why it is sick
+   * @param reason why it is sick or slow
+   * @param waitMicros how long writes wait for it, or for the slowest topic that it leads
    */
   record NodeView(
       String id,
@@ -112,13 +113,15 @@ public sealed interface AdminReply {
       long bytesPerSecond,
       long bufferBytes,
       long bufferLimit,
-      String reason) {}
+      String reason,
+      long waitMicros) {}
 
   /**
    * One topic.
    *
    * @param waiting why replicas cannot take part; empty if all do
    * @param blocked whether it is known to commit nothing
+   * @param waitMicros how long writes to its regions wait
    */
   record TopicView(
       int id,
@@ -128,13 +131,14 @@ public sealed interface AdminReply {
       long retainedBytes,
       List<Integer> pinnedBy,
       String waiting,
-      boolean blocked) {}
+      boolean blocked,
+      long waitMicros) {}
 
   /**
    * One change of a region's leader.
    *
    * @param reason {@code operator}, {@code balance}, {@code drain}, {@code return}, {@code
-   *     failover} or {@code sick}
+   *     failover}, {@code sick} or {@code slow}
    * @param phase {@code recording}, {@code catching_up}, {@code taking_over}, {@code done} or
    *     {@code aborted}
    * @param cause why it was aborted

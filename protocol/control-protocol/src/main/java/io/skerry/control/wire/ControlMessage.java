@@ -146,6 +146,10 @@ public sealed interface ControlMessage {
   @Tag(17)
   record TransferLeader(Session session, int topic, String to) implements ToNode {}
 
+  /** Asks a follower to depose the leader of this term, which is too slow to hand over. */
+  @Tag(70)
+  record TakeLead(Session session, int topic, long term) implements ToNode {}
+
   /**
    * To gateways, every second while a topic is blocked: what to tell the clients that it fails.
    *

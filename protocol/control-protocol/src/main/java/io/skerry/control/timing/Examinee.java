@@ -1,0 +1,93 @@
+package io.skerry.control.timing;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * One gateway's recent timings of one node.
+ *
+ * <p>A ping counts only if it was sent after the last answer that counted. So one pause, however
+ * long, makes one late answer, and only a node that is late again and again gathers several.
+ */
+final class Examinee {
+  static final long WINDOW_NANOS = 5_000_000_000L;
+
+  /** Under the 200 ms that TCP takes to send a lost packet again. */
+  private static final long LATE_NANOS = 100_000_000;
+
+  private static final long GIVE_UP_NANOS = 1_000_000_000;
+  private static final long DISK_WINDOW_NANOS = 2_500_000_000L;
+
+  private record Sample(long atNanos, long nanos) {}
+
+  private final Deque<Sample> lateAnswers = new ArrayDeque<>();
+  private final Deque<Sample> diskTimes = new ArrayDeque<>();
+  private boolean awaited;
+  private long askedNanos = -GIVE_UP_NANOS;
+  private long answeredNanos = -WINDOW_NANOS;
+  private long busyNanos = Long.MAX_VALUE;
+
+  /** Says whether to send a ping now, given how far apart pings should be. */
+  boolean ask(long nowNanos, long gapNanos) {
+    if (nowNanos - askedNanos < (awaited ? GIVE_UP_NANOS : gapNanos)) {
+      return false;
+    }
+    awaited = true;
+    askedNanos = nowNanos;
+    return true;
+  }
+
+  void onPong(TimingMessage.Pong pong, long nowNanos) {
+    if (pong.sentNanos() < answeredNanos) {
+      return;
+    }
+    // Time in which the node worked is not held against it: its load would follow its regions. A
+    // first answer does not count, since it may have waited for a connection.
+    long workedNanos = pong.busyNanos() - busyNanos;
+    long idleWaitNanos = nowNanos - pong.sentNanos() - workedNanos;
+    if (workedNanos >= 0 && idleWaitNanos > LATE_NANOS) {
+      lateAnswers.addLast(new Sample(nowNanos, idleWaitNanos));
+    }
+    diskTimes.addLast(new Sample(nowNanos, pong.diskNanos()));
+    awaited = false;
+    answeredNanos = nowNanos;
+    busyNanos = pong.busyNanos();
+  }
+
+  void forgetOld(long nowNanos) {
+    lateAnswers.removeIf(sample -> nowNanos - sample.atNanos > WINDOW_NANOS);
+    diskTimes.removeIf(sample -> nowNanos - sample.atNanos > DISK_WINDOW_NANOS);
+  }
+
+  boolean answers(long nowNanos) {
+    return nowNanos - answeredNanos < WINDOW_NANOS;
+  }
+
+  int lateCount() {
+    return lateAnswers.size();
+  }
+
+  long lateNanos() {
+    return lateAnswers.stream().mapToLong(Sample::nanos).sum();
+  }
+
+  /** The median time of its writes to the disk, or 0 if it makes none. */
+  long usualDiskNanos() {
+    long[] times =
+        diskTimes.stream().mapToLong(Sample::nanos).filter(t -> t > 0).sorted().toArray();
+    return times.length == 0 ? 0 : times[times.length / 2];
+  }
+
+  /** Whether its writes took longer than this for most of the last seconds. */
+  boolean diskSlowerThan(long limitNanos) {
+    long slowNanos = 0;
+    Sample before = null;
+    for (Sample sample : diskTimes) {
+      if (before != null && before.nanos > limitNanos && sample.nanos > limitNanos) {
+        slowNanos += sample.atNanos - before.atNanos;
+      }
+      before = sample;
+    }
+    return slowNanos > DISK_WINDOW_NANOS * 2 / 3;
+  }
+}

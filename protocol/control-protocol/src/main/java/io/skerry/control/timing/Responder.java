@@ -1,0 +1,36 @@
+package io.skerry.control.timing;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Network;
+import java.util.function.LongSupplier;
+
+/** A storage or log node's answers to the gateways that time it. */
+public final class Responder {
+  private final Loop loop;
+  private final LongSupplier diskNanos;
+  private final Network.Channel<TimingMessage> channel;
+
+  /**
+   * Starts to answer.
+   *
+   * @param diskNanos how long a write to the disk takes at present; 0 if there has been none lately
+   */
+  public static void start(NodeContext context, LongSupplier diskNanos) {
+    var _ = new Responder(context, diskNanos);
+  }
+
+  private Responder(NodeContext context, LongSupplier diskNanos) {
+    loop = context.loop();
+    this.diskNanos = diskNanos;
+    channel = context.network().open(TimingMessage.PROTOCOL, this::receive);
+  }
+
+  private void receive(Address from, TimingMessage message) {
+    if (message instanceof TimingMessage.Ping(long sentNanos)) {
+      channel.send(
+          from, new TimingMessage.Pong(sentNanos, loop.busyNanos(), diskNanos.getAsLong()));
+    }
+  }
+}
