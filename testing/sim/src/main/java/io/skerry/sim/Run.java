@@ -15,12 +15,14 @@ import io.skerry.sim.faults.Doubles;
 import io.skerry.sim.faults.LatentDamage;
 import io.skerry.sim.faults.LogLosses;
 import io.skerry.sim.faults.SealTrigger;
+import io.skerry.sim.faults.Slowdowns;
 import io.skerry.sim.faults.VoterChurn;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Write;
 import io.skerry.sim.promises.EveryRegionKeepsTakingWrites;
 import io.skerry.sim.promises.MemoryPressureLeavesNoDoubt;
 import io.skerry.sim.promises.OneLeaderAtATime;
+import io.skerry.sim.promises.OnlySlowNodesAreSetAside;
 import io.skerry.sim.promises.Promise;
 import io.skerry.sim.promises.Violation;
 import io.skerry.sim.promises.WritesEndInTime;
@@ -55,6 +57,7 @@ public final class Run {
   private final SimWorld world;
   private final Clients clients;
   private final Operator operator;
+  private final OnlySlowNodesAreSetAside verdicts;
   private final Optional<Remover> remover;
   private OneLeaderAtATime oneLeader = new OneLeaderAtATime();
   private final List<Promise> promises = new ArrayList<>(List.of(new WritesEndInTime()));
@@ -71,15 +74,22 @@ public final class Run {
     if (scenario == Scenario.TWO_LOG_NODES_LOST) {
       shape = shape.withLog(5);
     }
+    if (scenario.slows()) {
+      shape = shape.withSeveralMachines(new SplittableRandom(seed));
+    }
     if (scenario.splits(seed)) {
       shape = shape.withSplits();
     }
     LOG.info("{} on {}", scenario, shape);
-    cluster = new SimCluster(seed, shape);
+    cluster = new SimCluster(seed, shape, scenario.slows() ? Slowdowns.LOG : LogSettings.tiny());
     world = cluster.world();
     world.network().addFilter((from, to, message) -> oneLeader.allow(from, to, message));
     clients = new Clients(cluster);
     operator = new Operator(cluster);
+    verdicts = new OnlySlowNodesAreSetAside(world);
+    if (!scenario.chaotic()) {
+      verdicts.watch();
+    }
     remover =
         scenario == Scenario.REMOVALS || scenario == Scenario.DELETE_MID_SPLIT
             ? Optional.of(new Remover(cluster, operator))
@@ -116,6 +126,9 @@ public final class Run {
             ail(Ailments::pauseALeaderWhileTheStoreIsDown, Duration.ofSeconds(4));
         case POISONED_REGION ->
             ail(Ailments::poisonARegion, Duration.ofSeconds(10), Ailments.REGION);
+        case SLOW_LOG_LEADER -> promises.add(slowdowns().slowALogLeader());
+        case SLOW_STORAGE_MACHINE -> promises.add(slowdowns().slowAStorageMachine());
+        case NOBODY_IS_SLOW -> slowdowns().slowNobodyInParticular();
         case LATENT_DAMAGE -> latentDamage();
         case RESTART_BESIDE_DEAD_LOG_NODE -> loseLogNodes(LogLosses::restartBesideTheDead);
         case TWO_LOG_NODES_LOST -> loseLogNodes(LogLosses::loseBoth);
@@ -352,6 +365,12 @@ public final class Run {
   private void loseLogNodes(Function<LogLosses, Promise> script) {
     warmUp();
     promises.add(script.apply(new LogLosses(cluster)));
+  }
+
+  private Slowdowns slowdowns() {
+    warmUp();
+    world.runFor(Duration.ofSeconds(2));
+    return new Slowdowns(cluster, clients, operator, verdicts);
   }
 
   private void voterChurn() {

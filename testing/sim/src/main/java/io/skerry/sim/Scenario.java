@@ -34,6 +34,12 @@ public enum Scenario {
   SICK_NODE,
   /** A leader pauses for 2 s while the store is down: no region stops for 4 s. */
   PAUSE_IN_OUTAGE,
+  /** A log leader's network, disk or process limps: after 5 s no write waits for it. */
+  SLOW_LOG_LEADER,
+  /** A machine with a third of the storage nodes limps: after 10 s no write waits for it. */
+  SLOW_STORAGE_MACHINE,
+  /** All nodes, a gateway or one link are slow, or a node pauses or is busy: none is set aside. */
+  NOBODY_IS_SLOW,
   /** A region kills whichever node loads it: it is held after a few deaths. */
   POISONED_REGION,
 
@@ -56,6 +62,15 @@ public enum Scenario {
           Math.floorMod(seed / (2L * values().length), 3) == 2;
       default -> false;
     };
+  }
+
+  /** Whether messages are delayed or lost at random, so that any node may really be slow. */
+  boolean chaotic() {
+    return this == CHAOS || this == REMOVALS || this == VOTER_CHURN;
+  }
+
+  boolean slows() {
+    return this == SLOW_LOG_LEADER || this == SLOW_STORAGE_MACHINE || this == NOBODY_IS_SLOW;
   }
 
   /** Odd seeds are chaos, and even ones take the scenarios in turn. */

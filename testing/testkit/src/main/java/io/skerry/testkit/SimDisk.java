@@ -40,9 +40,10 @@ public final class SimDisk {
   private long capacityBytes = 1L << 40;
   private long nanosPerRead = 2_000;
   private long readBytesPerSecond = 1_000_000_000;
+  private long nanosPerWrite;
   private long reads;
 
-  /** When the reads begun so far will have ended, by the world's clock. */
+  /** When the calls begun so far will have ended, by the world's clock. */
   private long freeAtNanos;
 
   SimDisk(RandomGenerator random) {
@@ -60,17 +61,27 @@ public final class SimDisk {
     readBytesPerSecond = bytesPerSecond;
   }
 
+  /** Sets what each write and each sync costs from now on. They queue with the reads. */
+  public void setWriteCost(Duration perCall) {
+    nanosPerWrite = perCall.toNanos();
+  }
+
   /** The number of read calls so far. */
   public long reads() {
     return reads;
   }
 
   private void chargeRead(SimProcess process, int bytes) {
-    long now = process.worldNanos();
     reads++;
-    freeAtNanos =
-        Math.max(freeAtNanos, now) + nanosPerRead + bytes * 1_000_000_000L / readBytesPerSecond;
-    process.prolongJob(freeAtNanos - now);
+    charge(process, nanosPerRead + bytes * 1_000_000_000L / readBytesPerSecond);
+  }
+
+  private void charge(SimProcess process, long nanos) {
+    if (nanos > 0) {
+      long now = process.worldNanos();
+      freeAtNanos = Math.max(freeAtNanos, now) + nanos;
+      process.prolongJob(freeAtNanos - now);
+    }
   }
 
   public long usedBytes() {
@@ -250,6 +261,7 @@ public final class SimDisk {
     @Override
     public void write(long position, byte[] from, int offset, int length) throws IOException {
       enter();
+      charge(process, nanosPerWrite);
       long limit = file.size() + Math.max(0, capacityBytes - usedBytes());
       int fits = Math.clamp(limit - position, 0, length);
       if (fits > 0) {
@@ -269,6 +281,7 @@ public final class SimDisk {
     @Override
     public void sync() throws IOException {
       enter();
+      charge(process, nanosPerWrite);
       file.sync();
     }
 

@@ -180,6 +180,16 @@ public final class SimHost {
     }
   }
 
+  /** Keeps the process's loop from its events for a while, as long work or a collection does. */
+  public void work(Duration length) {
+    SimProcess working = process;
+    if (working != null) {
+      working.pause();
+      working.chargeBusy(length.toNanos());
+      world.after(length, working::resume);
+    }
+  }
+
   /** Moves the wall clock either way. A jump ahead moves the monotonic clock and timers too. */
   public void jumpClock(Duration by) {
     LOG.info("CLOCK JUMP {} by {}", id(), by);

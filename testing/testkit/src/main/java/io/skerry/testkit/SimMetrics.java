@@ -14,6 +14,12 @@ public final class SimMetrics implements Metrics {
     return values.getOrDefault(name, Map.of()).values().stream().mapToDouble(cell -> cell[0]).sum();
   }
 
+  /** The value with exactly these labels, or 0 if there is none. */
+  public double value(String name, String... labels) {
+    return values.getOrDefault(name, Map.of())
+        .getOrDefault(Arrays.toString(labels), new double[1])[0];
+  }
+
   private double[] cell(String name, String[] labels) {
     return values
         .computeIfAbsent(name, _ -> new TreeMap<>())

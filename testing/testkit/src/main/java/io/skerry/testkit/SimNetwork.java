@@ -44,6 +44,16 @@ public final class SimNetwork {
     public static final Faults NONE = new Faults(0, 0, 0, 1);
   }
 
+  /**
+   * A slow link under TCP, which loses nothing and keeps the order.
+   *
+   * @param loss the chance that a message must be sent again, which holds up those behind it too
+   * @param bothWays whether it applies to what a host receives, as well as to what it sends
+   */
+  public record Drag(Duration delay, double loss, boolean bothWays) {}
+
+  private static final long RETRANSMISSION_NANOS = 200_000_000;
+
   private record Link(String from, String to) {}
 
   private record Detour(String from, Class<?> kind, Duration delay) {}
@@ -52,6 +62,8 @@ public final class SimNetwork {
   private final SimWorld world;
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
   private final Set<Link> cut = new HashSet<>();
+  private final Map<String, Drag> drags = new HashMap<>();
+  private final Map<Link, Duration> slowLinks = new HashMap<>();
   private final List<Filter> filters = new ArrayList<>();
   private Faults faults = Faults.NONE;
   private long messages;
@@ -91,11 +103,25 @@ public final class SimNetwork {
     detours.add(new Detour(from, kind, delay));
   }
 
+  /** Slows all of one host's traffic, until the next {@link #heal}. */
+  public void slow(String id, Drag drag) {
+    LOG.info("SLOW {}: {}", id, drag);
+    drags.put(id, drag);
+  }
+
+  /** Delays what one host sends to one other, until the next {@link #heal}. */
+  public void slowLink(String from, String to, Duration delay) {
+    LOG.info("SLOW {} -> {}", from, to);
+    slowLinks.put(new Link(from, to), delay);
+  }
+
   /** Undoes every cut and delay. */
   public void heal() {
     LOG.info("HEAL");
     cut.clear();
     detours.clear();
+    drags.clear();
+    slowLinks.clear();
   }
 
   public long messagesSent() {
@@ -122,6 +148,22 @@ public final class SimNetwork {
 
   private long latencyNanos() {
     return world.random().nextLong(50_000, 400_000);
+  }
+
+  private long dragNanos(String from, String to) {
+    if (drags.isEmpty() && slowLinks.isEmpty()) {
+      return 0;
+    }
+    long nanos = slowLinks.getOrDefault(new Link(from, to), Duration.ZERO).toNanos();
+    Drag inward = drags.get(to);
+    Drag drag = drags.getOrDefault(from, inward != null && inward.bothWays ? inward : null);
+    if (drag == null) {
+      return nanos;
+    }
+    for (int losses = 0; losses < 2 && world.chance(drag.loss); losses++) {
+      nanos += RETRANSMISSION_NANOS << losses;
+    }
+    return nanos + drag.delay.toNanos();
   }
 
   private final class Endpoint implements Network {
@@ -196,7 +238,9 @@ public final class SimNetwork {
         }
       }
       long arrival =
-          Math.max(world.nowNanos() + latencyNanos(), lastArrivalNanos.getOrDefault(to, 0L));
+          Math.max(
+              world.nowNanos() + latencyNanos() + dragNanos(id, to.host()),
+              lastArrivalNanos.getOrDefault(to, 0L));
       lastArrivalNanos.put(to, arrival);
       long delay = world.chance(faults.delay) ? longDelayNanos() : arrival - world.nowNanos();
       world.schedule(delay, () -> arrive(to, packet));

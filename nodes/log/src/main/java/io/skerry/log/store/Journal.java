@@ -58,9 +58,6 @@ final class Journal {
   private long pendingBytes;
   private long writeBeganNanos;
   private long lastWriteNanos;
-  private long writeBeganNanos;
-  private long writeEndedNanos;
-  private long lastWriteNanos;
   private boolean writing;
   private boolean failing;
 
@@ -96,12 +93,13 @@ final class Journal {
     return pendingBytes;
   }
 
-  /** The age of the write under way or the time of the last one, if that ended lately. */
+  /** The age of the write under way, or the time that the last one took if it ended lately. */
   long writeNanos() {
-    long nowNanos = loop.nowNanos();
-    return Math.max(
-        writing ? nowNanos - writeBeganNanos : 0,
-        nowNanos - writeEndedNanos < LATELY_NANOS ? lastWriteNanos : 0);
+    long sinceNanos = loop.nowNanos() - writeBeganNanos;
+    if (writing) {
+      return Math.max(sinceNanos, lastWriteNanos);
+    }
+    return sinceNanos < lastWriteNanos + LATELY_NANOS ? lastWriteNanos : 0;
   }
 
   boolean failing() {
@@ -202,7 +200,6 @@ final class Journal {
   }
 
   private void write(Batch batch) {
-    writeBeganNanos = loop.nowNanos();
     loop.offload(
         Loop.Pool.JOURNAL,
         () -> {
@@ -215,8 +212,6 @@ final class Journal {
         },
         nanos -> {
           syncs.recordNanos(nanos);
-          writeEndedNanos = loop.nowNanos();
-          lastWriteNanos = nanos;
           writtenBytes.add(batch.bytes.length());
           closed.removeFirst();
           batch.segment.unsyncedBytes -= batch.bytes.length();

@@ -18,10 +18,15 @@ final class Examinee {
   private static final long GIVE_UP_NANOS = 1_000_000_000;
   private static final long DISK_WINDOW_NANOS = 2_500_000_000L;
 
+  private static final long LONGEST_SPAN_NANOS = 250_000_000;
+
   private record Sample(long atNanos, long nanos) {}
 
+  /** What an answer said of the disk, and the time before it for which that is taken to hold. */
+  private record DiskTime(long atNanos, long spanNanos, long nanos) {}
+
   private final Deque<Sample> lateAnswers = new ArrayDeque<>();
-  private final Deque<Sample> diskTimes = new ArrayDeque<>();
+  private final Deque<DiskTime> diskTimes = new ArrayDeque<>();
   private boolean awaited;
   private long askedNanos = -GIVE_UP_NANOS;
   private long answeredNanos = -WINDOW_NANOS;
@@ -48,7 +53,8 @@ final class Examinee {
     if (workedNanos >= 0 && idleWaitNanos > LATE_NANOS) {
       lateAnswers.addLast(new Sample(nowNanos, idleWaitNanos));
     }
-    diskTimes.addLast(new Sample(nowNanos, pong.diskNanos()));
+    long spanNanos = Math.min(nowNanos - answeredNanos, LONGEST_SPAN_NANOS);
+    diskTimes.addLast(new DiskTime(nowNanos, spanNanos, pong.diskNanos()));
     awaited = false;
     answeredNanos = nowNanos;
     busyNanos = pong.busyNanos();
@@ -71,23 +77,26 @@ final class Examinee {
     return lateAnswers.stream().mapToLong(Sample::nanos).sum();
   }
 
-  /** The median time of its writes to the disk, or 0 if it makes none. */
+  /** The mean time of its writes to the disk, or 0 if it makes none. */
   long usualDiskNanos() {
-    long[] times =
-        diskTimes.stream().mapToLong(Sample::nanos).filter(t -> t > 0).sorted().toArray();
-    return times.length == 0 ? 0 : times[times.length / 2];
+    double sum = 0;
+    long spanNanos = 0;
+    for (DiskTime time : diskTimes) {
+      if (time.nanos > 0) {
+        sum += (double) time.nanos * (double) time.spanNanos;
+        spanNanos += time.spanNanos;
+      }
+    }
+    return (long) (sum / (double) Math.max(1, spanNanos));
   }
 
-  /** Whether its writes took longer than this for most of the last seconds. */
+  /** Whether its writes take longer than this, and did for most of the last seconds. */
   boolean diskSlowerThan(long limitNanos) {
-    long slowNanos = 0;
-    Sample before = null;
-    for (Sample sample : diskTimes) {
-      if (before != null && before.nanos > limitNanos && sample.nanos > limitNanos) {
-        slowNanos += sample.atNanos - before.atNanos;
-      }
-      before = sample;
-    }
-    return slowNanos > DISK_WINDOW_NANOS * 2 / 3;
+    long slowNanos =
+        diskTimes.stream()
+            .filter(time -> time.nanos > limitNanos)
+            .mapToLong(DiskTime::spanNanos)
+            .sum();
+    return slowNanos > DISK_WINDOW_NANOS * 2 / 3 && diskTimes.getLast().nanos > limitNanos;
   }
 }

@@ -22,6 +22,9 @@ public final class Operator {
   /** The hosts that a move depends on. */
   public record Move(SimHost from, SimHost to, SimHost controller, SimHost topicLeader) {}
 
+  /** The hosts that have work which others could do. */
+  public record Posts(SimHost controller, SimHost firstTopicLeader, List<SimHost> regionLeaders) {}
+
   private final SimCluster cluster;
   private final SimWorld world;
   private final Set<String> everDrained = new LinkedHashSet<>();
@@ -81,23 +84,37 @@ public final class Operator {
         world.pick(ask(new AdminRequest.ListRegions(), AdminReply.Regions.class).regions());
     AdminReply.TopicView topic =
         ask(new AdminRequest.ListTopics(), AdminReply.Topics.class).topics().get(region.topic());
-    AdminReply.NodeView controller =
-        ask(new AdminRequest.ListNodes(), AdminReply.Nodes.class).nodes().stream()
-            .filter(
-                node -> node.role().equals(Role.CONTROLLER.label()) && node.state().equals("up"))
-            .findFirst()
-            .orElseThrow();
+    SimHost controller = activeController();
     SimHost target =
         world.pick(
             world.hosts(Role.STORAGE).stream()
                 .filter(host -> !host.id().equals(region.leader()))
                 .toList());
     move(region.id(), target);
-    return new Move(
-        world.host(region.leader()),
-        target,
-        world.host(controller.id()),
-        world.host(topic.leader()));
+    return new Move(world.host(region.leader()), target, controller, world.host(topic.leader()));
+  }
+
+  /** Asks who does what in a healthy cluster. */
+  public Posts posts() {
+    return new Posts(
+        activeController(),
+        world.host(
+            ask(new AdminRequest.ListTopics(), AdminReply.Topics.class)
+                .topics()
+                .getFirst()
+                .leader()),
+        ask(new AdminRequest.ListRegions(), AdminReply.Regions.class).regions().stream()
+            .map(region -> world.host(region.leader()))
+            .distinct()
+            .toList());
+  }
+
+  private SimHost activeController() {
+    return ask(new AdminRequest.ListNodes(), AdminReply.Nodes.class).nodes().stream()
+        .filter(node -> node.role().equals(Role.CONTROLLER.label()) && node.state().equals("up"))
+        .map(node -> world.host(node.id()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private <R extends AdminReply> R ask(AdminRequest request, Class<R> replyType) {

@@ -41,6 +41,21 @@ public record Shape(
         splitDepth);
   }
 
+  /** Up to nine storage nodes, all with regions, and up to three gateways. */
+  public Shape withSeveralMachines(RandomGenerator random) {
+    int nodes = random.nextBoolean() ? 3 : random.nextInt(4, 10);
+    return new Shape(
+        log,
+        nodes,
+        random.nextInt(1, 4),
+        controllers,
+        nodes + regions,
+        topics,
+        followers,
+        writeBufferBytes,
+        splitDepth);
+  }
+
   public Shape withWriteBufferBytes(long bytes) {
     return new Shape(
         log, storage, gateways, controllers, regions, topics, followers, bytes, splitDepth);

@@ -31,6 +31,7 @@ public final class SimCluster {
   private final SimWorld world;
   private final Shape shape;
   private final History history;
+  private final LogSettings logSettings;
   private final StorageSettings storageSettings;
   private final ControllerSettings controllerSettings;
   private final GatewaySettings gatewaySettings;
@@ -38,6 +39,11 @@ public final class SimCluster {
   private final Map<String, Gateway> gateways = new HashMap<>();
 
   public SimCluster(long seed, Shape shape) {
+    this(seed, shape, LogSettings.tiny());
+  }
+
+  public SimCluster(long seed, Shape shape, LogSettings logSettings) {
+    this.logSettings = logSettings;
     this.shape = shape;
     world = new SimWorld(seed, SimWorld.spec(shape.regions(), shape.topics(), shape.log()));
     history = new History(shape.ranges());
@@ -94,7 +100,7 @@ public final class SimCluster {
 
   private Node build(SimHost host, NodeContext context) {
     return switch (host.info().role()) {
-      case LOG -> new LogNode(context, LogSettings.tiny());
+      case LOG -> new LogNode(context, logSettings);
       case STORAGE -> new StorageNode(context, storageSettings);
       case CONTROLLER -> new ControllerNode(context, controllerSettings);
       case GATEWAY -> {
