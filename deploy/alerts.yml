@@ -31,6 +31,27 @@ groups:
         annotations:
           summary: "{{ $value }} storage nodes cannot use the object store, or only slowly"
 
+      - alert: SkerryNodeSlow
+        expr: max by (node) (skerry_controller_node_slow) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is slow beside its peers, and has been set aside"
+
+      - alert: SkerryWritesWaitForNode
+        expr: max by (node) (skerry_controller_node_wait_seconds) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes wait {{ $value | humanizeDuration }} for {{ $labels.node }}"
+
+      - alert: SkerryLongGcPauses
+        expr: rate(skerry_gc_pause_seconds_total[5m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is stopped for garbage collection {{ $value | humanizePercentage }} of the time"
+
       - alert: SkerryRegionHeld
         expr: max(skerry_controller_regions_held) > 0
         for: 1m
