@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out operators' requests, each once however often the gateway repeats it. */
 final class Admin {
@@ -195,12 +196,18 @@ final class Admin {
       return;
     }
     Region region = regions.get(regionId);
-    Member target = roster.find(to);
+    Member target = to.isEmpty() ? chooseTarget(region) : roster.find(to);
     Change.Move running = region.placement.move().orElse(null);
     if (running != null && running.callId() == id) {
       moves.await(region, reply -> answer(id, reply));
     } else if (running != null) {
       answer(id, conflict("region " + regionId + " is already moving to " + running.target()));
+    } else if (target == null && to.isEmpty()) {
+      if (roster.withRole(Role.STORAGE).stream().anyMatch(Admin::undecided)) {
+        waiting.remove(id);
+      } else {
+        answer(id, conflict("no other storage node can take region " + regionId));
+      }
     } else if (target == null || target.role() != Role.STORAGE) {
       answer(id, conflict("there is no storage node " + to));
     } else if (undecided(target) || (!region.atRest() && undecided(region))) {
@@ -216,11 +223,19 @@ final class Admin {
       answer(id, conflict("region " + regionId + " has no leader to move it from yet"));
     } else if (target.equals(region.holder)) {
       release(region);
-      answer(id, new AdminReply.Moved(region.epoch, 0));
+      answer(id, new AdminReply.Moved(region.epoch, 0, target.id()));
     } else {
       moves.start(region, target, Change.Reason.OPERATOR, id);
       moves.await(region, reply -> answer(id, reply));
     }
+  }
+
+  private @Nullable Member chooseTarget(Region region) {
+    String leader = region.placement.leader();
+    return leader.isEmpty()
+        ? null
+        : new Placer(roster, around.ticks(), regions.all().size())
+            .leaderFor(region, node -> !node.id().equals(leader));
   }
 
   /** An operator lifts a hold by moving the region to the node that already leads it. */

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>With one exception, each move must narrow the gap between its two nodes by a margin, so no
  * sequence of them can lead back to where it began. A region too hot to fit anywhere else stays,
  * and its neighbours go.
+ *
+ * <p>Where load and memory pull apart, neither is evened out by making the other the more uneven.
  */
 final class BalancePlan {
   /** A planned move. */
@@ -31,7 +33,14 @@ final class BalancePlan {
 
   private static final int MANY_TIMES = 8;
 
+  /**
+   * A region is lean for a node if its memory for its load is under this share of the node's. It
+   * takes twice as much to be moved for memory's sake, so it does not go back.
+   */
+  private static final double LEAN = 0.25;
+
   private final Placer placer;
+  private final MemoryPlan memory;
   private final List<Member> targets;
   private final Map<Member, Double> weights;
   private final Map<Member, List<Region>> movable;
@@ -55,6 +64,7 @@ final class BalancePlan {
     this.movable = movable;
     this.targets = targets;
     mean = mean(weights);
+    memory = new MemoryPlan(weights.keySet());
   }
 
   static double mean(Map<Member, Double> weights) {
@@ -75,6 +85,62 @@ final class BalancePlan {
         limit);
   }
 
+  /** Relieves the nodes that need the most memory, until the plan has so many steps. */
+  void mendMemory(int limit) {
+    for (Member from : memory.crowded()) {
+      while (steps.size() < limit && memory.share(from) > MemoryPlan.CROWDED && relieve(from)) {}
+    }
+  }
+
+  /** Moves the region with the most memory for its load to the emptiest node that it suits. */
+  private boolean relieve(Member from) {
+    List<Member> emptiestFirst =
+        targets.stream()
+            .sorted(Comparator.comparingDouble(memory::share))
+            .limit(MANY_TIMES)
+            .toList();
+    for (Member to : emptiestFirst) {
+      Optional<Region> best =
+          movable.getOrDefault(from, List.of()).stream()
+              .filter(region -> relieves(region, from, to))
+              .max(
+                  Comparator.comparingDouble(
+                      region -> memory.share(region) / placer.weight(region, from)));
+      if (best.isPresent()) {
+        add(best.get(), from, to);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean relieves(Region region, Member from, Member to) {
+    double moved = memory.share(region);
+    double loadAfter = (weight(to) + placer.weight(region, from)) / mean;
+    return moved / placer.weight(region, from) > 2 * LEAN * memoryPerLoad(from)
+        && moved < MAX_SHARE_OF_GAP * (memory.share(from) - memory.share(to))
+        && loadAfter < Math.max(Placer.TOPIC_CEILING, memory.share(from) - moved);
+  }
+
+  /**
+   * Whether a node can take this memory for the sake of another's load. Lean regions are always
+   * welcome: if they crowd it, it gives up a fat one next, and so the two kinds get mixed.
+   */
+  private boolean hasRoom(Member to, Region region, Member from) {
+    double share = memory.share(region);
+    return memory.share(to) + share <= Math.max(MemoryPlan.CROWDED, weight(from) / mean)
+        || share / placer.weight(region, from) < LEAN * memoryPerLoad(to);
+  }
+
+  private boolean hasRoomForAny(Member to, Member from) {
+    return movable.getOrDefault(from, List.of()).stream()
+        .anyMatch(region -> hasRoom(to, region, from));
+  }
+
+  private double memoryPerLoad(Member node) {
+    return memory.share(node) / weight(node);
+  }
+
   /** Moves regions from the heaviest node that may give to the lightest that may take. */
   private void shift(Predicate<Member> gives, Predicate<Member> takes, int limit) {
     Comparator<Member> byWeight = Comparator.comparingDouble(this::weight);
@@ -85,12 +151,17 @@ final class BalancePlan {
               .filter(node -> gives.test(node) && !exhausted.contains(node))
               .max(byWeight)
               .orElse(null);
-      Member lightest = targets.stream().filter(takes).min(byWeight).orElse(null);
-      if (from == null || lightest == null) {
+      if (from == null || targets.stream().noneMatch(takes)) {
         return;
       }
-      Region region = choose(from, lightest);
-      if (region == null) {
+      Member lightest =
+          targets.stream()
+              .filter(takes)
+              .filter(to -> hasRoomForAny(to, from))
+              .min(byWeight)
+              .orElse(null);
+      Region region = lightest == null ? null : choose(from, lightest);
+      if (lightest == null || region == null) {
         exhausted.add(from);
         separateLargeRegions(from);
       } else {
@@ -124,6 +195,7 @@ final class BalancePlan {
     Objects.requireNonNull(movable.get(from)).remove(region);
     weights.merge(from, -moved, Double::sum);
     weights.merge(to, moved, Double::sum);
+    memory.move(region, from, to);
     topicsGained.add(List.of(to.id(), region.topic));
     steps.add(new Step(region, from, to));
   }
@@ -137,7 +209,7 @@ final class BalancePlan {
     for (Region region : Objects.requireNonNull(movable.get(from))) {
       double moved = placer.weight(region, from);
       double cost = Math.abs(moved - ideal) - (hasTopic(to, region) ? moved / 2 : 0);
-      if (moved < MAX_SHARE_OF_GAP * gap && cost < bestCost) {
+      if (moved < MAX_SHARE_OF_GAP * gap && cost < bestCost && hasRoom(to, region, from)) {
         best = region;
         bestCost = cost;
       }
@@ -151,6 +223,7 @@ final class BalancePlan {
     return targets.stream()
         .filter(takes)
         .filter(node -> weight(node) + moved <= mean && hasTopic(node, region))
+        .filter(node -> hasRoom(node, region, from))
         .filter(node -> moved < MAX_SHARE_OF_GAP * (weight(from) - weight(node)))
         .min(Comparator.comparingDouble(this::weight));
   }

@@ -11,13 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Evens out load in rounds: watch the nodes' totals, ask only the heavy nodes about their regions,
- * plan, move a few at a time, and let the measurements settle. Only the nodes that are uneven are
- * mended, so an even cluster sees no move.
+ * Evens out load and memory in rounds: watch the nodes' totals, ask only the heavy nodes about
+ * their regions, plan, move a few at a time, and let the measurements settle. Only the nodes that
+ * are uneven are mended, so an even cluster sees no move.
  */
 final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -89,8 +90,13 @@ final class Balancer {
     }
     evenOutFollowers(placer);
     List<Member> uneven = imbalance.uneven(placer.nodes());
-    if (uneven.stream().anyMatch(node -> ration.available() > 0 || imbalance.urgent(node))) {
-      List<Member> sources = sources(weights, uneven);
+    List<Member> crowded = new MemoryPlan(placer.nodes()).crowded();
+    if (uneven.stream().anyMatch(node -> ration.available() > 0 || imbalance.urgent(node))
+        || (ration.available() > 0 && !crowded.isEmpty())) {
+      List<Member> sources =
+          Stream.concat(sources(weights, uneven).stream(), crowded.stream().limit(MAX_SOURCES))
+              .distinct()
+              .toList();
       surveying = true;
       surveys.ask(sources, () -> balance(uneven, sources, placers.get()));
     }
@@ -114,6 +120,7 @@ final class Balancer {
     BalancePlan plan = new BalancePlan(placer, weigh(placer), movable(sources), targets(placer));
     plan.mend(uneven.stream().filter(imbalance::urgent).toList(), MAX_STEPS);
     plan.mend(uneven, Math.min(MAX_STEPS, ration.available()));
+    plan.mendMemory(Math.min(MAX_STEPS, ration.available()));
     List<Step> steps = plan.steps();
     settledAt = around.ticks().now() + SETTLE_TICKS + Ticks.PER_SECOND;
     if (!steps.isEmpty()) {

@@ -48,7 +48,8 @@ final class Dispatcher {
       Optional<Address> from = region.held ? Optional.empty() : Optional.of(leader.address());
       order(
           roster.get(move.target()),
-          new Lead(region.id, move.epoch(), from, region.held, region.rateAtMove));
+          new Lead(
+              region.id, move.epoch(), from, region.held, region.rateAtMove, region.memoryAtMove));
     }
     keepCaretaker(region);
     List<Integer> caughtUp = new ArrayList<>();

@@ -90,6 +90,7 @@ final class Moves {
       ration.onOperatorMove();
     }
     region.rateAtMove = reason == Reason.BALANCE ? Math.max(0, region.bytesPerSecond) : 0;
+    region.memoryAtMove = region.memoryBytes;
     track(region, target, reason);
     regions.place(
         region, region.placement.withMove(new Move(target.id(), region.epoch + 1, reason, callId)));
@@ -275,7 +276,7 @@ final class Moves {
       if (move.to.equals(region.home)) {
         forgetHome(region);
       }
-      reply = new AdminReply.Moved(region.epoch, pauseMicros);
+      reply = new AdminReply.Moved(region.epoch, pauseMicros, move.to.id());
     } else {
       reply = Admin.conflict("the move of region " + region.id + " was aborted: " + cause);
     }

@@ -49,6 +49,7 @@ final class Region {
   long bytesPerSecond = -1;
 
   long bufferBytes;
+  long memoryBytes;
   long fileBytes;
 
   /** The partition key that most of its writes have; empty if there is none. */
@@ -59,6 +60,9 @@ final class Region {
 
   /** The rate on which the balancer planned the latest move; 0 after any other move. */
   long rateAtMove;
+
+  /** Its {@link #memoryBytes} as the latest move began. */
+  long memoryAtMove;
 
   Region(int id, int topic) {
     this.id = id;

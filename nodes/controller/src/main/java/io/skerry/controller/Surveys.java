@@ -39,6 +39,7 @@ final class Surveys {
       if (node.equals(region.holder)) {
         region.bytesPerSecond = load.bytesPerSecond();
         region.bufferBytes = load.bufferBytes();
+        region.memoryBytes = load.memoryBytes();
         region.fileBytes = load.fileBytes();
         region.hotKey = load.hotKey();
       }

@@ -2,9 +2,11 @@ package io.skerry.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.control.admin.AdminRequest;
 import io.skerry.testkit.SimHost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,43 @@ class BalanceTest {
     cluster.buffers[0] = ModelStorage.BUFFER_LIMIT * 3 / 4;
     cluster.run(30_000);
     assertThat(cluster.ledBy("s1")).contains(0).hasSizeLessThan(15);
+  }
+
+  /** By write rate alone, the nodes ended with 1, 17 and 18 regions. */
+  @Test
+  void aNodeWithAHotRegionStillTakesSomeOfTheOthersMemory() {
+    var cluster = ModelCluster.running(16, 36, 6, ControllerSettings.defaults());
+    IntStream.range(0, 36)
+        .forEach(region -> cluster.setRate(region, region == 0 ? 350_000 : 20_000));
+    Arrays.fill(cluster.buffers, ModelStorage.BUFFER_LIMIT / 64);
+    cluster.run(60_000);
+    for (String node : List.of("s4", "s5", "s6")) {
+      cluster.call(new AdminRequest.Drain(node));
+    }
+    assertSettles(cluster, 2 * 1.35);
+    assertThat(cluster.counts().subList(0, 3)).allMatch(count -> count >= 5 && count <= 16);
+  }
+
+  @Test
+  void evensOutMemoryWhereRatesAreEvenAndIgnoresFlushes() {
+    var cluster = ModelCluster.running(17, 120, 4, ControllerSettings.defaults());
+    long[] full = new long[120];
+    Arrays.setAll(full, region -> ModelStorage.BUFFER_LIMIT / (region < 30 ? 40 : 400));
+    System.arraycopy(full, 0, cluster.buffers, 0, 120);
+    IntStream.range(0, 120).forEach(region -> cluster.setRate(region, 20_000));
+    cluster.run(120_000);
+    assertSettles(cluster, 1.2);
+    long mean = Arrays.stream(full).sum() / 4;
+    assertThat(cluster.storage.keySet())
+        .allMatch(
+            node -> cluster.ledBy(node).stream().mapToLong(id -> full[id]).sum() < 1.25 * mean);
+    long epochs = cluster.epochs();
+    for (String node : cluster.storage.keySet()) {
+      cluster.ledBy(node).forEach(region -> cluster.buffers[region] = 0);
+      cluster.run(30_000);
+      System.arraycopy(full, 0, cluster.buffers, 0, 120);
+    }
+    assertThat(cluster.epochs()).isEqualTo(epochs);
   }
 
   @Test

@@ -20,10 +20,22 @@ class MoveTest {
   void movesThereAndBack() {
     for (int epoch = 2; epoch < 30; epoch++) {
       String to = epoch % 2 == 0 ? "s2" : "s1";
-      assertThat(cluster.call(new Move(0, to))).isEqualTo(new AdminReply.Moved(epoch, 1500));
+      assertThat(cluster.call(new Move(0, to))).isEqualTo(new AdminReply.Moved(epoch, 1500, to));
       assertThat(cluster.leader(0)).isEqualTo(to);
     }
-    assertThat(cluster.call(new Move(0, "s1"))).isEqualTo(new AdminReply.Moved(29, 0));
+    assertThat(cluster.call(new Move(0, "s1"))).isEqualTo(new AdminReply.Moved(29, 0, "s1"));
+  }
+
+  @Test
+  void withoutATargetChoosesTheLightestOtherNodeOrSaysThatThereIsNone() {
+    cluster.ledBy("s2").forEach(region -> cluster.setRate(region, 100_000));
+    cluster.run(5_000);
+    assertThat(cluster.call(new Move(0, ""))).isEqualTo(new AdminReply.Moved(2, 1500, "s3"));
+    cluster.world.host("s1").kill();
+    cluster.world.host("s2").kill();
+    cluster.awaitServed(2_000);
+    cluster.run(500);
+    assertFails(cluster.call(new Move(0, "")), Failed.Kind.CONFLICT, "no other storage node");
   }
 
   @Test
@@ -46,7 +58,7 @@ class MoveTest {
     var move = cluster.send(new Move(0, "s2"));
     cluster.run(100);
     cluster.activeController().losePower();
-    assertThat(cluster.finish(move)).isEqualTo(new AdminReply.Moved(2, 1500));
+    assertThat(cluster.finish(move)).isEqualTo(new AdminReply.Moved(2, 1500, "s2"));
   }
 
   @Test

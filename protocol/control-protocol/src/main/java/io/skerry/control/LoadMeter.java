@@ -2,6 +2,7 @@ package io.skerry.control;
 
 import io.skerry.control.StorageLink.RegionUsage;
 import io.skerry.control.wire.ControlMessage.RegionLoad;
+import io.skerry.control.wire.RegionOrder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,15 +20,26 @@ final class LoadMeter {
   /** Traffic this old counts 1/e as much as the newest. */
   private static final double MEMORY_SECONDS = 15;
 
+  /** A region's largest buffer is remembered across flushes, which are 30 minutes apart at most. */
+  private static final double PEAK_SECONDS = 3_600;
+
+  /** What an open region is taken to need with nothing buffered. */
+  private static final long LEAST_MEMORY_BYTES = 64;
+
   /** Bytes and seconds decay alike, so a region that has just arrived gets an unbiased rate. */
-  private record Rate(long count, long atNanos, double bytes, double seconds) {
+  private record Rate(long count, long atNanos, double bytes, double seconds, double peakBytes) {
     long perSecond() {
       return seconds == 0 ? 0 : Math.round(bytes / seconds);
     }
 
-    Rate next(long nextCount, long nowNanos) {
+    long memoryBytes() {
+      return Math.max(LEAST_MEMORY_BYTES, (long) peakBytes);
+    }
+
+    Rate next(RegionUsage usage, long nowNanos) {
+      long nextCount = usage.writtenBytes();
       if (nextCount < count) {
-        return new Rate(nextCount, nowNanos, 0, 0);
+        return new Rate(nextCount, nowNanos, 0, 0, peakBytes);
       }
       double elapsed = (nowNanos - atNanos) / 1e9;
       double kept = StrictMath.exp(-elapsed / MEMORY_SECONDS);
@@ -35,7 +47,9 @@ final class LoadMeter {
           nextCount,
           nowNanos,
           bytes * kept + (double) (nextCount - count),
-          seconds * kept + elapsed);
+          seconds * kept + elapsed,
+          Math.max(
+              (double) usage.bufferBytes(), peakBytes * StrictMath.exp(-elapsed / PEAK_SECONDS)));
     }
   }
 
@@ -45,6 +59,7 @@ final class LoadMeter {
   private final SequencedMap<Integer, Rate> rates = new LinkedHashMap<>();
 
   private long bytesPerSecond;
+  private long memoryBytes;
   private int largestRegion = -1;
 
   LoadMeter(IntFunction<RegionUsage> usage) {
@@ -52,23 +67,33 @@ final class LoadMeter {
   }
 
   /**
-   * Starts to measure a region, ahead of those that have a rate already.
-   *
-   * @param inherited its rate on the node that it came from, or 0 if that is not known
+   * Starts to measure a region, ahead of those that have a rate already. It goes on from the
+   * figures of the node that it came from, if the order has them.
    */
-  void add(int region, long inherited, long nowNanos) {
+  void add(RegionOrder.Lead order, long nowNanos) {
+    int region = order.region();
+    long inherited = order.bytesPerSecond();
     if (!rates.containsKey(region)) {
       double seconds = inherited > 0 ? MEMORY_SECONDS : 0;
       long count = usage.apply(region).writtenBytes();
-      Rate rate = new Rate(count, nowNanos, (double) inherited * seconds, seconds);
+      Rate rate =
+          new Rate(
+              count, nowNanos, (double) inherited * seconds, seconds, (double) order.memoryBytes());
       rates.putFirst(region, rate);
-      bytesPerSecond += rate.perSecond();
+      tally(rate, 1);
     }
   }
 
   void remove(int region) {
     Rate rate = rates.remove(region);
-    bytesPerSecond -= rate == null ? 0 : rate.perSecond();
+    if (rate != null) {
+      tally(rate, -1);
+    }
+  }
+
+  private void tally(Rate rate, int sign) {
+    bytesPerSecond += sign * rate.perSecond();
+    memoryBytes += sign * rate.memoryBytes();
   }
 
   /** Call once a second. */
@@ -77,9 +102,10 @@ final class LoadMeter {
     for (int left = Math.min(rates.size(), REGIONS_PER_SAMPLE); left > 0; left--) {
       var oldest = rates.pollFirstEntry();
       RegionUsage now = usage.apply(oldest.getKey());
-      Rate rate = oldest.getValue().next(now.writtenBytes(), nowNanos);
+      Rate rate = oldest.getValue().next(now, nowNanos);
       rates.putLast(oldest.getKey(), rate);
-      bytesPerSecond += rate.perSecond() - oldest.getValue().perSecond();
+      tally(oldest.getValue(), -1);
+      tally(rate, 1);
       if (now.bufferBytes() > largest) {
         largest = now.bufferBytes();
         largestRegion = oldest.getKey();
@@ -89,6 +115,10 @@ final class LoadMeter {
 
   long bytesPerSecond() {
     return bytesPerSecond;
+  }
+
+  long memoryBytes() {
+    return memoryBytes;
   }
 
   long largestRegionBytes() {
@@ -102,7 +132,12 @@ final class LoadMeter {
           RegionUsage now = usage.apply(region);
           loads.add(
               new RegionLoad(
-                  region, rate.perSecond(), now.bufferBytes(), now.fileBytes(), now.hotKey()));
+                  region,
+                  rate.perSecond(),
+                  now.bufferBytes(),
+                  now.fileBytes(),
+                  now.hotKey(),
+                  rate.memoryBytes()));
         });
     return loads;
   }

@@ -87,7 +87,7 @@ public final class StorageLink extends ControlLink {
   public void report(RegionReport report) {
     boolean wanted = report.blank() || orders.containsKey(report.region());
     if (report.holdsEpoch() && orders.get(report.region()) instanceof RegionOrder.Lead lead) {
-      meter.add(report.region(), lead.bytesPerSecond(), context.loop().nowNanos());
+      meter.add(lead, context.loop().nowNanos());
     } else {
       meter.remove(report.region());
     }
@@ -117,7 +117,8 @@ public final class StorageLink extends ControlLink {
         meter.largestRegionBytes(),
         listener.logSilent(),
         store.troubled(),
-        store.uploadMicros());
+        store.uploadMicros(),
+        meter.memoryBytes());
   }
 
   @Override

@@ -82,6 +82,7 @@ class CommandLineTest {
       String url = " --url " + cluster.url();
       succeeds("move 1 s1" + url);
       assertThat(succeeds("move 1 --to s2" + url)).contains("s2 leads region 1");
+      assertThat(succeeds("move 1" + url)).contains("s1 leads region 1");
       failsInOneLine("move 1 s9" + url, "s9");
       assertThat(succeeds("drain s2" + url)).contains("s2 is drained");
       assertThat(succeeds("status" + url)).containsPattern("s2 +storage +drained");

@@ -288,7 +288,7 @@ class ConsoleTest {
             .mapToObj(
                 id ->
                     new AdminReply.TopicView(
-                        id, "l1", replicas, replicas, 1L << 30, List.of(id * 200), "", false))
+                        id, "l1", replicas, replicas, 1L << 30, List.of(id * 200), "", false, 0))
             .toList();
     List<AdminReply.MoveView> moves =
         IntStream.range(0, 200)

@@ -36,7 +36,7 @@ public final class AdminApi {
         JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
   }
 
-  record MoveResult(long epoch, double pauseMs) {}
+  record MoveResult(long epoch, double pauseMs, String leader) {}
 
   public AdminApi(NodeContext context, GatewayLink link, ReadApi reads) {
     this.context = context;
@@ -84,6 +84,10 @@ public final class AdminApi {
   }
 
   private static AdminRequest move(HttpExchange exchange) {
+    // A misspelt or empty target must not send the region to a node of the controller's choice.
+    if (exchange.parameterNames().isEmpty()) {
+      return new AdminRequest.Move(regionOf(exchange), "");
+    }
     String to = required(exchange, "to", "the storage node to move the region to");
     return new AdminRequest.Move(regionOf(exchange), to);
   }
@@ -191,8 +195,8 @@ public final class AdminApi {
       case AdminReply.DeleteList deletes ->
           respond(exchange, DeleteApi.views(deletes, exchange.caller().db()));
       case AdminReply.Done() -> respond(exchange, Map.of("status", "done"));
-      case AdminReply.Moved(long epoch, long pauseMicros) ->
-          respond(exchange, new MoveResult(epoch, (double) pauseMicros / 1000));
+      case AdminReply.Moved(long epoch, long pauseMicros, String leader) ->
+          respond(exchange, new MoveResult(epoch, (double) pauseMicros / 1000, leader));
       case AdminReply.Split split -> respond(exchange, split);
       case AdminReply.Regions(var regions) -> respond(exchange, regions);
       case AdminReply.Nodes(var nodes) -> respond(exchange, nodes);

@@ -27,9 +27,9 @@ public sealed interface AdminReply {
     }
   }
 
-  /** A finished move. */
+  /** A finished move, and the node that now leads. */
   @Tag(3)
-  record Moved(long epoch, long pauseMicros) implements AdminReply {}
+  record Moved(long epoch, long pauseMicros, String leader) implements AdminReply {}
 
   /** A finished split: the regions that have the lower and the upper half. */
   @Tag(60)

@@ -47,7 +47,10 @@ public sealed interface AdminRequest {
   @Tag(50)
   record ListProblems() implements AdminRequest {}
 
-  /** Gets {@link AdminReply.Moved} once the node leads the region. */
+  /**
+   * Gets {@link AdminReply.Moved} once the node leads the region. With an empty name, the
+   * controller chooses the node.
+   */
   @Tag(5)
   record Move(int region, String to) implements AdminRequest {}
 

@@ -56,9 +56,15 @@ public sealed interface ControlMessage {
    *
    * @param fileBytes of the files that it shares with no other region
    * @param hotKey the partition key that most of its writes have; empty if there is none
+   * @param memoryBytes the largest that its buffer has been lately
    */
   record RegionLoad(
-      int region, long bytesPerSecond, long bufferBytes, long fileBytes, String hotKey) {}
+      int region,
+      long bytesPerSecond,
+      long bufferBytes,
+      long fileBytes,
+      String hotKey,
+      long memoryBytes) {}
 
   /**
    * An operator's request, repeated until it is answered. The id is random.

@@ -14,6 +14,7 @@ public sealed interface NodeStatus {
    *
    * @param storeTroubled whether calls to the object store fail, or work waits long for it
    * @param uploadMicros while work waits, the time for each probe's worth of uploads; otherwise 0
+   * @param memoryBytes the sum of the largest buffers that the regions it leads have had lately
    */
   @Tag(2)
   record Storage(
@@ -23,9 +24,10 @@ public sealed interface NodeStatus {
       long largestRegionBytes,
       boolean logSilent,
       boolean storeTroubled,
-      long uploadMicros)
+      long uploadMicros,
+      long memoryBytes)
       implements NodeStatus {
-    public static final Storage NOTHING = new Storage(0, 0, 0, 0, false, false, 0);
+    public static final Storage NOTHING = new Storage(0, 0, 0, 0, false, false, 0, 0);
   }
 
   /** Every replica on a log node, and the rate at which it journals them all. */

@@ -25,16 +25,23 @@ public sealed interface RegionOrder extends Fact {
    *     region's manifest is loaded
    * @param held whether only to log writes, since replaying or reading the region may end the node
    * @param bytesPerSecond the region's smoothed write rate so far, or 0 if it is not known
+   * @param memoryBytes likewise, the largest that its buffer has been lately
    */
   @Tag(1)
-  record Lead(int region, long epoch, Optional<Address> from, boolean held, long bytesPerSecond)
+  record Lead(
+      int region,
+      long epoch,
+      Optional<Address> from,
+      boolean held,
+      long bytesPerSecond,
+      long memoryBytes)
       implements RegionOrder {
     public Lead(int region, long epoch, Optional<Address> from) {
       this(region, epoch, from, false);
     }
 
     public Lead(int region, long epoch, Optional<Address> from, boolean held) {
-      this(region, epoch, from, held, 0);
+      this(region, epoch, from, held, 0, 0);
     }
   }
 
