@@ -9,6 +9,7 @@ import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.control.LogLink;
 import io.skerry.control.wire.TopicStatus;
+import io.skerry.log.raft.Batches;
 import io.skerry.log.raft.Clients;
 import io.skerry.log.raft.Directory;
 import io.skerry.log.raft.Host;
@@ -35,6 +36,7 @@ public final class LogNode implements Node {
   private final Network.Channel<PeerMessage.Envelope> peers;
   private final Clients clients;
   private final Replays replays;
+  private final Batches batches;
   private final LogLink link;
   private final TopicGauges gauges;
   private final List<Runnable> onHandedOver = new ArrayList<>();
@@ -54,6 +56,7 @@ public final class LogNode implements Node {
     clients =
         new Clients(context, context.network().open(LogMessage.PROTOCOL, this::onClientMessage));
     replays = new Replays(context.metrics());
+    batches = new Batches(context.cluster(), clients, replicas::of);
     link = new LogLink(context, new Orders());
     link.watchSettings(directory::adopt);
     gauges = new TopicGauges(context.metrics());
@@ -170,7 +173,9 @@ public final class LogNode implements Node {
   }
 
   private void onClientMessage(Address from, LogMessage message) {
-    if (message instanceof LogMessage.Hurry) {
+    if (message instanceof LogMessage.Batch batch) {
+      batches.onBatch(from, batch);
+    } else if (message instanceof LogMessage.Hurry) {
       clients.hurry(from);
     } else if (message instanceof LogMessage.Appends appends) {
       appends.forEach(append -> onClientMessage(from, append));

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One topic's entries from all of a process's regions, packed in appends and pipelined in order. An
  * append stays, unchanged, until each of its regions has committed it or is fenced, so sending the
- * queue again from its head fills any gap. Writers hear of their entries in order.
+ * queue again from its head fills any gap. Writers hear of their entries in order. While all goes
+ * well, entries travel in a {@link BatchQueue} instead.
  */
 final class AppendQueue {
   private static final int APPEND_BYTES = 1 << 20;
@@ -21,25 +22,19 @@ final class AppendQueue {
   private static final int KEPT_BYTES = 256 << 10;
   private static final long GAP_RESEND_NANOS = 20_000_000;
 
-  /** The log's delay in answering an append with receipts, and some slack. */
-  private static final long LAZY_NANOS = LogMessage.Committed.DELAY.toNanos() * 3 / 2;
-
   private static final class Append {
     final LogMessage.Append message;
 
     /** For each record. */
     final Writer[] writers;
 
-    /** From when the lack of an answer counts as a delay. */
-    long dueNanos;
-
+    final long sealedNanos;
     boolean answered;
-    boolean receiptsSent;
 
-    Append(LogMessage.Append message, Writer[] writers, long dueNanos) {
+    Append(LogMessage.Append message, Writer[] writers, long sealedNanos) {
       this.message = message;
       this.writers = writers;
-      this.dueNanos = dueNanos;
+      this.sealedNanos = sealedNanos;
     }
 
     int bytes() {
@@ -56,9 +51,8 @@ final class AppendQueue {
 
   // The append that is being filled.
   private final List<Writer> writers = new ArrayList<>();
-  private final ReceiptRequests receipts = new ReceiptRequests();
+
   private ByteWriter records = new ByteWriter();
-  private boolean answerWanted;
 
   private long sentBytes;
 
@@ -76,16 +70,10 @@ final class AppendQueue {
     progressNanos = rewindNanos;
   }
 
-  void add(Writer writer, long sequence, Slice entry, @Nullable Recipient recipient, long part) {
+  void add(Writer writer, long sequence, Slice entry) {
     writers.add(writer);
     AppendRecords.write(records, writer.region(), writer.epoch(), sequence, entry);
-    if (recipient == null) {
-      answerWanted = true;
-    } else {
-      receipts.add(recipient, writer.region(), part);
-    }
     if (records.size() >= APPEND_BYTES) {
-      answerWanted = true;
       seal();
     }
   }
@@ -94,52 +82,22 @@ final class AppendQueue {
     if (writers.isEmpty()) {
       return;
     }
-    Slice requests = receipts.take();
-    var message =
-        new LogMessage.Append(
-            topic,
-            nodes.nextRequestId(),
-            Slice.of(records.toArray()),
-            answerWanted ? Slice.EMPTY : requests);
-    long nowNanos = loop.nowNanos();
-    unsent.add(new Append(message, writers.toArray(new Writer[0]), nowNanos + LAZY_NANOS));
-    if (answerWanted) {
-      expectAnswers();
-    }
+    var message = new LogMessage.Append(topic, nodes.nextRequestId(), Slice.of(records.toArray()));
+    unsent.add(new Append(message, writers.toArray(new Writer[0]), loop.nowNanos()));
     writers.clear();
-    answerWanted = false;
     records = records.array().length > KEPT_BYTES ? new ByteWriter(KEPT_BYTES) : records;
     records.reset();
   }
 
-  /**
-   * From now on an answer is due to all that has been added. Says whether that is news for an
-   * append that has been sent.
-   */
-  boolean expectAnswers() {
-    boolean news = !sent.isEmpty() && sent.getLast().dueNanos - loop.nowNanos() > 0;
-    long nowNanos = loop.nowNanos();
-    for (Deque<Append> appends : List.of(unsent, sent)) {
-      for (Append append : appends.reversed()) {
-        if (append.dueNanos - nowNanos <= 0) {
-          break;
-        }
-        append.dueNanos = nowNanos;
-      }
-    }
-    answerWanted = !writers.isEmpty();
-    return news;
-  }
-
   boolean isEmpty() {
-    return sent.isEmpty() && unsent.isEmpty();
+    return sent.isEmpty() && unsent.isEmpty() && writers.isEmpty();
   }
 
-  /** How long the oldest append has held up the queue; negative until its answer is due. */
+  /** How long the oldest append has held up the queue; negative if there is none. */
   long stalledNanos() {
     Append oldest = sent.isEmpty() ? unsent.peekFirst() : sent.getFirst();
     long nowNanos = loop.nowNanos();
-    return oldest == null ? -1 : Math.min(nowNanos - oldest.dueNanos, nowNanos - progressNanos);
+    return oldest == null ? -1 : Math.min(nowNanos - oldest.sealedNanos, nowNanos - progressNanos);
   }
 
   void sendNew(Address leader) {
@@ -148,17 +106,9 @@ final class AppendQueue {
       sent.add(append);
       sentBytes += append.bytes();
       if (!append.answered) {
-        nodes.sendAppend(leader, asDue(append));
+        nodes.sendAppend(leader, append.message);
       }
     }
-  }
-
-  /** Without receipts, an append is answered at once. */
-  private LogMessage.Append asDue(Append append) {
-    LogMessage.Append message = append.message;
-    return append.dueNanos - loop.nowNanos() > 0
-        ? message
-        : new LogMessage.Append(topic, message.id(), message.records(), Slice.EMPTY);
   }
 
   /** Treats all that is unanswered as not yet sent. */
@@ -168,7 +118,6 @@ final class AppendQueue {
     }
     sentBytes = 0;
     rewindNanos = loop.nowNanos();
-    expectAnswers();
   }
 
   void resendIfUnanswered(Address leader, long patienceNanos) {
@@ -181,18 +130,18 @@ final class AppendQueue {
   }
 
   /** Takes the answer to one append. */
-  void onAnswer(long id, List<LogMessage.Refusal> refusals, boolean receiptsSent) {
+  void onAnswer(long id, List<LogMessage.Refusal> refusals) {
     Append append = find(id);
     if (append == null) {
       return;
     }
     append.answered |= refusals.isEmpty() || leavesNoGap(append, refusals);
-    append.receiptsSent |= receiptsSent;
+
     while (!sent.isEmpty() && sent.getFirst().answered) {
       release(sent.removeFirst());
     }
     // The log answers in order, so an earlier append or its answer was lost.
-    if (!receiptsSent && find(id) != null && loop.nowNanos() - rewindNanos > GAP_RESEND_NANOS) {
+    if (find(id) != null && loop.nowNanos() - rewindNanos > GAP_RESEND_NANOS) {
       rewind();
     }
   }
@@ -234,8 +183,7 @@ final class AppendQueue {
     cursor.reset(append.message.records());
     for (Writer writer : append.writers) {
       cursor.next();
-      Slice entry = new Slice(cursor.array(), cursor.entryOffset(), cursor.entryLength());
-      writer.onCommitted(cursor.sequence(), entry, append.receiptsSent);
+      writer.onCommitted(cursor.sequence(), cursor.entry(), false);
     }
   }
 }

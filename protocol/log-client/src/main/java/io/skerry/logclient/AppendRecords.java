@@ -2,6 +2,7 @@ package io.skerry.logclient;
 
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 
 /** A cursor over packed appends: region, epoch, sequence and length as varints, then the entry. */
@@ -32,6 +33,24 @@ public final class AppendRecords {
     sequence = in.readVarLong();
     entryOffset = in.skip(in.readVarInt());
     return true;
+  }
+
+  /** For the log's leader, since every replica would stop at a record that it cannot judge. */
+  public boolean nextChecked() {
+    boolean found = next();
+    if (found && (sequence < 1 || region < 0)) {
+      throw new MalformedException("regions start at 0 and sequences at 1");
+    }
+    return found;
+  }
+
+  /** The offset after the record. */
+  public int end() {
+    return in.position();
+  }
+
+  public Slice entry() {
+    return new Slice(in.array(), entryOffset, entryLength());
   }
 
   public int region() {

@@ -15,16 +15,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A process's one client of the log. It paces appends and hands each topic to its own link. */
+/** A process's one client of the log. It hands each topic to its own link. */
 public final class LogClient implements Log {
-  /** Appends leave at most this often, all topics together; after a lull, at once. */
-  private static final long PACE_NANOS = 2_000_000;
-
-  /** Gateways that tick together are mostly heard within this time. */
-  private static final Duration LINGER = Duration.ofMillis(8);
-
-  /** With fewer topics to write, a second round of messages costs less than the wait. */
-  private static final int MIN_TOPICS_TO_LINGER = 4;
 
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration LAZY_TICK = LogMessage.Committed.DELAY;
@@ -39,6 +31,7 @@ public final class LogClient implements Log {
   private final Runnable onPressure;
   private final LogNodes nodes;
   private final ReplayQueue replays;
+  private final AppendSender sender;
   private final Map<Integer, TopicLink> links = new TreeMap<>();
 
   /** The last writer given out for each region, open or not: no epoch may get a second. */
@@ -47,11 +40,9 @@ public final class LogClient implements Log {
   /** The furthest that answers have shown each region, apart from what its writer knows. */
   private final Map<Integer, Sighting> sightings = new HashMap<>();
 
-  private long lastSendNanos;
-  private final List<TopicLink> unsent = new ArrayList<>();
+  
   private Loop.@Nullable Timer lazyTick;
-  private Loop.@Nullable Timer lingering;
-  private boolean moreExpected;
+
   private boolean ticking;
   private int unansweredTicks;
 
@@ -65,9 +56,10 @@ public final class LogClient implements Log {
     loop = context.loop();
     self = Owner.of(context);
     this.onPressure = onPressure;
-    lastSendNanos = loop.nowNanos() - PACE_NANOS;
+
     nodes = new LogNodes(context, context.network().open(LogMessage.PROTOCOL, new Inbox()));
     replays = new ReplayQueue(loop, nodes);
+    sender = new AppendSender(loop, nodes, this::watchBatches);
   }
 
   @Override
@@ -121,6 +113,7 @@ public final class LogClient implements Log {
                 for (int i = 0; i < asked.length; i++) {
                   all.epochs()[places.get(i)] = reply.epochs()[i];
                   all.nextSequences()[places.get(i)] = reply.nextSequences()[i];
+                  hurryIfBehind(asked[i], reply.nextSequences()[i]);
                 }
                 if (--unanswered[0] == 0) {
                   onConfirmed.accept(all);
@@ -134,6 +127,14 @@ public final class LogClient implements Log {
                       onReply));
         });
     return () -> calls.forEach(Call::cancel);
+  }
+
+  /** A committed entry's batch may be held back, for the sake of its other topics. */
+  private void hurryIfBehind(int region, long nextSequence) {
+    Writer writer = writers.get(region);
+    if (writer != null && writer.lagsBehind(nextSequence)) {
+      writer.hurry();
+    }
   }
 
   @Override
@@ -197,12 +198,7 @@ public final class LogClient implements Log {
 
   @Override
   public void expectMore(boolean expected) {
-    moreExpected = expected;
-    if (!expected && lingering != null) {
-      lingering.cancel();
-      lingering = null;
-      loop.atTurnEnd(this::sendAppends);
-    }
+    sender.expectMore(expected);
   }
 
   @Override
@@ -223,48 +219,20 @@ public final class LogClient implements Log {
   private TopicLink link(int topic) {
     keepTicking();
     return links.computeIfAbsent(
-        topic, _ -> new TopicLink(topic, loop, nodes, this::keepTicking, this::sendSoon));
+        topic, _ -> new TopicLink(topic, loop, nodes, this::keepTicking, sender));
   }
 
-  private void sendSoon(TopicLink link) {
-    unsent.add(link);
-    if (unsent.size() == 1) {
-      loop.atTurnEnd(this::paceAppends);
-    }
-  }
-
-  private void paceAppends() {
-    long waitNanos = lastSendNanos + PACE_NANOS - loop.nowNanos();
-    if (moreExpected && unsent.size() >= MIN_TOPICS_TO_LINGER) {
-      lingering = loop.after(LINGER, this::sendAppends);
-    } else if (waitNanos > 0) {
-      loop.after(Duration.ofNanos(waitNanos), this::sendAppends);
-    } else {
-      sendAppends();
-    }
-  }
-
-  private void sendAppends() {
-    lingering = null;
-    lastSendNanos = loop.nowNanos();
-    for (TopicLink link : unsent) {
-      link.sendAppends();
-      watch(link);
-    }
-    unsent.clear();
-  }
-
-  /** Appends whose answers are not yet due need only a slow timer. */
-  private void watch(TopicLink link) {
-    if (link.busy()) {
+  /** Batches whose answers are not yet due need only a slow timer. */
+  private void watchBatches() {
+    if (sender.busy()) {
       keepTicking();
-    } else if (lazyTick == null && link.waiting()) {
+    } else if (lazyTick == null && sender.waiting()) {
       lazyTick =
           loop.after(
               LAZY_TICK,
               () -> {
                 lazyTick = null;
-                links.values().forEach(this::watch);
+                watchBatches();
               });
     }
   }
@@ -279,11 +247,13 @@ public final class LogClient implements Log {
 
   private void tick() {
     ticking = false;
+    sender.spillLate();
+    watchBatches();
     for (TopicLink link : links.values()) {
       if (link.busy()) {
         link.tick();
+        keepTicking();
       }
-      watch(link);
     }
     if (replays.tick()) {
       keepTicking();
@@ -320,18 +290,18 @@ public final class LogClient implements Log {
             }
           }
         }
-        case LogMessage.Committed(int[] topics, long[] ids) -> {
-          for (int i = 0; i < ids.length; i++) {
-            TopicLink link = links.get(topics[i]);
-            if (link != null) {
-              link.onCommitted(from, ids[i]);
-            }
+        case LogMessage.Committed committed -> sender.batchesTo(from).onCommitted(committed);
+        case LogMessage.Spill(long batch) -> {
+          if (sender.batchesTo(from).awaits(batch)) {
+            sender.batchesTo(from).spill();
           }
         }
         case LogMessage.Summons(int topic) -> nodes.send(from, testimony(topic));
         case LogMessage.Request _,
             LogMessage.Testimony _,
+            
             LogMessage.Appends _,
+            LogMessage.Batch _,
             LogMessage.Hurry _ -> {}
       }
     }

@@ -37,16 +37,24 @@ public sealed interface LogMessage {
   /**
    * Adds {@link AppendRecords}, each judged alone. One at the region's epoch is stored if it has
    * the next sequence, and counts as stored already if it has an earlier one. Others are refused.
-   *
-   * @param receipts {@link ReceiptRequests} for all the records, or none. If the log sends them, it
-   *     answers with {@link Committed}, and otherwise with {@link Appended}
    */
   @Tag(1)
-  record Append(int topic, long id, Slice records, Slice receipts) implements Request {}
+  record Append(int topic, long id, Slice records) implements Request {}
 
   /**
-   * Small appends for the topics that one node leads, as if each had been sent alone. A storage
-   * node has one for most topics at every tick.
+   * A tick's records for all the topics that a node leads, judged as those of an {@link Append}
+   * are. The log sends the receipts that they ask for. It answers with {@link Committed} if it
+   * stores them all, and otherwise with {@link Spill}.
+   *
+   * @param runs read by {@link BatchRuns}
+   * @param hurry as if a {@link Hurry} followed
+   */
+  @Tag(8)
+  record Batch(long id, Slice runs, boolean hurry) implements LogMessage {}
+
+  /**
+   * Small appends for the topics that one node leads, as if each had been sent alone. Their last
+   * field is empty here, and ignored: release 0.4.0 asked for receipts in it.
    */
   @Tag(7)
   record Appends(Slice packed) implements LogMessage {
@@ -54,12 +62,13 @@ public sealed interface LogMessage {
       out.writeVarInt(append.topic());
       out.writeLong(append.id());
       out.writeSized(append.records());
-      out.writeSized(append.receipts());
+      out.writeSized(Slice.EMPTY);
     }
 
     public void forEach(Consumer<Append> action) {
       for (ByteReader in = new ByteReader(packed); in.hasRemaining(); ) {
-        action.accept(new Append(in.readVarInt(), in.readLong(), in.readSized(), in.readSized()));
+        action.accept(new Append(in.readVarInt(), in.readLong(), in.readSized()));
+        in.readSized();
       }
     }
   }
@@ -113,25 +122,32 @@ public sealed interface LogMessage {
       implements Request {}
 
   /**
-   * Asks a log node for the {@link Committed} that it holds back, and that of appends under way.
+   * Asks a log node for the {@link Committed} that it holds back, and that of batches under way.
    */
   @Tag(6)
   record Hurry() implements LogMessage {}
 
   /**
-   * Every record of these appends is committed, and their receipts were sent. Nobody waits for
-   * this, so it is held back for a while, or until another answer goes to the same client.
-   *
-   * @param topics for each id
+   * Every record of these batches is committed. Once the receipts are sent nobody waits for this,
+   * so it is held back for a while, or until another answer goes to the same client.
    */
-  @Tag(15)
-  record Committed(int[] topics, long[] ids) implements LogMessage {
+  @Tag(16)
+  record Committed(long[] batches, boolean receiptsSent) implements LogMessage {
     public static final Duration DELAY = Duration.ofSeconds(1);
   }
 
-  /** Every record is committed, but for some of those of the refused regions. */
+  /** Some of a batch may not be stored, so it must be sent again, as each topic's own appends. */
+  @Tag(17)
+  record Spill(long batch) implements LogMessage {}
+
+  /**
+   * Every record is committed, but for some of those of the refused regions.
+   *
+   * @param takesBatches whether the topic's next records may come in a {@link Batch}
+   */
   @Tag(10)
-  record Appended(int topic, long id, List<Refusal> refusals) implements Reply {}
+  record Appended(int topic, long id, List<Refusal> refusals, boolean takesBatches)
+      implements Reply {}
 
   /** A region whose records met another epoch or left a gap, in this append or another client's. */
   record Refusal(int region, RegionState state) {}

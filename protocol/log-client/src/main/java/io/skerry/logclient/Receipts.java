@@ -5,7 +5,7 @@ import io.skerry.base.env.Protocol;
 
 /**
  * From a topic's leader to a gateway: these parts are committed. It saves their acknowledgements
- * the way back through each storage node. See {@link ReceiptRequests}.
+ * the way back through each storage node. See {@link BatchRuns}.
  *
  * @param recipient the id that the gateway was named with, so that no other process believes it
  * @param parts packed by {@link ReceiptRecords}

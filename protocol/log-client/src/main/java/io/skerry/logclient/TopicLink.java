@@ -1,9 +1,9 @@
 package io.skerry.logclient;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +21,9 @@ final class TopicLink {
   /** The log repeats its notice every 200 ms while the pressure lasts. */
   private static final long PRESSURE_NANOS = 500_000_000;
 
+  /** After a spill the topic stays out of batches for this long, since each spill resends. */
+  private static final long UNBATCHED_NANOS = 300_000_000;
+
   private static final class Pending {
     final LogMessage.Request request;
     final Consumer<LogMessage.Reply> onReply;
@@ -36,26 +39,31 @@ final class TopicLink {
   private final Loop loop;
   private final LogNodes nodes;
   private final Runnable onBusy;
-  private final Consumer<TopicLink> onUnsent;
+  private final AppendSender sender;
   private final LeaderSearch search;
   private final AppendQueue appends;
   private final Map<Long, Pending> calls = new LinkedHashMap<>();
   private @Nullable Address leader;
+
+  /** Where new entries go while the topic's own queue is empty and all is well. */
+  private @Nullable BatchQueue batches;
+
+  private long unbatchedUntilNanos;
   private long pressureUntilNanos;
   private long leaderSeenNanos;
   private boolean unsent;
   private boolean pressed;
   private boolean askingForRelief;
 
-  /** After a call of {@code onUnsent}, {@link #sendAppends} must follow soon. */
-  TopicLink(int topic, Loop loop, LogNodes nodes, Runnable onBusy, Consumer<TopicLink> onUnsent) {
-    this.onUnsent = onUnsent;
+  TopicLink(int topic, Loop loop, LogNodes nodes, Runnable onBusy, AppendSender sender) {
+    this.sender = sender;
     this.topic = topic;
     this.loop = loop;
     this.nodes = nodes;
     this.onBusy = onBusy;
     search = new LeaderSearch(topic, nodes);
     appends = new AppendQueue(topic, loop, nodes);
+    unbatchedUntilNanos = loop.nowNanos();
     leaderSeenNanos = loop.nowNanos();
   }
 
@@ -71,33 +79,50 @@ final class TopicLink {
     return search;
   }
 
-  /** The queue, for adding to. */
-  AppendQueue queueToSend() {
+  
+  /** Only an entry that travels in a batch gets its receipt. */
+  void add(Writer writer, long sequence, Slice entry, @Nullable Recipient recipient, long part) {
+    if (batches != null) {
+      batches.add(writer, sequence, entry, recipient, part);
+      return;
+    }
     if (!unsent) {
       unsent = true;
-      onUnsent.accept(this);
+      sender.sendSoon(this);
     }
-    return appends;
+    appends.add(writer, sequence, entry);
   }
 
   void hurry() {
-    if (appends.expectAnswers() && leader != null) {
-      nodes.send(leader, new LogMessage.Hurry());
+    if (batches != null) {
+      batches.hurry();
+      onBusy.run();
     }
-    onBusy.run();
   }
 
-  void onCommitted(Address from, long id) {
-    if (from.equals(leader)) {
-      leaderSeenNanos = loop.nowNanos();
-    }
-    onAnswer(id, List.of(), true);
+  void leaveBatches() {
+    batches = null;
+    unbatchedUntilNanos = loop.nowNanos() + UNBATCHED_NANOS;
   }
 
-  private void onAnswer(long id, List<LogMessage.Refusal> refusals, boolean receiptsSent) {
-    appends.onAnswer(id, refusals, receiptsSent);
+  private void onAppended(Address from, LogMessage.Appended answer) {
+    appends.onAnswer(answer.id(), answer.refusals());
     if (leader != null) {
       appends.sendNew(leader);
+    }
+    if (batches == null
+        && answer.takesBatches()
+        && from.equals(leader)
+        && appends.isEmpty()
+        && loop.nowNanos() - unbatchedUntilNanos >= 0) {
+      batches = sender.batchesTo(from);
+      batches.join(this);
+    }
+  }
+
+  private void spill() {
+    if (batches != null) {
+      batches.spill();
     }
   }
 
@@ -130,19 +155,14 @@ final class TopicLink {
     if (leader != null) {
       appends.sendNew(leader);
     } else if (!appends.isEmpty()) {
-      appends.expectAnswers();
       search.proceed(loop.nowNanos());
     }
+    onBusy.run();
   }
 
   /** Whether an answer is due. */
   boolean busy() {
-    return pressed || !calls.isEmpty() || appends.stalledNanos() >= 0;
-  }
-
-  /** Whether an answer is due, or will be. */
-  boolean waiting() {
-    return busy() || !appends.isEmpty();
+    return pressed || !calls.isEmpty() || !appends.isEmpty();
   }
 
   boolean congested() {
@@ -186,7 +206,7 @@ final class TopicLink {
       leaderSeenNanos = loop.nowNanos();
     }
     if (reply instanceof LogMessage.Appended appended) {
-      onAnswer(appended.id(), appended.refusals(), false);
+      onAppended(from, appended);
       return;
     }
     Pending pending = calls.get(reply.id());
@@ -213,6 +233,7 @@ final class TopicLink {
     search.end();
     leaderSeenNanos = loop.nowNanos();
     if (!node.equals(leader)) {
+      spill();
       leader = node;
       appends.rewind();
       appends.sendNew(node);
@@ -224,8 +245,8 @@ final class TopicLink {
   void onLeaderLost(Address node) {
     if (node.equals(leader)) {
       leader = null;
-      if (waiting()) {
-        appends.expectAnswers();
+      spill();
+      if (busy()) {
         onBusy.run();
         search.proceed(loop.nowNanos());
       }

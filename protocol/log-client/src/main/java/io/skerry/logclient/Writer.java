@@ -52,13 +52,25 @@ final class Writer implements Log.RegionWriter {
   @Override
   public long append(Slice entry, @Nullable Recipient recipient, long part) {
     Invariant.check(listener != null, "only an open writer appends");
-    link.queueToSend().add(this, nextSequence, entry, recipient, part);
+    link.add(this, nextSequence, entry, recipient, part);
     return nextSequence++;
+  }
+
+  /** Takes back an entry whose batch has been spilled. */
+  void appendAgain(long sequence, Slice entry) {
+    if (listener != null) {
+      link.add(this, sequence, entry, null, 0);
+    }
+  }
+
+  /** Whether the listener has yet to hear of an entry before this sequence. */
+  boolean lagsBehind(long sequence) {
+    return listener != null && committedSequence < sequence - 1;
   }
 
   @Override
   public void hurry() {
-    if (committedSequence < nextSequence - 1) {
+    if (lagsBehind(nextSequence)) {
       link.hurry();
     }
   }

@@ -137,7 +137,8 @@ public final class FakeLog {
                 state.epoch(), state.owner(), state.nextSequence() + 1, state.checkpoint()));
       }
     }
-    return new LogMessage.Appended(append.topic(), append.id(), List.copyOf(refusals.values()));
+    return new LogMessage.Appended(
+        append.topic(), append.id(), List.copyOf(refusals.values()), false);
   }
 
   private void publish(int id, long epoch, Checkpoint next) {

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Finds the changes that would keep two releases from running together. Classes may be renamed. */
@@ -15,9 +14,13 @@ final class Compatibility {
 
   /**
    * What the last release can do without. Its gateways relayed only on request, and resent directly
-   * whatever a relay lost.
+   * whatever a relay lost. Its appends need not get the receipts that they ask for.
    */
-  private static final Set<String> RETIRED = Set.of("protocol 14");
+  private static final Set<String> RETIRED =
+      Set.of(
+          "messages: 'protocol 14'",
+          "logclient.LogMessage.Append: '4 receipts'",
+          "logclient.LogMessage: 'tag 15'");
 
   private final Schema released;
   private final Schema current;
@@ -31,9 +34,7 @@ final class Compatibility {
 
   static List<String> breaks(Schema released, Schema current) {
     Compatibility check = new Compatibility(released, current);
-    Map<String, String> spoken = new TreeMap<>(released.messages());
-    spoken.keySet().removeAll(RETIRED);
-    check.compareMembers("messages", spoken, current.messages(), false);
+    check.compareMembers("messages", released.messages(), current.messages(), false);
     check.compareMembers("stored formats", released.stored(), current.stored(), true);
     current
         .stored()
@@ -52,7 +53,11 @@ final class Compatibility {
     before.forEach(
         (member, type) -> {
           String place = owner + ": '" + member + "'";
-          if (!after.containsKey(member)) {
+          if (RETIRED.contains(place)) {
+            if (after.containsKey(member)) {
+              breaks.add(place + " is retired");
+            }
+          } else if (!after.containsKey(member)) {
             breaks.add(place + " was removed, moved or renamed");
           } else if (!compareTypes(type, after.get(member), stored)) {
             breaks.add(place + " was " + type + " and is " + after.get(member));

@@ -7,49 +7,117 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
 import io.skerry.logclient.LogMessage;
-import io.skerry.logclient.ReceiptRequests;
+import io.skerry.logclient.ReceiptRecords;
 import io.skerry.logclient.Receipts;
 import io.skerry.logclient.Recipient;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A log node's channel to its clients, for all its topics. It gathers the receipts of a turn into
  * one message for each gateway, and holds back the answers that nobody waits for, so that a storage
- * node is not woken for each append.
+ * node is not woken for each batch.
  */
 public final class Clients implements Network.Channel<LogMessage> {
   private static final long DELAY_NANOS = LogMessage.Committed.DELAY.toNanos();
-
-  /** A client's appends that were under way when it asked are committed within this time. */
-  private static final long HURRY_NANOS = 100_000_000;
-
   private static final int MAX_RECIPIENTS_KEPT = 256;
 
-  /** The committed appends that one client has not been told of. */
-  private static final class Untold {
-    int[] topics = new int[16];
-    long[] ids = new long[16];
+  /** A client that sends batches, and those that are committed without its knowing. */
+  private static final class Appender {
+    final Address address;
+    long[] untold = new long[16];
     int count;
-    long sinceNanos;
-    long hurriedNanos;
-    boolean hurried;
+    long untoldSinceNanos;
+    long heardNanos;
+
+    /** How many of its batches have arrived, and how many of them it waits for. */
+    long arrived;
+
+    long hurried;
+    boolean due;
+
+    Appender(Address address) {
+      this.address = address;
+    }
+  }
+
+  /** A batch until each of its stretches is committed, or one has failed. */
+  final class OpenBatch {
+    private final Appender client;
+    private final long id;
+    private final long number;
+
+    /** Its stretches that are not committed, and one more while it is being dealt out. */
+    private int open = 1;
+
+    private boolean failed;
+    private boolean receiptsSent = true;
+
+    private OpenBatch(Appender client, long id) {
+      this.client = client;
+      this.id = id;
+      number = ++client.arrived;
+    }
+
+    /** One more {@link #settle} must come before the batch is committed. */
+    void expect() {
+      open++;
+    }
+
+    void settle() {
+      if (--open > 0 || failed) {
+        return;
+      }
+      if (receiptsSent) {
+        holdBack(client, id, number <= client.hurried);
+      } else {
+        send(client.address, new LogMessage.Committed(new long[] {id}, false));
+      }
+    }
+
+    void fail() {
+      if (!failed) {
+        failed = true;
+        send(client.address, new LogMessage.Spill(id));
+      }
+    }
+
+    void withholdReceipts(int fullTopic) {
+      receiptsSent = false;
+      send(client.address, new LogMessage.Pressure(fullTopic));
+    }
   }
 
   /** The receipts that one gateway gets at the end of this turn. */
-  private record Gathered(Recipient recipient, ByteWriter parts) {}
+  final class Outbox {
+    private final Recipient recipient;
+    private final ByteWriter parts = new ByteWriter();
+
+    private Outbox(Recipient recipient) {
+      this.recipient = recipient;
+    }
+
+    void add(int region, long part) {
+      if (parts.size() == 0) {
+        arrangeTurnEnd();
+        filled.add(this);
+      }
+      ReceiptRecords.write(parts, region, part);
+    }
+  }
 
   private final Loop loop;
   private final Network.Channel<LogMessage> channel;
   private final Network.Channel<Receipts> receipts;
-  private final Map<Address, Untold> untold = new LinkedHashMap<>();
-  private final Map<Slice, Gathered> gathered = new LinkedHashMap<>();
-  private final Set<Address> toTell = new LinkedHashSet<>();
-  private boolean turnEndArranged;
+  private final Map<Address, Appender> appenders = new LinkedHashMap<>();
+  private final Map<Slice, Outbox> outboxes = new HashMap<>();
+  private final List<Outbox> filled = new ArrayList<>();
+  private final List<Appender> due = new ArrayList<>();
 
   public Clients(NodeContext context, Network.Channel<LogMessage> channel) {
     loop = context.loop();
@@ -57,96 +125,108 @@ public final class Clients implements Network.Channel<LogMessage> {
     receipts = context.network().open(Receipts.PROTOCOL, (_, _) -> {});
   }
 
-  /** What was held back goes first, so that a client hears of its appends in order. */
+  /** What was held back goes first, so that a client hears of its entries in order. */
   @Override
   public void send(Address to, LogMessage message) {
-    tell(to, untold.get(to));
+    Appender client = appenders.get(to);
+    if (client != null) {
+      tell(client);
+    }
     channel.send(to, message);
   }
 
-  /** Sends the receipts that a committed append asked for, and its client's answer later. */
-  void onCommitted(Address client, LogMessage.Append append) {
-    ReceiptRequests.forEach(append.receipts(), this::gather);
-    Untold known = untold.computeIfAbsent(client, _ -> new Untold());
-    if (known.count == 0) {
-      known.sinceNanos = loop.nowNanos();
-    } else if (known.count == known.ids.length) {
-      known.topics = Arrays.copyOf(known.topics, 2 * known.count);
-      known.ids = Arrays.copyOf(known.ids, 2 * known.count);
+  OpenBatch open(Address from, LogMessage.Batch batch) {
+    Appender client = appenders.computeIfAbsent(from, Appender::new);
+    client.heardNanos = loop.nowNanos();
+    OpenBatch open = new OpenBatch(client, batch.id());
+    if (batch.hurry()) {
+      hurry(from);
     }
-    known.topics[known.count] = append.topic();
-    known.ids[known.count++] = append.id();
-    if (known.hurried) {
-      toTell.add(client);
-    }
-    if (!turnEndArranged) {
-      turnEndArranged = true;
-      loop.atTurnEnd(this::endTurn);
-    }
+    return open;
   }
 
-  /** How many clients have appended in the last few seconds. */
+  /** Where the receipts for a coded {@link Recipient} go; null for an empty one. */
+  @Nullable Outbox outboxOf(Slice recipient) {
+    Outbox known = outboxes.get(recipient);
+    if (known == null && recipient.length() > 0) {
+      if (outboxes.size() == MAX_RECIPIENTS_KEPT) {
+        outboxes.clear();
+      }
+      known = new Outbox(Recipient.decode(recipient));
+      outboxes.put(known.recipient.bytes(), known);
+    }
+    return known;
+  }
+
+  /** How many clients have sent batches in the last few seconds. */
   public int appenders() {
-    return untold.size();
+    return appenders.size();
   }
 
   /** See {@link LogMessage.Hurry}. */
-  public void hurry(Address client) {
-    Untold known = untold.computeIfAbsent(client, _ -> new Untold());
-    known.hurried = true;
-    known.hurriedNanos = loop.nowNanos();
-    tell(client, known);
+  public void hurry(Address from) {
+    Appender client = appenders.get(from);
+    if (client != null) {
+      client.hurried = client.arrived;
+      tell(client);
+    }
   }
 
   /** To be called ten times a second. */
   public void tick() {
     long nowNanos = loop.nowNanos();
-    untold.forEach(
-        (client, known) -> {
-          known.hurried &= nowNanos - known.hurriedNanos < HURRY_NANOS;
-          if (nowNanos - known.sinceNanos >= DELAY_NANOS) {
-            tell(client, known);
-          }
-        });
-    untold
-        .values()
-        .removeIf(
-            known ->
-                !known.hurried
-                    && known.count == 0
-                    && nowNanos - known.sinceNanos > 4 * DELAY_NANOS);
+    for (var each = appenders.values().iterator(); each.hasNext(); ) {
+      Appender client = each.next();
+      if (nowNanos - client.untoldSinceNanos >= DELAY_NANOS) {
+        tell(client);
+      }
+      if (client.count == 0 && nowNanos - client.heardNanos > 4 * DELAY_NANOS) {
+        // Nothing would send what is held back from now on.
+        client.hurried = client.arrived;
+        each.remove();
+      }
+    }
   }
 
-  private void gather(Slice recipient, Slice parts) {
-    Gathered known = gathered.get(recipient);
-    if (known == null) {
-      known = new Gathered(Recipient.decode(recipient), new ByteWriter());
-      gathered.put(known.recipient.bytes(), known);
+  private void holdBack(Appender client, long id, boolean hurried) {
+    if (client.count == 0) {
+      client.untoldSinceNanos = loop.nowNanos();
+    } else if (client.count == client.untold.length) {
+      client.untold = Arrays.copyOf(client.untold, 2 * client.count);
     }
-    known.parts.write(parts);
+    client.untold[client.count++] = id;
+    if (hurried && !client.due) {
+      arrangeTurnEnd();
+      client.due = true;
+      due.add(client);
+    }
+  }
+
+  private void arrangeTurnEnd() {
+    if (filled.isEmpty() && due.isEmpty()) {
+      loop.atTurnEnd(this::endTurn);
+    }
   }
 
   private void endTurn() {
-    turnEndArranged = false;
-    for (Gathered each : gathered.values()) {
-      if (each.parts.size() > 0) {
-        receipts.send(
-            each.recipient.address(), new Receipts(each.recipient.id(), each.parts.slice()));
-        each.parts.reset();
-      }
+    for (Outbox outbox : filled) {
+      Recipient to = outbox.recipient;
+      receipts.send(to.address(), new Receipts(to.id(), outbox.parts.slice()));
+      outbox.parts.reset();
     }
-    if (gathered.size() > MAX_RECIPIENTS_KEPT) {
-      gathered.clear();
+    filled.clear();
+    for (Appender client : due) {
+      client.due = false;
+      tell(client);
     }
-    toTell.forEach(client -> tell(client, untold.get(client)));
-    toTell.clear();
+    due.clear();
   }
 
-  private void tell(Address client, @Nullable Untold known) {
-    if (known != null && known.count > 0) {
-      int[] topics = Arrays.copyOf(known.topics, known.count);
-      channel.send(client, new LogMessage.Committed(topics, Arrays.copyOf(known.ids, known.count)));
-      known.count = 0;
+  private void tell(Appender client) {
+    if (client.count > 0) {
+      long[] ids = Arrays.copyOf(client.untold, client.count);
+      client.count = 0;
+      channel.send(client.address, new LogMessage.Committed(ids, true));
     }
   }
 }

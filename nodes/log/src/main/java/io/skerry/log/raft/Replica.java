@@ -85,11 +85,18 @@ public final class Replica {
 
   public void onRequest(Address client, LogMessage.Request request) {
     rollbackGuard.onRequest(client, request);
-    if (phase instanceof Leader leader && rollbackGuard.reached()) {
-      leader.requests().onRequest(client, request);
+    
+    Requests requests = requests();
+    if (requests != null) {
+      requests.onRequest(client, request);
     } else {
       redirect(client, request.id());
     }
+  }
+
+  /** Null unless this replica serves clients. */
+  @Nullable Requests requests() {
+    return phase instanceof Leader leader && rollbackGuard.reached() ? leader.requests() : null;
   }
 
   public void onPeerMessage(String from, PeerMessage message) {

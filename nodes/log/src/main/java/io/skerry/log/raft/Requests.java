@@ -46,6 +46,7 @@ final class Requests implements TopicLog.Listener {
   private final TopicLog log;
   private final Host host;
   private final RegionReads reads;
+  private final BatchedAppends batched = new BatchedAppends();
   private final AppendRecords cursor = new AppendRecords();
   private final ArrayDeque<Promise> promises = new ArrayDeque<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
@@ -105,6 +106,37 @@ final class Requests implements TopicLog.Listener {
     }
   }
 
+  /** Takes this topic's share of a batch, to be logged with the others of this turn. */
+  void onStretch(Stretch stretch, byte[] source, int offset) {
+    if (batched.bytes() == 0) {
+      host.context().loop().atTurnEnd(this::proposeBatched);
+    }
+    batched.gather(stretch, source, offset);
+    if (batched.bytes() >= host.settings().pageBytes() / 16) {
+      proposeBatched();
+    }
+  }
+
+  /** Whatever needs care is left to single appends. */
+  private void proposeBatched() {
+    if (batched.bytes() == 0) {
+      return;
+    }
+    if (mayPropose()
+        && uncommitted() < host.settings().tailBytes()
+        && !host.store().overcommitted()
+        && leader.quorumHasPlenty()
+        && disksCanTake(batched.bytes())) {
+      leader.propose(new Command.Records(batched.propose(log.lastIndex() + 1)));
+    } else {
+      batched.decline();
+    }
+  }
+
+  private boolean mayPropose() {
+    return !leader.transferring() && !host.store().backlogged();
+  }
+
   private boolean disksCanTake(int bytes) {
     long backlog = uncommitted();
     DiskRoom room = backlog == 0 ? host.store().exactRoom() : host.store().room();
@@ -119,11 +151,7 @@ final class Requests implements TopicLog.Listener {
   private boolean wellFormed(Address client, Slice records) {
     try {
       cursor.reset(records);
-      while (cursor.next()) {
-        if (cursor.sequence() < 1) {
-          throw new MalformedException("sequences start at 1");
-        }
-      }
+      while (cursor.nextChecked()) {}
       return true;
     } catch (MalformedException e) {
       LOG.warn("dropping a malformed append from {}: {}", client, e.getMessage());
@@ -168,6 +196,7 @@ final class Requests implements TopicLog.Listener {
   }
 
   private void propose(Address client, LogMessage.Request request, Command command) {
+    proposeBatched();
     proposeGathered();
     propose(List.of(new Asked(client, request)), command);
   }
@@ -175,7 +204,7 @@ final class Requests implements TopicLog.Listener {
   private void propose(List<Asked> askers, Command command) {
     if (leader.transferring()) {
       askers.forEach(asked -> turnedAway.put(asked.client, asked.request.id()));
-    } else if (!host.store().backlogged() && uncommitted() < 2L * host.settings().tailBytes()) {
+    } else if (mayPropose() && uncommitted() < 2L * host.settings().tailBytes()) {
       promises.addLast(new Promise(leader.propose(command), askers));
     }
   }
@@ -188,24 +217,18 @@ final class Requests implements TopicLog.Listener {
     if (entry.command() instanceof Command.Configure) {
       host.onChange().run();
     }
+    batched.onApplied(
+        log.committed(), verdict.refused(), leader.quorumHasPlenty() ? -1 : log.topic());
     Promise promise = promises.peekFirst();
     if (promise == null || promise.index != log.committed()) {
       return;
     }
     promises.removeFirst();
-    boolean plain = verdict.refused().isEmpty() && leader.quorumHasPlenty();
     for (Asked asked : promise.askers) {
-      if (plain
-          && asked.request instanceof LogMessage.Append append
-          && append.receipts().length() > 0) {
-        host.clients().onCommitted(asked.client, append);
-      } else {
-        answer(asked.client, replyTo(asked.request.id(), entry, verdict));
-      }
+      answer(asked.client, replyTo(asked.request.id(), entry, verdict));
     }
     if (!overflowed.isEmpty() && uncommitted() == 0) {
-      // This has them send again now. They expect no prompt answer, so would notice only in a
-      // second.
+      // This has them send again now, and not when their patience ends.
       overflowed.forEach(
           client -> host.clients().send(client, new LogMessage.Leading(log.topic())));
       overflowed.clear();
@@ -219,7 +242,8 @@ final class Requests implements TopicLog.Listener {
           new LogMessage.State(log.topic(), id, state.region(claim.region()));
       case Command.Publish publish ->
           new LogMessage.State(log.topic(), id, state.region(publish.region()));
-      default -> new LogMessage.Appended(log.topic(), id, refusals(verdict));
+      default ->
+          new LogMessage.Appended(log.topic(), id, refusals(verdict), leader.quorumHasPlenty());
     };
   }
 
@@ -300,6 +324,7 @@ final class Requests implements TopicLog.Listener {
   /** Sends each waiting client on to look for the next leader. */
   void abandon() {
     abandoned = true;
+    batched.abandon();
     Map<Address, Long> waiting = new LinkedHashMap<>(turnedAway);
     Stream.concat(promises.stream().flatMap(promise -> promise.askers.stream()), gathered.stream())
         .forEach(asked -> waiting.put(asked.client, asked.request.id()));

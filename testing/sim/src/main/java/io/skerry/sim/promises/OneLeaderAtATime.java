@@ -4,6 +4,7 @@ import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.AppendRecords;
+import io.skerry.logclient.BatchRuns;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.Owner;
@@ -32,23 +33,27 @@ public final class OneLeaderAtATime implements SimNetwork.Filter {
   }
 
   private final Map<Long, LogMessage.Request> requests = new HashMap<>();
+  private final Map<Long, Slice> batches = new HashMap<>();
   private final Map<Integer, Region> regions = new HashMap<>();
   private final Map<Long, long[]> epochsWhenAsked = new HashMap<>();
 
   @Override
   public boolean allow(String from, String to, Object message) {
     switch (message) {
-      case LogMessage.Append(int topic, long id, Slice records, Slice _) ->
+      case LogMessage.Append(int topic, long id, Slice records) ->
           requests.computeIfAbsent(
-              id, _ -> new LogMessage.Append(topic, id, Slice.of(records.toArray()), Slice.EMPTY));
+              id, _ -> new LogMessage.Append(topic, id, Slice.of(records.toArray())));
+      case LogMessage.Batch batch -> batches.put(batch.id(), Slice.of(batch.runs().toArray()));
       case LogMessage.Appends appends -> appends.forEach(append -> allow(from, to, append));
       case LogMessage.Confirm(int _, long id, int[] asked) ->
           epochsWhenAsked.putIfAbsent(
               id, Arrays.stream(asked).mapToLong(this::latestEpoch).toArray());
       case LogMessage.Confirmed confirmed -> onConfirmed(confirmed);
-      case LogMessage.Committed(int[] topics, long[] ids) -> {
-        for (int i = 0; i < ids.length; i++) {
-          onReply(new LogMessage.Appended(topics[i], ids[i], List.of()));
+      case LogMessage.Committed committed -> {
+        for (long id : committed.batches()) {
+          for (var run = new BatchRuns(Objects.requireNonNull(batches.get(id))); run.next(); ) {
+            onAppended(run.records(), List.of());
+          }
         }
       }
       case LogMessage.Request request -> requests.put(request.id(), request);
@@ -77,7 +82,7 @@ public final class OneLeaderAtATime implements SimNetwork.Filter {
   private void onReply(LogMessage.Reply reply) {
     switch (requests.get(reply.id())) {
       case LogMessage.Append append when reply instanceof LogMessage.Appended appended ->
-          onAppended(append, appended);
+          onAppended(append.records(), appended.refusals());
       case LogMessage.Claim claim when reply instanceof LogMessage.State state ->
           onState(claim.region(), state.state());
       case LogMessage.Publish publish when reply instanceof LogMessage.State state ->
@@ -95,12 +100,12 @@ public final class OneLeaderAtATime implements SimNetwork.Filter {
     }
   }
 
-  private void onAppended(LogMessage.Append append, LogMessage.Appended reply) {
-    reply.refusals().forEach(refusal -> onState(refusal.region(), refusal.state()));
+  private void onAppended(Slice appended, List<LogMessage.Refusal> refusals) {
+    refusals.forEach(refusal -> onState(refusal.region(), refusal.state()));
     AppendRecords records = new AppendRecords();
-    for (records.reset(append.records()); records.next(); ) {
+    for (records.reset(appended); records.next(); ) {
       int id = records.region();
-      if (reply.refusals().stream().anyMatch(refusal -> refusal.region() == id)) {
+      if (refusals.stream().anyMatch(refusal -> refusal.region() == id)) {
         continue;
       }
       Map.Entry<Long, Long> later = region(id).firstSequences.higherEntry(records.epoch());

@@ -1,0 +1,10 @@
+package io.skerry.log.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive records of one run of a batch that are all for one topic.
+ *
+ * @param receipts where their receipts go, if any are asked for
+ */
+record Stretch(Clients.OpenBatch batch, Clients.@Nullable Outbox receipts, long part, int bytes) {}

@@ -1,0 +1,251 @@
+package io.skerry.logclient;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process's entries for all the topics that one log node leads, a tick's worth to a batch. It
+ * keeps nothing for each topic, so a tick costs the same however the regions are scattered.
+ *
+ * <p>It serves only while all goes well. At a refusal, a late answer or a change of leader it
+ * <i>spills</i>: its entries go to their topics' {@link AppendQueue}s, which know how to recover.
+ */
+final class BatchQueue {
+  private static final int BATCH_BYTES = 1 << 20;
+  private static final int WINDOW_BYTES = 16 << 20;
+  private static final int KEPT_BYTES = 256 << 10;
+
+  /** The log's delay in answering a batch with receipts, and some slack. */
+  private static final long LAZY_NANOS = LogMessage.Committed.DELAY.toNanos() * 3 / 2;
+
+  private static final class Batch {
+    final long id;
+    final Slice runs;
+
+    /** For each record. */
+    final Writer[] writers;
+
+    /** From when the lack of an answer counts as a delay. */
+    long dueNanos;
+
+    boolean committed;
+    boolean receiptsSent;
+
+    Batch(long id, Slice runs, Writer[] writers, long dueNanos) {
+      this.id = id;
+      this.runs = runs;
+      this.writers = writers;
+      this.dueNanos = dueNanos;
+    }
+  }
+
+  private final Address leader;
+  private final Loop loop;
+  private final LogNodes nodes;
+  private final Consumer<BatchQueue> onUnsent;
+  private final List<TopicLink> topics = new ArrayList<>();
+  private final Deque<Batch> sent = new ArrayDeque<>();
+  private final Deque<Batch> unsent = new ArrayDeque<>();
+
+  // The batch that is being filled, and its last run.
+  private ByteWriter runs = new ByteWriter();
+  private Writer[] writers = new Writer[16];
+  private int records;
+  private boolean answerWanted;
+  private @Nullable Recipient runRecipient;
+  private long runPart;
+  private int runStart;
+
+  private long sentBytes;
+
+  /** When the oldest batch became the oldest. */
+  private long progressNanos;
+
+  /** After a call of {@code onUnsent}, {@link #send} must follow soon. */
+  BatchQueue(Address leader, Loop loop, LogNodes nodes, Consumer<BatchQueue> onUnsent) {
+    this.leader = leader;
+    this.loop = loop;
+    this.nodes = nodes;
+    this.onUnsent = onUnsent;
+    progressNanos = loop.nowNanos();
+  }
+
+  /** Takes a topic's entries from now on. All its earlier ones must be committed. */
+  void join(TopicLink topic) {
+    topics.add(topic);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void add(Writer writer, long sequence, Slice entry, @Nullable Recipient recipient, long part) {
+    if (records == 0 || recipient != runRecipient || part != runPart) {
+      beginRun(recipient, part);
+    }
+    if (records == writers.length) {
+      writers = Arrays.copyOf(writers, 2 * records);
+    }
+    writers[records++] = writer;
+    AppendRecords.write(runs, writer.region(), writer.epoch(), sequence, entry);
+    if (runs.size() >= BATCH_BYTES) {
+      answerWanted = true;
+      seal();
+    }
+  }
+
+  private void beginRun(@Nullable Recipient recipient, long part) {
+    if (records == 0) {
+      onUnsent.accept(this);
+    } else {
+      BatchRuns.end(runs, runStart);
+    }
+    runRecipient = recipient;
+    runPart = part;
+    runStart = BatchRuns.begin(runs, recipient, part);
+    answerWanted |= recipient == null;
+  }
+
+  /** How many entries wait to be sealed. */
+  int openRecords() {
+    return records;
+  }
+
+  private void seal() {
+    if (records == 0) {
+      return;
+    }
+    BatchRuns.end(runs, runStart);
+    unsent.add(
+        new Batch(
+            nodes.nextRequestId(),
+            Slice.of(runs.toArray()),
+            Arrays.copyOf(writers, records),
+            loop.nowNanos() + LAZY_NANOS));
+    if (answerWanted) {
+      expectAnswers();
+    }
+    records = 0;
+    answerWanted = false;
+    runs = runs.array().length > KEPT_BYTES ? new ByteWriter(KEPT_BYTES) : runs;
+    runs.reset();
+  }
+
+  void send() {
+    seal();
+    sendSealed();
+  }
+
+  private void sendSealed() {
+    while (!unsent.isEmpty() && sentBytes < WINDOW_BYTES) {
+      Batch batch = unsent.remove();
+      sent.add(batch);
+      sentBytes += batch.runs.length();
+      nodes.send(
+          leader,
+          new LogMessage.Batch(batch.id, batch.runs, batch.dueNanos - loop.nowNanos() <= 0));
+    }
+  }
+
+  /** Has the writers hear without delay of all that has been added. */
+  void hurry() {
+    boolean news = !sent.isEmpty() && sent.getLast().dueNanos - loop.nowNanos() > 0;
+    expectAnswers();
+    answerWanted = records > 0;
+    if (news) {
+      nodes.send(leader, new LogMessage.Hurry());
+    }
+  }
+
+  private void expectAnswers() {
+    long nowNanos = loop.nowNanos();
+    for (Deque<Batch> batches : List.of(unsent, sent)) {
+      for (Batch batch : batches.reversed()) {
+        if (batch.dueNanos - nowNanos <= 0) {
+          break;
+        }
+        batch.dueNanos = nowNanos;
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return sent.isEmpty();
+  }
+
+  /** How long the oldest batch has held up the queue; negative until its answer is due. */
+  long stalledNanos() {
+    long nowNanos = loop.nowNanos();
+    return sent.isEmpty()
+        ? -1
+        : Math.min(nowNanos - sent.getFirst().dueNanos, nowNanos - progressNanos);
+  }
+
+  /** Writers hear of their entries in order, whatever the order of the answers. */
+  void onCommitted(LogMessage.Committed answer) {
+    for (long id : answer.batches()) {
+      Batch batch = find(id);
+      if (batch != null) {
+        batch.committed = true;
+        batch.receiptsSent = answer.receiptsSent();
+      }
+      while (!sent.isEmpty() && sent.getFirst().committed) {
+        release(sent.removeFirst());
+      }
+    }
+    sendSealed();
+  }
+
+  /** Whether the batch is still waiting here for its answer. */
+  boolean awaits(long id) {
+    return find(id) != null;
+  }
+
+  private @Nullable Batch find(long id) {
+    for (Batch batch : sent) {
+      if (batch.id == id) {
+        return batch;
+      }
+    }
+    return null;
+  }
+
+  private void release(Batch batch) {
+    sentBytes -= batch.runs.length();
+    progressNanos = loop.nowNanos();
+    AppendRecords cursor = new AppendRecords();
+    int record = 0;
+    for (BatchRuns run = new BatchRuns(batch.runs); run.next(); ) {
+      boolean receiptSent = batch.receiptsSent && run.recipient().length() > 0;
+      for (cursor.reset(run.records()); cursor.next(); ) {
+        batch.writers[record++].onCommitted(cursor.sequence(), cursor.entry(), receiptSent);
+      }
+    }
+  }
+
+  /** Gives every topic its entries back, and is then as new. */
+  void spill() {
+    seal();
+    topics.forEach(TopicLink::leaveBatches);
+    topics.clear();
+    sent.addAll(unsent);
+    unsent.clear();
+    AppendRecords cursor = new AppendRecords();
+    for (Batch batch : sent) {
+      int record = 0;
+      for (BatchRuns run = new BatchRuns(batch.runs); run.next(); ) {
+        for (cursor.reset(run.records()); cursor.next(); ) {
+          batch.writers[record++].appendAgain(cursor.sequence(), cursor.entry());
+        }
+      }
+    }
+    sent.clear();
+    sentBytes = 0;
+  }
+}
