@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -115,6 +116,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public void atTurnEnd(Runnable task) {
     turnEndTasks.add(task);
+    arrangeTurnEnd();
+  }
+
+  @Override
+  public void sendAt(long nanos) {
+
+    flushes.addFirst(() -> LockSupport.parkNanos(nanos - System.nanoTime()));
     arrangeTurnEnd();
   }
 

@@ -51,7 +51,7 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
     if (napEndNanos - now > 0 && !hasTasks()) {
       LockSupport.parkNanos(napEndNanos - now);
     } else if (windowsNapping > 0 && !hasTasks()) {
-      LockSupport.parkNanos(NAP_NANOS);
+      LockSupport.parkNanos(Math.min(NAP_NANOS, delayNanos(ticker().nanoTime())));
     }
     int events = super.runIo();
     eventsInWindow += events;

@@ -14,6 +14,8 @@ final class Cutter {
   /** Once a part is this large, later writes go in the next cut. A write is never split. */
   private static final int FULL_PART_BYTES = 1 << 20;
 
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final RegionTree tree;
 
   /** The regions that the cut in hand touches. The two arrays are zero for all others. */
@@ -23,6 +25,10 @@ final class Cutter {
   private int[] bytesOfRegion = {};
   private final Map<Schema, Integer> schemaPlaces = new LinkedHashMap<>();
   private long lastNumber;
+
+  /** Keeps the reads that warm the cache from being dropped. */
+  @SuppressWarnings("UnusedVariable")
+  private int warmed;
 
   Cutter(RegionTree tree) {
     this.tree = tree;
@@ -76,6 +82,7 @@ final class Cutter {
     int[] sorted = new int[firstRows[parts] * Cut.ROW_INTS];
     for (int write = 0; write < writes.length; write++) {
       place(write, writes[write].rows, sorted);
+      warm(writes[write].rows.bodies());
     }
 
     Schema[] schemas = schemaPlaces.keySet().toArray(new Schema[0]);
@@ -86,6 +93,17 @@ final class Cutter {
       bytesOfRegion[region] = 0;
     }
     return new Cut(++lastNumber, nowNanos, writes, schemas, sorted, regions, firstRows, bytes);
+  }
+
+  /**
+   * Another core wrote the rows. Fetching them in order is far quicker than as frames need them.
+   */
+  private void warm(byte[] bodies) {
+    int sum = 0;
+    for (int at = 0; at < bodies.length; at += CACHE_LINE_BYTES) {
+      sum += bodies[at];
+    }
+    warmed += sum;
   }
 
   private void place(int write, RoutedRows rows, int[] sorted) {

@@ -21,7 +21,6 @@ final class Frames {
   private static final int FULL_FRAME_BYTES = 256 << 10;
 
   private static final int END = -1;
-  private static final int CACHE_LINE_BYTES = 64;
 
   private final Loop loop;
   private final Network.Channel<WriteMessage> channel;
@@ -42,10 +41,6 @@ final class Frames {
   private long[] schemaFrames = {};
   private int[] schemaNumbers = {};
   private long frames;
-
-  /** Keeps the reads that warm the cache from being dropped. */
-  @SuppressWarnings("UnusedVariable")
-  private int warmed;
 
   Frames(
       NodeContext context,
@@ -82,7 +77,7 @@ final class Frames {
   }
 
   /** Sends the parts that were added. */
-  void flush(Cut cut, boolean aligned) {
+  void flush(Cut cut, TickTimer.Timing timing) {
     if (schemaFrames.length < cut.schemas.length) {
       schemaFrames = new long[cut.schemas.length];
       schemaNumbers = new int[cut.schemas.length];
@@ -91,19 +86,19 @@ final class Frames {
     begun.sort(Peer.SENDING_ORDER);
     for (Peer peer : begun) {
       while (peer.firstPart != END) {
-        peer.firstPart = sendFrame(peer, cut, peer.firstPart, aligned);
+        peer.firstPart = sendFrame(peer, cut, peer.firstPart, timing);
       }
     }
     begun.clear();
   }
 
   /** Returns the first part that is left for another frame. */
-  private int sendFrame(Peer peer, Cut cut, int first, boolean aligned) {
+  private int sendFrame(Peer peer, Cut cut, int first, TickTimer.Timing timing) {
     int end = first;
     int parts = 0;
     long bytes = 0;
     for (; end != END && bytes < FULL_FRAME_BYTES; end = nextParts[end]) {
-      warm(cut, end);
+
       bytes += cut.bytes(end);
       parts++;
     }
@@ -112,23 +107,21 @@ final class Frames {
       encode(cut, part);
     }
     Deadline deadline = peer.clock.noLaterThan(cut.nanos + lifetimeNanos);
-    send(peer, frame.finish(identity.slot(), identity.generation(), cut.number, deadline, aligned));
+    boolean aligned = timing != TickTimer.Timing.AT_ONCE;
+    var message =
+        frame.finish(identity.slot(), identity.generation(), cut.number, deadline, aligned);
+    if (timing == TickTimer.Timing.WAVE) {
+      channel.send(peer.address, message);
+    } else {
+      // The network carries one frame while the next is packed.
+      channel.sendNow(peer.address, message);
+    }
+    framesSent.increment();
     peer.sentFrame(cut.nanos);
     frame.reset();
     partsSent.add(parts);
     bytesSent.add(bytes);
     return end;
-  }
-
-  /** Rows lie scattered over requests that other cores wrote. Here their cache misses overlap. */
-  private void warm(Cut cut, int part) {
-    int sum = 0;
-    for (int row = cut.firstRow(part); row < cut.endRow(part); row++) {
-      byte[] array = cut.array(row);
-      int body = cut.body(row);
-      sum += array[body] + array[Math.min(array.length - 1, body + CACHE_LINE_BYTES)];
-    }
-    warmed += sum;
   }
 
   private void encode(Cut cut, int part) {
@@ -157,18 +150,12 @@ final class Frames {
   }
 
   void probe(Peer peer) {
-    send(peer, new WriteMessage.Probe(identity.slot(), identity.generation(), peer.unconfirmed()));
+    probe(peer.address, peer.unconfirmed());
   }
 
-  /** Asks a node about regions that are routed elsewhere. */
+  /** Asks a node who leads some regions, and for its room. */
   void probe(Address node, int[] regions) {
     channel.send(node, new WriteMessage.Probe(identity.slot(), identity.generation(), regions));
-    framesSent.increment();
-  }
-
-  private void send(Peer peer, WriteMessage message) {
-    // The network carries one frame while the next is packed.
-    channel.sendNow(peer.address, message);
     framesSent.increment();
   }
 }

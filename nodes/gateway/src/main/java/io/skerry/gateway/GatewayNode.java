@@ -189,7 +189,7 @@ public final class GatewayNode implements Node {
     List<Write> admitted = admission.admit(nowNanos, current != null && !superseded);
     if (current != null && !admitted.isEmpty()) {
       for (Cut cut : cutter.cut(admitted, nowNanos)) {
-        current.retransmitter.send(cut, ticks.aligned());
+        current.retransmitter.send(cut, ticks.timing());
       }
       int nodesReached = destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS);
       ticks.ticked(nowNanos, writesOpen, nodesReached);

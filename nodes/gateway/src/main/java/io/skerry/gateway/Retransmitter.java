@@ -53,6 +53,7 @@ final class Retransmitter {
   // By region.
   private int[] openParts = {};
   private long[] newestCuts = {};
+  private int[] newestParts = {};
   private @Nullable Delay[] delays = {};
 
   /** These regions send nothing until they send everything again. */
@@ -84,7 +85,7 @@ final class Retransmitter {
   }
 
   /** Sends a new cut. */
-  void send(Cut cut, boolean aligned) {
+  void send(Cut cut, TickTimer.Timing timing) {
     cuts.put(cut.number, cut);
     for (int part = 0; part < cut.parts(); part++) {
       int region = cut.region(part);
@@ -96,13 +97,14 @@ final class Retransmitter {
         addToFrame(cut, part);
       }
     }
-    frames.flush(cut, aligned);
+    frames.flush(cut, timing);
   }
 
   private void addToFrame(Cut cut, int part) {
     int region = cut.region(part);
     frames.add(leaderOf(region), part, newestCuts[region]);
     newestCuts[region] = cut.number;
+    newestParts[region] = part;
   }
 
   /** Takes {@link ReceiptRecords}, from the log or from a storage node. */
@@ -115,7 +117,7 @@ final class Retransmitter {
         cut = cuts.get(receipts.part());
         timed = null;
       }
-      int part = cut == null ? -1 : cut.partOf(receipts.region());
+      int part = cut == null ? -1 : partOf(cut, receipts.region());
       if (cut != null && part >= 0 && cut.isOpen(part)) {
         Peer leader = leaderOf(receipts.region());
         leader.acknowledged(cut.number, nowNanos);
@@ -131,6 +133,12 @@ final class Retransmitter {
     }
   }
 
+  /** A receipt is nearly always for the region's newest part, which saves a search. */
+  private int partOf(Cut cut, int region) {
+    int likely = region >= 0 && region < newestParts.length ? newestParts[region] : cut.parts();
+    return likely < cut.parts() && cut.region(likely) == region ? likely : cut.partOf(region);
+  }
+
   private void close(Cut cut, int part, @Nullable String doubt) {
     int region = cut.region(part);
     openParts[region]--;
@@ -142,6 +150,7 @@ final class Retransmitter {
   void resize(int regions) {
     openParts = Arrays.copyOf(openParts, regions);
     newestCuts = Arrays.copyOf(newestCuts, regions);
+    newestParts = Arrays.copyOf(newestParts, regions);
     delays = Arrays.copyOf(delays, regions);
     frames.resize(regions);
   }
@@ -275,7 +284,7 @@ final class Retransmitter {
           addToFrame(cut, part);
         }
       }
-      frames.flush(cut, false);
+      frames.flush(cut, TickTimer.Timing.AT_ONCE);
     }
     regions.clear();
   }

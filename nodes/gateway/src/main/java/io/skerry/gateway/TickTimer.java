@@ -11,9 +11,20 @@ import java.time.Duration;
  *
  * <p>Spaced ticks fall on multiples of their period, by the clock of one storage node that all
  * gateways read. They then send together, whatever their own clocks say, and their frames share
- * each node's wake-up, append and sync.
+ * each node's wake-up, append and sync. A tick that reaches many nodes is a <i>wave</i>: it begins
+ * early enough to have all its frames packed by the multiple, and then sends them back to back.
  */
 final class TickTimer {
+  /** When a cut's frames leave. */
+  enum Timing {
+    /** Each as soon as it is packed, whatever other gateways do. */
+    AT_ONCE,
+    /** The same, beginning at a multiple of the period. */
+    ALIGNED,
+    /** All at a multiple of the period. */
+    WAVE
+  }
+
   /** For this many periods after two writes overlapped, more are expected to. */
   private static final int BUSY_PERIODS = 10;
 
@@ -23,7 +34,12 @@ final class TickTimer {
   private static final int VERY_MANY_NODES = 72;
 
   /** A reading that was slow to arrive moves the shared clock back by at most this much. */
-  private static final long SLEW_NANOS = 100_000;
+  private static final long SLEW_NANOS = 20_000;
+
+  /** The lead falls by this fraction at each tick, and rises by as many times more when late. */
+  private static final int LEAD_DIVISOR = 64;
+
+  private static final int LEAD_RISE = 6;
 
   private final Loop loop;
   private final long basePeriodNanos;
@@ -32,6 +48,13 @@ final class TickTimer {
   private long busyUntilNanos;
   private long sharedIncarnation;
   private long sharedOffsetNanos;
+
+  /** When the frames of the latest tick that was asked for are to leave. */
+  private long dueNanos;
+
+  /** How long before that a wave begins. It settles where about one wave in seven is late. */
+  private long leadNanos;
+
   private boolean armed;
   private boolean aligned;
 
@@ -40,6 +63,7 @@ final class TickTimer {
     this.basePeriodNanos = period.toNanos();
     this.tick = tick;
     busyUntilNanos = loop.nowNanos();
+    dueNanos = busyUntilNanos - VERY_MANY_NODES * basePeriodNanos;
   }
 
   /** Takes a reading of the shared clock, which has just arrived from the node that keeps it. */
@@ -60,20 +84,28 @@ final class TickTimer {
     armed = true;
     aligned = loop.nowNanos() - busyUntilNanos < 0;
     if (aligned) {
-      loop.after(Duration.ofNanos(untilMultiple(loop.nowNanos())), this::run);
+      dueNanos = nextMultiple(loop.nowNanos());
+      loop.after(Duration.ofNanos(dueNanos - leadNanos - loop.nowNanos()), this::run);
     } else {
       loop.atTurnEnd(this::run);
     }
   }
 
-  /** Whether the tick under way fell on a multiple of the period. */
-  boolean aligned() {
-    return aligned;
+  /** How the tick under way sends. */
+  Timing timing() {
+    return !aligned ? Timing.AT_ONCE : periodNanos > basePeriodNanos ? Timing.WAVE : Timing.ALIGNED;
   }
 
+  /** Ends a tick that began at {@code nowNanos} and has sent something. */
   void ticked(long nowNanos, long openWrites, int nodesReached) {
+    if (timing() == Timing.WAVE) {
+      loop.sendAt(dueNanos);
+      long stepNanos = Math.max(leadNanos, basePeriodNanos / 16) / LEAD_DIVISOR;
+      leadNanos += loop.nowNanos() - dueNanos > 0 ? LEAD_RISE * stepNanos : -stepNanos;
+    }
     int periods = nodesReached > VERY_MANY_NODES ? 3 : nodesReached > MANY_NODES ? 2 : 1;
     periodNanos = basePeriodNanos * periods;
+    leadNanos = periods > 1 ? Math.clamp(leadNanos, 0, periodNanos / 3) : 0;
 
     if (openWrites > 1 || periods > 1) {
       busyUntilNanos = nowNanos + BUSY_PERIODS * periodNanos;
@@ -83,11 +115,13 @@ final class TickTimer {
   /** When a tick that is asked for now will run. */
   long nextNanos() {
     long now = loop.nowNanos();
-    return now - busyUntilNanos < 0 ? now + untilMultiple(now) : now;
+    return now - busyUntilNanos < 0 ? (armed ? dueNanos : nextMultiple(now)) - leadNanos : now;
   }
 
-  private long untilMultiple(long nowNanos) {
-    return periodNanos - Math.floorMod(nowNanos + sharedOffsetNanos, periodNanos);
+  /** The first that leaves time for the lead, and is not that of the last tick. */
+  private long nextMultiple(long nowNanos) {
+    long fromNanos = nowNanos + Math.max(leadNanos, dueNanos + periodNanos / 2 - nowNanos);
+    return fromNanos + periodNanos - Math.floorMod(fromNanos + sharedOffsetNanos, periodNanos);
   }
 
   private void run() {

@@ -79,7 +79,6 @@ final class TopicLink {
     return search;
   }
 
-  
   /** Only an entry that travels in a batch gets its receipt. */
   void add(Writer writer, long sequence, Slice entry, @Nullable Recipient recipient, long part) {
     if (batches != null) {

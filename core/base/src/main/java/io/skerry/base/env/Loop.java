@@ -43,6 +43,12 @@ public interface Loop {
   void atTurnEnd(Runnable task);
 
   /**
+   * Keeps what this turn sends until a moment that is a few milliseconds off at most. The thread
+   * may do nothing else meanwhile.
+   */
+  default void sendAt(long nanos) {}
+
+  /**
    * Runs a job on another thread, then one of the callbacks here. Jobs run in any order, so the
    * caller orders and bounds them.
    */
