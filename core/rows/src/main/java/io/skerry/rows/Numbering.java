@@ -35,6 +35,11 @@ public final class Numbering {
     return (long) Long.BYTES * slots.length;
   }
 
+  /** Pulls the start of the table into the processor's cache. See {@link #warm}. */
+  public int touch() {
+    return slots.length;
+  }
+
   /**
    * Pulls into the processor's cache what writing some rows will look up.
    *

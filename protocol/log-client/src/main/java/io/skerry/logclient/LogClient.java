@@ -203,7 +203,8 @@ public final class LogClient implements Log {
 
   @Override
   public boolean congested(int topic) {
-    TopicLink link = links.get(topic);
+    // A topic that is congested keeps the timer running.
+    TopicLink link = ticking ? links.get(topic) : null;
     return link != null && link.congested();
   }
 

@@ -116,12 +116,32 @@ public final class Intake {
     return numberingBytes;
   }
 
-  /** See {@link Numbering#warm}. */
-  public long warm(FrameReader frame, int part) {
-    long sum = streams.length == 0 ? 0 : streams[0] + writer.epoch();
-    return numbering == null
-        ? sum
-        : sum + numbering.warm(frame.rows(), frame.firstRow(part), frame.endRow(part));
+  /**
+   * Pulls into the processor's cache what a frame's parts will need, for the intakes that take
+   * them. Each loop follows one more pointer for every part, so that their cache misses overlap.
+   *
+   * @return a sum of what was read, which the caller must keep so that the reads are not dropped
+   */
+  public static long warm(@Nullable Intake[] byPart, FrameReader frame) {
+    long sum = 0;
+    for (int part = 0; part < frame.parts(); part++) {
+      Intake intake = byPart[part];
+      sum += intake == null ? 0 : intake.logged + intake.bytesUntilSample + intake.streams.length;
+    }
+    for (int part = 0; part < frame.parts(); part++) {
+      Intake intake = byPart[part];
+      if (intake != null && intake.numbering != null) {
+        sum += intake.numbering.touch() + intake.writer.epoch();
+        sum += intake.streams[intake.streams.length - 1];
+      }
+    }
+    for (int part = 0; part < frame.parts(); part++) {
+      Intake intake = byPart[part];
+      if (intake != null && intake.numbering != null) {
+        sum += intake.numbering.warm(frame.rows(), frame.firstRow(part), frame.endRow(part));
+      }
+    }
+    return sum;
   }
 
   /** Logs a part of the frame in hand, unless it is a repeat or must be sent again. */

@@ -106,15 +106,13 @@ public final class WriteService {
       return;
     }
     FrameReader parts = arrival.parts();
-    // A shuffled frame brings each region a row or two. Here their cache misses overlap.
-    long sum = 0;
-    for (int part = 0; part < parts.parts(); part++) {
-      Intake intake = intakeOf(parts.region(part));
-      sum += intake == null ? 0 : intake.warm(parts, part);
+    @Nullable Intake[] byPart = new Intake[parts.parts()];
+    for (int part = 0; part < byPart.length; part++) {
+      byPart[part] = intakeOf(parts.region(part));
     }
-    warmed = sum;
-    for (int part = 0; part < parts.parts(); part++) {
-      Intake intake = intakeOf(parts.region(part));
+    warmed = Intake.warm(byPart, parts);
+    for (int part = 0; part < byPart.length; part++) {
+      Intake intake = byPart[part];
       if (intake == null) {
         metrics.partsDropped.increment();
         session.tell(regions.redirection(parts.region(part), session));
