@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /** Packs a cut's parts into one frame for each storage node, and sends probes. */
 final class Frames {
@@ -26,6 +27,7 @@ final class Frames {
   private final Network.Channel<WriteMessage> channel;
   private final GatewayIdentity identity;
   private final long lifetimeNanos;
+  private final IntSupplier wantedPeriods;
   private final FrameWriter frame = new FrameWriter();
   private final List<Peer> begun = new ArrayList<>();
   private final Set<Peer> toAsk = new LinkedHashSet<>();
@@ -46,7 +48,9 @@ final class Frames {
       NodeContext context,
       Network.Channel<WriteMessage> channel,
       GatewayIdentity identity,
-      Duration partLifetime) {
+      Duration partLifetime,
+      IntSupplier wantedPeriods) {
+    this.wantedPeriods = wantedPeriods;
     loop = context.loop();
     this.channel = channel;
     this.identity = identity;
@@ -109,7 +113,13 @@ final class Frames {
     Deadline deadline = peer.clock.noLaterThan(cut.nanos + lifetimeNanos);
     boolean aligned = timing != TickTimer.Timing.AT_ONCE;
     var message =
-        frame.finish(identity.slot(), identity.generation(), cut.number, deadline, aligned);
+        frame.finish(
+            identity.slot(),
+            identity.generation(),
+            cut.number,
+            deadline,
+            aligned,
+            wantedPeriods.getAsInt());
     if (timing == TickTimer.Timing.WAVE) {
       channel.send(peer.address, message);
     } else {

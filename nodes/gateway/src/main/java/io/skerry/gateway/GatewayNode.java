@@ -188,11 +188,13 @@ public final class GatewayNode implements Node {
     Sender current = sender;
     List<Write> admitted = admission.admit(nowNanos, current != null && !superseded);
     if (current != null && !admitted.isEmpty()) {
+      int parts = 0;
       for (Cut cut : cutter.cut(admitted, nowNanos)) {
+        parts += cut.parts();
         current.retransmitter.send(cut, ticks.timing());
       }
       int nodesReached = destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS);
-      ticks.ticked(nowNanos, writesOpen, nodesReached);
+      ticks.ticked(nowNanos, writesOpen, nodesReached, parts);
     }
   }
 
@@ -247,7 +249,8 @@ public final class GatewayNode implements Node {
   }
 
   private void identified(GatewayIdentity identity) {
-    Frames frames = new Frames(context, channel, identity, settings.partLifetime());
+    Frames frames =
+        new Frames(context, channel, identity, settings.partLifetime(), ticks::wantedPeriods);
     sender =
         new Sender(
             identity,
@@ -326,7 +329,7 @@ public final class GatewayNode implements Node {
       node.clock.heard(reply, loop.nowNanos());
     }
     if (from.equals(routes().leader(routes().tree().regionOf(0)))) {
-      ticks.readClock(reply.room().incarnation(), reply.clockNanos());
+      ticks.readClock(reply.room().incarnation(), reply.clockNanos(), reply.periods());
     }
     retryWaiting();
   }

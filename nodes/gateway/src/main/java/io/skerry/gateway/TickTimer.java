@@ -6,8 +6,8 @@ import java.time.Duration;
 /**
  * Chooses when the next tick runs. Whatever it carries, a tick costs the cluster a chain of
  * wake-ups, sends and syncs on every node it reaches, so ticks are spaced out whenever there is
- * something to gather, and further when they reach many nodes. A lone sender that waits for each
- * answer gains nothing by that, and its writes go at once unless they reach many nodes.
+ * something to gather, and further when they reach many nodes or regions. A lone sender that waits
+ * for each answer gains nothing by that, and its writes go at once unless they reach many nodes.
  *
  * <p>Spaced ticks fall on multiples of their period, by the clock of one storage node that all
  * gateways read. They then send together, whatever their own clocks say, and their frames share
@@ -33,6 +33,15 @@ final class TickTimer {
 
   private static final int VERY_MANY_NODES = 72;
 
+  /** It grows again past each of these counts of parts, since a longer tick has few more. */
+  private static final int MANY_PARTS = 1_500;
+
+  private static final int VERY_MANY_PARTS = 6_000;
+  private static final int MAX_PERIODS = 5;
+
+  /** The count of parts is smoothed over about this many ticks. */
+  private static final int SMOOTHING_TICKS = 16;
+
   /** A reading that was slow to arrive moves the shared clock back by at most this much. */
   private static final long SLEW_NANOS = 20_000;
 
@@ -55,6 +64,10 @@ final class TickTimer {
   /** How long before that a wave begins. It settles where about one wave in seven is late. */
   private long leadNanos;
 
+  private int parts;
+  private int wantedPeriods = 1;
+  private int sharedPeriods;
+  private boolean manyNodes;
   private boolean armed;
   private boolean aligned;
 
@@ -63,11 +76,15 @@ final class TickTimer {
     this.basePeriodNanos = period.toNanos();
     this.tick = tick;
     busyUntilNanos = loop.nowNanos();
-    dueNanos = busyUntilNanos - VERY_MANY_NODES * basePeriodNanos;
+    dueNanos = busyUntilNanos - MAX_PERIODS * basePeriodNanos;
   }
 
-  /** Takes a reading of the shared clock, which has just arrived from the node that keeps it. */
-  void readClock(long incarnation, long clockNanos) {
+  /**
+   * Takes a reading of the shared clock, which has just arrived from the node that keeps it, and
+   * the longest period that a gateway has asked that node for.
+   */
+  void readClock(long incarnation, long clockNanos, int periods) {
+    sharedPeriods = Math.min(periods, MAX_PERIODS);
     long offsetNanos = clockNanos - loop.nowNanos();
     sharedOffsetNanos =
         incarnation == sharedIncarnation
@@ -93,19 +110,30 @@ final class TickTimer {
 
   /** How the tick under way sends. */
   Timing timing() {
-    return !aligned ? Timing.AT_ONCE : periodNanos > basePeriodNanos ? Timing.WAVE : Timing.ALIGNED;
+    return !aligned ? Timing.AT_ONCE : manyNodes ? Timing.WAVE : Timing.ALIGNED;
+  }
+
+  /** How many base periods this gateway's own traffic calls for. */
+  int wantedPeriods() {
+    return wantedPeriods;
   }
 
   /** Ends a tick that began at {@code nowNanos} and has sent something. */
-  void ticked(long nowNanos, long openWrites, int nodesReached) {
+  void ticked(long nowNanos, long openWrites, int nodesReached, int partsSent) {
     if (timing() == Timing.WAVE) {
       loop.sendAt(dueNanos);
       long stepNanos = Math.max(leadNanos, basePeriodNanos / 16) / LEAD_DIVISOR;
       leadNanos += loop.nowNanos() - dueNanos > 0 ? LEAD_RISE * stepNanos : -stepNanos;
     }
-    int periods = nodesReached > VERY_MANY_NODES ? 3 : nodesReached > MANY_NODES ? 2 : 1;
+    parts += (partsSent - parts) / SMOOTHING_TICKS;
+    manyNodes = nodesReached > MANY_NODES;
+    wantedPeriods =
+        1
+            + (nodesReached > VERY_MANY_NODES ? 2 : manyNodes ? 1 : 0)
+            + (parts > VERY_MANY_PARTS ? 2 : parts > MANY_PARTS ? 1 : 0);
+    int periods = wantedPeriods == 1 ? 1 : Math.max(wantedPeriods, sharedPeriods);
     periodNanos = basePeriodNanos * periods;
-    leadNanos = periods > 1 ? Math.clamp(leadNanos, 0, periodNanos / 3) : 0;
+    leadNanos = manyNodes ? Math.clamp(leadNanos, 0, periodNanos / 3) : 0;
 
     if (openWrites > 1 || periods > 1) {
       busyUntilNanos = nowNanos + BUSY_PERIODS * periodNanos;

@@ -31,6 +31,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   private final Network.Channel<WriteMessage> channel;
   private Room room;
   int frames;
+  int periods;
   boolean supersedes;
 
   /** How long it takes over each message, one after another. */
@@ -74,7 +75,8 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
               Slice.EMPTY,
               notices,
               room,
-              context.loop().nowNanos()));
+              context.loop().nowNanos(),
+              periods));
       return;
     }
     WriteMessage.Frame frame = (WriteMessage.Frame) message;
@@ -104,7 +106,8 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             done.slice(),
             notices,
             room,
-            context.loop().nowNanos()));
+            context.loop().nowNanos(),
+            periods));
   }
 
   private WriteMessage.Notice whoLeads(int id) {

@@ -20,10 +20,16 @@ class TickTimerTest {
 
   /** A write arrives every 2 ms for two seconds. */
   @ParameterizedTest
-  @CsvSource({"1, 3, 1000", "5, 3, 200", "1, 40, 100", "5, 150, 67"})
-  void ticksThinOutWithOverlapAndFanOut(int openWrites, int nodes, int expectedTicks) {
+  @CsvSource({
+    "1, 3, 1, 1000",
+    "5, 3, 24, 200",
+    "1, 40, 40, 100",
+    "5, 150, 500, 67",
+    "5, 150, 1000000, 41"
+  })
+  void ticksThinOutWithOverlapAndFanOut(int openWrites, int nodes, int parts, int expectedTicks) {
     SimHost host = world.addHost(Role.GATEWAY, "g1");
-    host.start(context -> start(context, openWrites, nodes));
+    host.start(context -> start(context, openWrites, nodes, parts));
     for (int write = 0; write < 1000; write++) {
       host.post(pacer::request);
       world.runFor(Duration.ofMillis(2));
@@ -32,7 +38,7 @@ class TickTimerTest {
   }
 
   @Test
-  void gatewaysWhoseClocksDifferTickTogether() {
+  void gatewaysWhoseClocksAndTrafficDifferTickTogether() {
     List<Long> moments = new ArrayList<>();
     for (String id : List.of("g1", "g2")) {
       SimHost host = world.addHost(Role.GATEWAY, id);
@@ -42,11 +48,11 @@ class TickTimerTest {
                   new TickTimer(
                       context.loop(), Duration.ofMillis(10), () -> moments.add(world.nowNanos())));
       host.jumpClock(Duration.ofMillis(id.equals("g1") ? 3 : 7));
-      host.post(() -> timer.readClock(1, world.nowNanos()));
-      host.post(() -> timer.ticked(Long.MAX_VALUE / 2, 5, 150));
+      host.post(() -> timer.readClock(1, world.nowNanos(), 4));
+      host.post(() -> timer.ticked(Long.MAX_VALUE / 2, 5, id.equals("g1") ? 150 : 40, 1));
       host.post(timer::request);
     }
-    world.runFor(Duration.ofMillis(40));
+    world.runFor(Duration.ofMillis(50));
 
     assertThat(moments).hasSize(2);
     assertThat(moments.getFirst()).isEqualTo(moments.getLast());
@@ -62,7 +68,7 @@ class TickTimerTest {
             context -> {
               Runnable tick = () -> lateness.add(context.loop().nowNanos() - foretold[0]);
               TickTimer busy = new TickTimer(context.loop(), Duration.ofMillis(10), tick);
-              busy.ticked(context.loop().nowNanos(), 5, 150);
+              busy.ticked(context.loop().nowNanos(), 5, 150, 1);
               return busy;
             });
     // The ticks are spaced at first, and later go at once.
@@ -77,11 +83,11 @@ class TickTimerTest {
     assertThat(lateness).hasSize(10).allMatch(nanos -> nanos >= 0 && nanos < 1_000_000);
   }
 
-  private TickTimer start(NodeContext context, int openWrites, int nodes) {
+  private TickTimer start(NodeContext context, int openWrites, int nodes, int parts) {
     Runnable tick =
         () -> {
           ticks++;
-          pacer.ticked(context.loop().nowNanos(), openWrites, nodes);
+          pacer.ticked(context.loop().nowNanos(), openWrites, nodes, parts);
         };
     pacer = new TickTimer(context.loop(), Duration.ofMillis(10), tick);
     return pacer;

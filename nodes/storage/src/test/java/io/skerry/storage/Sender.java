@@ -166,7 +166,7 @@ final class Sender {
           for (int row = 0; row < rows.count(); row++) {
             frame.addRow(rows.schemaIndexes()[row], rows.bodies(), rows.offsets()[row]);
           }
-          channel.send(stream.leader, frame.finish(0, generation, part, deadline, false));
+          channel.send(stream.leader, frame.finish(0, generation, part, deadline, false, 1));
         });
   }
 

@@ -49,8 +49,8 @@ public final class FrameWriter {
 
   /** The frame, valid until the next {@link #reset}. */
   public WriteMessage.Frame finish(
-      int slot, long generation, long cut, Deadline deadline, boolean aligned) {
+      int slot, long generation, long cut, Deadline deadline, boolean aligned, int periods) {
     return new WriteMessage.Frame(
-        slot, generation, cut, deadline, schemas.slice(), parts.slice(), aligned);
+        slot, generation, cut, deadline, schemas.slice(), parts.slice(), aligned, periods);
   }
 }

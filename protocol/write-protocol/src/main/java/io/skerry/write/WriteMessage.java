@@ -31,6 +31,7 @@ public sealed interface WriteMessage {
    * @param deadline past it, a part that is not yet logged gets {@link Wait}
    * @param parts packed, like the schemas, by {@link FrameWriter}
    * @param aligned whether it left at a moment at which other busy gateways send too
+   * @param periods how many base periods this gateway would like between ticks
    */
   @Tag(1)
   record Frame(
@@ -40,7 +41,8 @@ public sealed interface WriteMessage {
       Deadline deadline,
       Slice schemas,
       Slice parts,
-      boolean aligned)
+      boolean aligned,
+      int periods)
       implements WriteMessage {}
 
   /**
@@ -50,10 +52,17 @@ public sealed interface WriteMessage {
    * @param done parts that are durable, packed as in a {@link io.skerry.logclient.Receipts}; true
    *     whoever leads the regions by now
    * @param clockNanos the node's monotonic clock, for {@link NodeClock}
+   * @param periods the most that an active gateway would like, so that all can tick together
    */
   @Tag(2)
   record Reply(
-      int slot, long generation, Slice done, List<Notice> notices, Room room, long clockNanos)
+      int slot,
+      long generation,
+      Slice done,
+      List<Notice> notices,
+      Room room,
+      long clockNanos,
+      int periods)
       implements WriteMessage {}
 
   /**

@@ -29,7 +29,7 @@ class WriteMessageTest {
     writer.addRow(schema, rows.bodies(), 0);
     var frame =
         (WriteMessage.Frame)
-            overTheWire(writer.finish(200, 1L << 40, 128, new Deadline(1, -2), true));
+            overTheWire(writer.finish(200, 1L << 40, 128, new Deadline(1, -2), true, 3));
 
     FrameReader reader = new FrameReader(1);
     reader.read(frame);
@@ -66,7 +66,8 @@ class WriteMessageTest {
                 new WriteMessage.Leader(4, 5, "s1", new Address("127.0.0.1", 9)),
                 new WriteMessage.Superseded(6)),
             new Room(8, 9, 10, List.of(Room.Limit.closing(3, Room.Closure.LOG))),
-            -11);
+            -11,
+            12);
     assertThat(overTheWire(reply)).isEqualTo(reply);
   }
 

@@ -37,6 +37,7 @@ public final class Gateways {
     private long heardNanos;
     private long repliedNanos;
     private long bytesUntilReply;
+    private int periods;
     private boolean owed;
     private boolean distrustsReceipts;
     private long distrustedNanos;
@@ -67,8 +68,9 @@ public final class Gateways {
     }
 
     /** Renews the gateway's credit before it has used much of it. */
-    public void onFrame(int bytes) {
-      bytesUntilReply -= bytes;
+    public void onFrame(WriteMessage.Frame frame) {
+      periods = frame.periods();
+      bytesUntilReply -= frame.parts().length();
       if (bytesUntilReply < 0 || heardNanos - repliedNanos > REPLY_NANOS) {
         oweReply();
       }
@@ -107,6 +109,7 @@ public final class Gateways {
   private long roomVersion;
   private boolean creditOpen = true;
   private int active;
+  private int periods;
 
   public Gateways(NodeContext context, MemoryBudget memory, Network.Channel<WriteMessage> channel) {
     this.context = context;
@@ -176,8 +179,12 @@ public final class Gateways {
     long now = context.loop().nowNanos();
     bySlot.values().removeIf(session -> now - session.heardNanos > FORGET_NANOS);
     active = 0;
+    periods = 0;
     for (Session session : bySlot.values()) {
-      active += now - session.heardNanos < ACTIVE_NANOS ? 1 : 0;
+      if (now - session.heardNanos < ACTIVE_NANOS) {
+        active++;
+        periods = Math.max(periods, session.periods);
+      }
     }
     boolean open = creditBytes() > 0;
     if (open != creditOpen || !newLimits.equals(limits)) {
@@ -204,7 +211,8 @@ public final class Gateways {
               session.done.slice(),
               session.notices,
               room,
-              context.loop().nowNanos()));
+              context.loop().nowNanos(),
+              periods));
       session.done.reset();
       session.notices.clear();
       session.owed = false;

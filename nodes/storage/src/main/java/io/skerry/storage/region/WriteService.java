@@ -121,7 +121,7 @@ public final class WriteService {
       }
     }
     log.expectMore(frame.aligned() && gateways.someYetToSend());
-    session.onFrame(frame.parts().length());
+    session.onFrame(frame);
     arrival.end();
   }
 
