@@ -32,6 +32,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final List<ThreadPoolExecutor> pools;
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
+  private final Chores chores = new Chores(this);
   private final Runnable endTurn = this::endTurn;
   private boolean turnEndArranged;
 
@@ -100,6 +101,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public Timer after(Duration delay, Runnable task) {
     Future<?> scheduled = thread.schedule(() -> run(task), NANOSECONDS.convert(delay), NANOSECONDS);
     return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public Timer about(Duration delay, Runnable task) {
+    return chores.add(delay, task);
   }
 
   @Override
@@ -182,8 +188,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   private void endTurn() {
-    while (!turnEndTasks.isEmpty() || !flushes.isEmpty()) {
-      run(turnEndTasks.isEmpty() ? flushes.remove() : turnEndTasks.remove());
+    while (true) {
+      if (!turnEndTasks.isEmpty()) {
+        run(turnEndTasks.remove());
+      } else if (!flushes.isEmpty()) {
+        run(flushes.remove());
+      } else if (chores.anyMayRun()) {
+        run(chores::runFirst);
+      } else {
+        break;
+      }
     }
     turnEndArranged = false;
   }

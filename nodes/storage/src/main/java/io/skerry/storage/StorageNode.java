@@ -176,7 +176,7 @@ public final class StorageNode implements Node {
       ready = true;
       link.setReady(true);
     }
-    tick = loop.after(tickPeriod(), this::tick);
+    tick = loop.about(tickPeriod(), this::tick);
   }
 
   private Duration tickPeriod() {

@@ -229,7 +229,7 @@ public final class LogClient implements Log {
       keepTicking();
     } else if (lazyTick == null && sender.waiting()) {
       lazyTick =
-          loop.after(
+          loop.about(
               LAZY_TICK,
               () -> {
                 lazyTick = null;

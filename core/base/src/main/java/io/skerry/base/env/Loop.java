@@ -29,6 +29,14 @@ public interface Loop {
   Timer after(Duration delay, Runnable task);
 
   /**
+   * Runs a chore after a delay, or up to a quarter sooner if that saves the thread a wake-up. It is
+   * for the few that a process repeats for ever.
+   */
+  default Timer about(Duration delay, Runnable task) {
+    return after(delay, task);
+  }
+
+  /**
    * Runs a task after a few milliseconds in which nothing is urgent. The thread may sleep through
    * them, and so wake once for all the messages that came meanwhile.
    */
@@ -54,7 +62,7 @@ public interface Loop {
    */
   <T> void offload(Pool pool, Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure);
 
-  /** Runs a task again and again, with {@code period} between runs. */
+  /** Runs a task again and again, once in each {@code period}, as a chore. */
   default Timer every(Duration period, Runnable task) {
     return new RepeatingTimer(this, period, task);
   }

@@ -141,6 +141,9 @@ public final class Clients implements Network.Channel<LogMessage> {
     OpenBatch open = new OpenBatch(client, batch.id());
     if (batch.hurry()) {
       hurry(from);
+    } else if (client.heardNanos - client.untoldSinceNanos >= DELAY_NANOS * 9 / 10) {
+      // The client has just run, so its caches are warm.
+      tell(client);
     }
     return open;
   }
