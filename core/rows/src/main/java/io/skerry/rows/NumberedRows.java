@@ -25,6 +25,11 @@ public final class NumberedRows {
   private long nanos;
   private int valuesOffset;
 
+  /** How many bytes of a row follow its {@code lengths}. */
+  static int bytesAfter(int lengths) {
+    return (lengths & ((1 << STEP_BITS) - 1)) + (lengths >>> STEP_BITS);
+  }
+
   public void reset(byte[] source, int offset, int length) {
     array = source;
     position = offset;

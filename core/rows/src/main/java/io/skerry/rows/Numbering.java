@@ -31,6 +31,11 @@ public final class Numbering {
     return count >= FULL_COUNT || definedBytes >= maxDefinedBytes;
   }
 
+  /** How many texts have a number. */
+  public int count() {
+    return count;
+  }
+
   public long heapBytes() {
     return (long) Long.BYTES * slots.length;
   }
@@ -57,13 +62,14 @@ public final class Numbering {
 
   /** Writes some rows to {@code out}, and the texts that get a number to {@code definitions}. */
   public void write(HashedRows rows, int from, int to, ByteWriter definitions, ByteWriter out) {
-    byte[] source = rows.array;
+
     long lastNanos = 0;
     for (int row = from; row < to; row++) {
       int key = rows.schemaCount + row;
+      byte[] source = rows.source(key);
       int body = rows.body(row);
       int valuesLength = Rows.valuesLength(source, body);
-      byte[] array = out.reserve(MAX_HEAD_BYTES + valuesLength);
+      byte[] array = out.reserve(MAX_HEAD_BYTES + valuesLength + Bytes.SHORT_COPY);
       int at = Bytes.putVarLong(array, out.size(), number(rows, rows.schemaOf(key), definitions));
       at = Bytes.putVarLong(array, at, number(rows, key, definitions));
 
@@ -75,12 +81,12 @@ public final class Numbering {
       at += stepBytes;
       lastNanos = nanos;
 
-      System.arraycopy(source, Rows.valuesOffset(source, body), array, at, valuesLength);
-      out.setSize(at + valuesLength);
+      out.setSize(
+          Bytes.copyWithSlack(source, Rows.valuesOffset(source, body), array, at, valuesLength));
     }
   }
 
-  private int number(HashedRows rows, int text, ByteWriter definitions) {
+  int number(HashedRows rows, int text, ByteWriter definitions) {
     long low = rows.hashes[2 * text];
     long high = rows.hashes[2 * text + 1] & ~NUMBER_MASK;
     int mask = slots.length - 2;
@@ -99,7 +105,7 @@ public final class Numbering {
   private void define(HashedRows rows, int text, ByteWriter definitions) {
     Invariant.check(count < NUMBER_MASK, "a full numbering takes no more rows");
     definitions.writeVarInt(rows.length(text));
-    definitions.write(rows.array, rows.offset(text), rows.length(text));
+    definitions.write(rows.source(text), rows.offset(text), rows.length(text));
     definedBytes += rows.length(text);
     if (3L * count > slots.length) {
       grow();

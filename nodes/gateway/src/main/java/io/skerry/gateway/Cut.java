@@ -102,6 +102,29 @@ final class Cut {
     return write(row).rows.bodies();
   }
 
+  /** The place of that array among those of {@link #forEachArray}. */
+  int source(int row) {
+    return rows[row * ROW_INTS + WRITE];
+  }
+
+  /** Only until a write has ended. */
+  void forEachArray(Consumer<byte[]> action) {
+    for (Write write : writes) {
+      action.accept(Objects.requireNonNull(write).rows.bodies());
+    }
+  }
+
+  /** The size of the rows for each point that they hold. Only until a write has ended. */
+  long bytesPerPoint() {
+    long rowBytes = 0;
+    long points = 1;
+    for (Write write : writes) {
+      rowBytes += Objects.requireNonNull(write).rows.bodies().length;
+      points += write.rows.points();
+    }
+    return rowBytes / points;
+  }
+
   int body(int row) {
     return rows[row * ROW_INTS + BODY];
   }

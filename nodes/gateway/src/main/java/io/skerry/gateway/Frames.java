@@ -1,12 +1,12 @@
 package io.skerry.gateway;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.control.wire.GatewayIdentity;
-import io.skerry.write.Deadline;
 import io.skerry.write.FrameWriter;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
@@ -23,12 +23,16 @@ final class Frames {
 
   private static final int END = -1;
 
+  /** Rows that take less than this for each point have many values to a key, and go as they are. */
+  private static final int MIN_BYTES_PER_POINT_TO_NUMBER = 24;
+
   private final Loop loop;
   private final Network.Channel<WriteMessage> channel;
   private final GatewayIdentity identity;
   private final long lifetimeNanos;
   private final IntSupplier wantedPeriods;
   private final FrameWriter frame = new FrameWriter();
+  private final KeyNumbers numbers;
   private final List<Peer> begun = new ArrayList<>();
   private final Set<Peer> toAsk = new LinkedHashSet<>();
   private final Metrics.Counter framesSent;
@@ -38,6 +42,10 @@ final class Frames {
   // For each part that was added: the next one for the same node, and the cut that it follows.
   private int[] nextParts = {};
   private long[] previousCuts = {};
+
+  // The parts of the frame in hand, and their gaps.
+  private int[] parts = {};
+  private long[] gaps = {};
 
   // For each of the cut's schemas: the last frame that defined it, and its number there.
   private long[] schemaFrames = {};
@@ -49,10 +57,12 @@ final class Frames {
       Network.Channel<WriteMessage> channel,
       GatewayIdentity identity,
       Duration partLifetime,
+      KeyNumbers numbers,
       IntSupplier wantedPeriods) {
     this.wantedPeriods = wantedPeriods;
     loop = context.loop();
     this.channel = channel;
+    this.numbers = numbers;
     this.identity = identity;
     lifetimeNanos = partLifetime.toNanos();
 
@@ -65,6 +75,8 @@ final class Frames {
   void resize(int regions) {
     nextParts = new int[regions];
     previousCuts = new long[regions];
+    parts = new int[regions];
+    gaps = new long[regions];
   }
 
   /** Adds a part of the cut that is flushed next. It follows {@code previousCut}, or none for 0. */
@@ -80,8 +92,27 @@ final class Frames {
     previousCuts[part] = previousCut;
   }
 
-  /** Sends the parts that were added. */
-  void flush(Cut cut, TickTimer.Timing timing) {
+  /** Sends the parts that were added, of a cut that has just been made. */
+  void send(Cut cut, TickTimer.Timing timing) {
+    boolean numbered = cut.bytesPerPoint() >= MIN_BYTES_PER_POINT_TO_NUMBER;
+    if (numbered) {
+      numbers.begin(cut);
+    }
+    flush(cut, timing, numbered);
+    numbers.end();
+  }
+
+  /** Sends the parts that were added, of an earlier cut. They depend on no numbers. */
+  void resend(Cut cut) {
+    flush(cut, TickTimer.Timing.AT_ONCE, false);
+  }
+
+  /** The leader may have missed some of the region's numbers, or be another node. */
+  void forgetNumbers(int region) {
+    numbers.forget(region);
+  }
+
+  private void flush(Cut cut, TickTimer.Timing timing, boolean numbered) {
     if (schemaFrames.length < cut.schemas.length) {
       schemaFrames = new long[cut.schemas.length];
       schemaNumbers = new int[cut.schemas.length];
@@ -90,36 +121,34 @@ final class Frames {
     begun.sort(Peer.SENDING_ORDER);
     for (Peer peer : begun) {
       while (peer.firstPart != END) {
-        peer.firstPart = sendFrame(peer, cut, peer.firstPart, timing);
+        sendFrame(peer, cut, timing, numbered && peer.takesNumbers);
       }
     }
     begun.clear();
   }
 
-  /** Returns the first part that is left for another frame. */
-  private int sendFrame(Peer peer, Cut cut, int first, TickTimer.Timing timing) {
-    int end = first;
-    int parts = 0;
-    long bytes = 0;
-    for (; end != END && bytes < FULL_FRAME_BYTES; end = nextParts[end]) {
-
-      bytes += cut.bytes(end);
-      parts++;
+  /** Takes as many of the node's parts as fit. */
+  private void sendFrame(Peer peer, Cut cut, TickTimer.Timing timing, boolean numbered) {
+    int count = 0;
+    for (long bytes = 0; peer.firstPart != END && bytes < FULL_FRAME_BYTES; count++) {
+      int part = peer.firstPart;
+      peer.firstPart = nextParts[part];
+      bytes += cut.bytes(part);
+      parts[count] = part;
+      gaps[count] = previousCuts[part] == 0 ? 0 : cut.number - previousCuts[part];
     }
-    frames++;
-    for (int part = first; part != end; part = nextParts[part]) {
-      encode(cut, part);
-    }
-    Deadline deadline = peer.clock.noLaterThan(cut.nanos + lifetimeNanos);
-    boolean aligned = timing != TickTimer.Timing.AT_ONCE;
-    var message =
-        frame.finish(
+    Slice packed = numbered ? numbers.pack(cut, parts, gaps, count) : spell(cut, count);
+    var content =
+        new WriteMessage.Frame(
             identity.slot(),
             identity.generation(),
             cut.number,
-            deadline,
-            aligned,
+            peer.clock.noLaterThan(cut.nanos + lifetimeNanos),
+            frame.schemas(),
+            packed,
+            timing != TickTimer.Timing.AT_ONCE,
             wantedPeriods.getAsInt());
+    WriteMessage message = numbered ? new WriteMessage.Numbered(content) : content;
     if (timing == TickTimer.Timing.WAVE) {
       channel.send(peer.address, message);
     } else {
@@ -129,13 +158,19 @@ final class Frames {
     framesSent.increment();
     peer.sentFrame(cut.nanos);
     frame.reset();
-    partsSent.add(parts);
-    bytesSent.add(bytes);
-    return end;
+    partsSent.add(count);
+    bytesSent.add(packed.length());
   }
 
-  private void encode(Cut cut, int part) {
-    long gap = previousCuts[part] == 0 ? 0 : cut.number - previousCuts[part];
+  private Slice spell(Cut cut, int count) {
+    frames++;
+    for (int index = 0; index < count; index++) {
+      spell(cut, parts[index], gaps[index]);
+    }
+    return frame.parts();
+  }
+
+  private void spell(Cut cut, int part, long gap) {
     frame.beginPart(cut.region(part), gap, cut.endRow(part) - cut.firstRow(part));
     for (int row = cut.firstRow(part); row < cut.endRow(part); row++) {
       int schema = cut.schema(row);

@@ -45,6 +45,7 @@ public final class GatewayNode implements Node {
   private final Partitioner partitioner;
   private final Destinations destinations;
   private final Cutter cutter;
+  private final KeyNumbers numbers;
   private final Admission admission;
   private final TickTimer ticks;
   private final Pauses pauses;
@@ -75,6 +76,7 @@ public final class GatewayNode implements Node {
     link = new GatewayLink(context, this::identified);
     destinations = new Destinations();
     cutter = new Cutter(routes().tree());
+    numbers = new KeyNumbers(loop, settings.memoryBytes());
     resize();
     meters = new WriteMeters(context.metrics());
     admission =
@@ -222,7 +224,7 @@ public final class GatewayNode implements Node {
       }
     }
     retryWaiting();
-    meters.show(admission);
+    meters.show(admission, numbers.heapBytes());
     if (writesOpen > 0) {
       sweepSoon();
     }
@@ -250,7 +252,8 @@ public final class GatewayNode implements Node {
 
   private void identified(GatewayIdentity identity) {
     Frames frames =
-        new Frames(context, channel, identity, settings.partLifetime(), ticks::wantedPeriods);
+        new Frames(
+            context, channel, identity, settings.partLifetime(), numbers, ticks::wantedPeriods);
     sender =
         new Sender(
             identity,
@@ -267,6 +270,7 @@ public final class GatewayNode implements Node {
     if (regions > destinations.regions()) {
       destinations.resize(regions);
       cutter.resize(regions);
+      numbers.resize(regions);
       if (sender != null) {
         sender.retransmitter.resize(regions);
       }
@@ -279,6 +283,7 @@ public final class GatewayNode implements Node {
       sender.retransmitter.onSplit(parent, routes().tree());
     }
     destinations.retire(parent);
+    numbers.forget(parent);
     admission.onSplit(parent);
     link.setReady(ready());
     retryWaiting();
@@ -293,6 +298,7 @@ public final class GatewayNode implements Node {
   private void rerouted(int region) {
     resize();
     unconfirmedRoutes.watch(region);
+    numbers.forget(region);
     Peer leader = destinations.route(region, Objects.requireNonNull(routes().leader(region)));
     if (sender != null) {
       sender.retransmitter.resendSoon(region);
@@ -326,6 +332,7 @@ public final class GatewayNode implements Node {
     Peer node = destinations.peer(from);
     if (node != null) {
       node.heard(reply.room());
+      node.takesNumbers = reply.takesNumbers();
       node.clock.heard(reply, loop.nowNanos());
     }
     if (from.equals(routes().leader(routes().tree().regionOf(0)))) {
@@ -357,6 +364,7 @@ public final class GatewayNode implements Node {
           retransmitter.pause(region);
         }
       }
+      case WriteMessage.Renumber _ -> numbers.renumber(region);
       case WriteMessage.Split split -> routes().split(region, split.firstChild());
       case WriteMessage.Superseded _ -> {
         if (!superseded) {

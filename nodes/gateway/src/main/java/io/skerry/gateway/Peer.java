@@ -29,6 +29,9 @@ final class Peer {
   /** False from a broken connection until the next reply. */
   boolean reachable = true;
 
+  /** Whether it has said that it reads numbered frames. */
+  boolean takesNumbers;
+
   /** Whether the last sweep found one of its parts overdue. */
   boolean lagging;
 
@@ -151,6 +154,7 @@ final class Peer {
 
   void disconnected() {
     reachable = false;
+    takesNumbers = false;
     setRoom(Room.INITIAL);
   }
 

@@ -97,7 +97,7 @@ final class Retransmitter {
         addToFrame(cut, part);
       }
     }
-    frames.flush(cut, timing);
+    frames.send(cut, timing);
   }
 
   private void addToFrame(Cut cut, int part) {
@@ -276,6 +276,7 @@ final class Retransmitter {
             region -> {
               newestCuts[region] = 0;
               delayOf(region, nowNanos).resentNanos = nowNanos;
+              frames.forgetNumbers(region);
             });
     resends.add(regions.cardinality());
     for (Cut cut : cuts.values()) {
@@ -284,7 +285,7 @@ final class Retransmitter {
           addToFrame(cut, part);
         }
       }
-      frames.flush(cut, TickTimer.Timing.AT_ONCE);
+      frames.resend(cut);
     }
     regions.clear();
   }

@@ -17,6 +17,7 @@ final class WriteMeters {
   private final Metrics.Gauge waitingWrites;
   private final Metrics.Gauge waitingBytes;
   private final Metrics.Gauge admittedBytes;
+  private final Metrics.Gauge numberBytes;
 
   WriteMeters(Metrics metrics) {
     stored = metrics.counter(WRITES, WRITES_HELP, "result", "stored");
@@ -27,6 +28,7 @@ final class WriteMeters {
     waitingWrites = metrics.gauge("skerry_gateway_waiting_writes", "Writes waiting for admission");
     waitingBytes = metrics.gauge(BYTES, BYTES_HELP, "state", "waiting");
     admittedBytes = metrics.gauge(BYTES, BYTES_HELP, "state", "admitted");
+    numberBytes = metrics.gauge("skerry_gateway_number_bytes", "Memory of the keys' numbers");
   }
 
   void ended(Write write, WriteResult result, long nowNanos) {
@@ -41,7 +43,8 @@ final class WriteMeters {
     }
   }
 
-  void show(Admission admission) {
+  void show(Admission admission, long bytesOfNumbers) {
+    numberBytes.set((double) bytesOfNumbers);
     waitingWrites.set(admission.waitingWrites());
     waitingBytes.set((double) admission.waitingBytes());
     admittedBytes.set((double) admission.admittedBytes());

@@ -76,7 +76,8 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
               notices,
               room,
               context.loop().nowNanos(),
-              periods));
+              periods,
+              false));
       return;
     }
     WriteMessage.Frame frame = (WriteMessage.Frame) message;
@@ -107,7 +108,8 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             notices,
             room,
             context.loop().nowNanos(),
-            periods));
+            periods,
+            false));
   }
 
   private WriteMessage.Notice whoLeads(int id) {
@@ -121,7 +123,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
     if (cut > region.mark) {
       region.mark = cut;
       for (int row = parts.firstRow(part); row < parts.endRow(part); row++) {
-        region.timestamps.add(Rows.timestamp(parts.rows().array(), parts.rows().body(row)));
+        region.timestamps.add(Rows.timestamp(parts.rows().array(row), parts.rows().body(row)));
       }
     }
   }

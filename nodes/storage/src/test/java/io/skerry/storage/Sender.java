@@ -166,7 +166,10 @@ final class Sender {
           for (int row = 0; row < rows.count(); row++) {
             frame.addRow(rows.schemaIndexes()[row], rows.bodies(), rows.offsets()[row]);
           }
-          channel.send(stream.leader, frame.finish(0, generation, part, deadline, false, 1));
+          channel.send(
+              stream.leader,
+              new WriteMessage.Frame(
+                  0, generation, part, deadline, frame.schemas(), frame.parts(), false, 1));
         });
   }
 

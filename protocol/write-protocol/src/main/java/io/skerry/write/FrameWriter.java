@@ -1,6 +1,7 @@
 package io.skerry.write;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 
@@ -37,9 +38,13 @@ public final class FrameWriter {
 
   /** Exactly this many rows must follow. */
   public void beginPart(int region, long gap, int rows) {
-    parts.writeVarInt(region);
-    parts.writeVarLong(gap);
-    parts.writeVarInt(rows);
+    writeHead(parts, region, gap, rows);
+  }
+
+  static void writeHead(ByteWriter out, int region, long gap, int rows) {
+    out.writeVarInt(region);
+    out.writeVarLong(gap);
+    out.writeVarInt(rows);
   }
 
   public void addRow(int schema, byte[] source, int body) {
@@ -47,10 +52,12 @@ public final class FrameWriter {
     parts.write(source, body, Rows.length(source, body));
   }
 
-  /** The frame, valid until the next {@link #reset}. */
-  public WriteMessage.Frame finish(
-      int slot, long generation, long cut, Deadline deadline, boolean aligned, int periods) {
-    return new WriteMessage.Frame(
-        slot, generation, cut, deadline, schemas.slice(), parts.slice(), aligned, periods);
+  /** Valid until the next {@link #reset}, like the parts. */
+  public Slice schemas() {
+    return schemas.slice();
+  }
+
+  public Slice parts() {
+    return parts.slice();
   }
 }

@@ -46,6 +46,13 @@ public sealed interface WriteMessage {
       implements WriteMessage {}
 
   /**
+   * A frame with no schemas, whose parts are packed by {@link NumberedFrameWriter}. A part gets
+   * {@link Wait} if the node lacks the numbers that it builds on.
+   */
+  @Tag(4)
+  record Numbered(Frame frame) implements WriteMessage {}
+
+  /**
    * To a gateway, which ignores it unless the slot and generation are its own. It answers no frame
    * in particular, and also comes unasked when the room or a region's leader changes.
    *
@@ -53,6 +60,7 @@ public sealed interface WriteMessage {
    *     whoever leads the regions by now
    * @param clockNanos the node's monotonic clock, for {@link NodeClock}
    * @param periods the most that an active gateway would like, so that all can tick together
+   * @param takesNumbers whether the node reads {@link Numbered} frames
    */
   @Tag(2)
   record Reply(
@@ -62,7 +70,8 @@ public sealed interface WriteMessage {
       List<Notice> notices,
       Room room,
       long clockNanos,
-      int periods)
+      int periods,
+      boolean takesNumbers)
       implements WriteMessage {}
 
   /**
@@ -98,6 +107,16 @@ public sealed interface WriteMessage {
    */
   @Tag(4)
   record Split(int region, int firstChild) implements Notice {}
+
+  /**
+   * The leader is about to flush the region, and will then have forgotten the gateway's numbers. So
+   * the gateway has each part stand alone for a while, and then begins a new numbering.
+   */
+  @Tag(5)
+  record Renumber(int region) implements Notice {
+    /** How long the leader goes on taking the old numbers. */
+    public static final Duration NOTICE = Duration.ofMillis(50);
+  }
 
   /** A later generation has used this slot, so the gateway's parts will never be acknowledged. */
   @Tag(3)

@@ -29,7 +29,16 @@ class WriteMessageTest {
     writer.addRow(schema, rows.bodies(), 0);
     var frame =
         (WriteMessage.Frame)
-            overTheWire(writer.finish(200, 1L << 40, 128, new Deadline(1, -2), true, 3));
+            overTheWire(
+                new WriteMessage.Frame(
+                    200,
+                    1L << 40,
+                    128,
+                    new Deadline(1, -2),
+                    writer.schemas(),
+                    writer.parts(),
+                    true,
+                    3));
 
     FrameReader reader = new FrameReader(1);
     reader.read(frame);
@@ -67,7 +76,8 @@ class WriteMessageTest {
                 new WriteMessage.Superseded(6)),
             new Room(8, 9, 10, List.of(Room.Limit.closing(3, Room.Closure.LOG))),
             -11,
-            12);
+            12,
+            true);
     assertThat(overTheWire(reply)).isEqualTo(reply);
   }
 

@@ -85,6 +85,13 @@ public final class ByteWriter {
     write(source);
   }
 
+  public void writeSized(ByteWriter source) {
+    writeVarInt(source.size);
+    if (source.size > 0) {
+      write(source.array, 0, source.size);
+    }
+  }
+
   public void writeString(String value) {
     writeSized(Slice.of(value.getBytes(StandardCharsets.UTF_8)));
   }

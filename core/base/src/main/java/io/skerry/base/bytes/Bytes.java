@@ -12,7 +12,24 @@ public final class Bytes {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+  /** See {@link #copyWithSlack}. */
+  public static final int SHORT_COPY = 2 * Long.BYTES;
+
   private Bytes() {}
+
+  /**
+   * Copies bytes and returns the offset after them. It may also overwrite up to {@link #SHORT_COPY}
+   * bytes from {@code at}, since two whole words are quicker than a call that copies a few bytes.
+   */
+  public static int copyWithSlack(byte[] source, int offset, byte[] target, int at, int length) {
+    if (length <= SHORT_COPY && offset <= source.length - SHORT_COPY) {
+      putLong(target, at, getLong(source, offset));
+      putLong(target, at + Long.BYTES, getLong(source, offset + Long.BYTES));
+    } else {
+      System.arraycopy(source, offset, target, at, length);
+    }
+    return at + length;
+  }
 
   public static long getLong(byte[] array, int offset) {
     return (long) LONG.get(array, offset);

@@ -3,8 +3,9 @@ package io.skerry.storage.intake;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.Recipient;
-import io.skerry.rows.Numbering;
+import io.skerry.write.FrameParts;
 import io.skerry.write.FrameReader;
+import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.PartEntry;
 import io.skerry.write.WriteMessage;
 import java.util.Objects;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class Arrival {
   private static final int KEPT_BYTES = 2 << 20;
 
-  private final FrameReader parts;
+  private final FrameReader spelled;
+  private final NumberedFrameReader numbered;
+  private FrameParts parts;
   private ByteWriter definitions = new ByteWriter();
   private ByteWriter rows = new ByteWriter();
   private ByteWriter entry = new ByteWriter();
@@ -24,7 +27,9 @@ public final class Arrival {
   private boolean late;
 
   public Arrival(long hashSeed) {
-    parts = new FrameReader(hashSeed);
+    spelled = new FrameReader(hashSeed);
+    numbered = new NumberedFrameReader(hashSeed);
+    parts = spelled;
   }
 
   /**
@@ -34,10 +39,16 @@ public final class Arrival {
    */
   public void begin(
       WriteMessage.Frame next,
+      boolean isNumbered,
       Gateways.Session from,
       @Nullable Recipient receiptsTo,
       boolean pastDeadline) {
-    parts.read(next);
+    if (isNumbered) {
+      numbered.read(next);
+    } else {
+      spelled.read(next);
+    }
+    parts = isNumbered ? numbered : spelled;
     frame = next;
     session = from;
     recipient = receiptsTo;
@@ -55,7 +66,7 @@ public final class Arrival {
     }
   }
 
-  public FrameReader parts() {
+  public FrameParts parts() {
     return parts;
   }
 
@@ -77,11 +88,12 @@ public final class Arrival {
   }
 
   /** A part's log entry, valid until the next call. */
-  Slice encode(int part, Numbering numbering, boolean restartsNumbers) {
+  Slice encode(int part, Numbers numbers) {
+    boolean restartsNumbers = numbers.ended();
     definitions.reset();
     rows.reset();
     entry.reset();
-    numbering.write(parts.rows(), parts.firstRow(part), parts.endRow(part), definitions, rows);
+    numbers.write(parts, part, session().slot(), definitions, rows);
     PartEntry.write(entry, Objects.requireNonNull(frame), restartsNumbers, definitions, rows);
     return entry.slice();
   }

@@ -141,6 +141,14 @@ public final class Gateways {
     }
   }
 
+  /** Tells the gateway in a slot, if it is still of that generation. */
+  void tell(int slot, long generation, Notice notice) {
+    Session session = bySlot.get(slot);
+    if (session != null && session.generation == generation) {
+      session.tell(notice);
+    }
+  }
+
   public void tellAll(Notice notice) {
     tellEach(_ -> notice);
   }
@@ -212,7 +220,8 @@ public final class Gateways {
               session.notices,
               room,
               context.loop().nowNanos(),
-              periods));
+              periods,
+              true));
       session.done.reset();
       session.notices.clear();
       session.owed = false;

@@ -1,11 +1,10 @@
 package io.skerry.storage.intake;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.rows.HashedRows;
 import io.skerry.rows.Keys;
-import io.skerry.rows.Rows;
 import io.skerry.series.Matcher;
 import io.skerry.storage.services.Lineage;
+import io.skerry.write.NumberedFrameWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +12,7 @@ import java.util.stream.Collectors;
 
 /** Finds the partition key that most of a region's writes have, from one row in each 32 KiB. */
 public final class HotKey {
-  static final int BYTES_PER_SAMPLE = 32 << 10;
+  static final int BYTES_PER_SAMPLE = NumberedFrameWriter.BYTES_PER_SAMPLE;
 
   private static final int SAMPLES = 64;
   private static final int HOT_SAMPLES = SAMPLES * 3 / 4;
@@ -29,11 +28,6 @@ public final class HotKey {
 
   public HotKey(Lineage lineage) {
     this.lineage = lineage;
-  }
-
-  void sample(HashedRows rows, int row) {
-    int body = rows.body(row);
-    sample(new Slice(rows.array(), Rows.keyOffset(body), Rows.keyLength(rows.array(), body)));
   }
 
   public void sample(Slice key) {

@@ -1,14 +1,17 @@
 package io.skerry.storage.intake;
 
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Loop;
 import io.skerry.logclient.Log;
-import io.skerry.rows.Numbering;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.services.Lineage;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StorageMetrics;
+import io.skerry.write.FrameParts;
 import io.skerry.write.FrameReader;
+import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.PartEntry;
 import io.skerry.write.WriteMessage;
 import java.util.Arrays;
@@ -43,8 +46,11 @@ public final class Intake {
   private final Lineage lineage;
   private long[] streams = {};
 
-  /** Null if the next entry starts the region's numbers again. */
-  private @Nullable Numbering numbering;
+  private final Numbers numbers;
+  private final Loop loop;
+
+  /** Runs while gateways are being told that their numbers will end. */
+  private Loop.@Nullable Timer renumbering;
 
   /** Null while all that is committed is applied. */
   private @Nullable Backlog backlog;
@@ -54,7 +60,7 @@ public final class Intake {
   private long uncheckedThrough;
   private long writtenBytes;
   private long inFlightBytes;
-  private long numberingBytes;
+
   private int bytesUntilSample = HotKey.BYTES_PER_SAMPLE;
   private @Nullable HotKey hotKey;
   private @Nullable Runnable onAllCommitted;
@@ -74,6 +80,8 @@ public final class Intake {
     this.gateways = gateways;
     memory = services.memory();
     lineage = services.lineage();
+    loop = services.loop();
+    numbers = new Numbers(memory);
     metrics = services.metrics();
     scratchEntry = services.scratchEntry();
     logged = inherited;
@@ -113,7 +121,7 @@ public final class Intake {
   }
 
   public long numberingBytes() {
-    return numberingBytes;
+    return numbers.heapBytes();
   }
 
   /**
@@ -122,23 +130,18 @@ public final class Intake {
    *
    * @return a sum of what was read, which the caller must keep so that the reads are not dropped
    */
-  public static long warm(@Nullable Intake[] byPart, FrameReader frame) {
+  public static long warm(@Nullable Intake[] byPart, FrameParts frame, int slot) {
     long sum = 0;
     for (int part = 0; part < frame.parts(); part++) {
       Intake intake = byPart[part];
       sum += intake == null ? 0 : intake.logged + intake.bytesUntilSample + intake.streams.length;
     }
-    for (int part = 0; part < frame.parts(); part++) {
-      Intake intake = byPart[part];
-      if (intake != null && intake.numbering != null) {
-        sum += intake.numbering.touch() + intake.writer.epoch();
-        sum += intake.streams[intake.streams.length - 1];
-      }
-    }
-    for (int part = 0; part < frame.parts(); part++) {
-      Intake intake = byPart[part];
-      if (intake != null && intake.numbering != null) {
-        sum += intake.numbering.warm(frame.rows(), frame.firstRow(part), frame.endRow(part));
+    for (int step = 0; step < Numbers.WARMING_STEPS; step++) {
+      for (int part = 0; part < frame.parts(); part++) {
+        Intake intake = byPart[part];
+        if (intake != null) {
+          sum += intake.numbers.warm(step, frame, part, slot) + intake.writer.epoch();
+        }
       }
     }
     return sum;
@@ -158,7 +161,8 @@ public final class Intake {
       onRepeat(from, arrival.cut(), streams[stream + COMMITTED_CUT]);
     } else if (arrival.parts().previousCut(part) > streams[stream + LOGGED_CUT]
         || arrival.late()
-        || !memory.mayLog()) {
+        || !memory.mayLog()
+        || !numbers.canWrite(arrival.parts(), part, from.slot())) {
       metrics.partsDropped.increment();
       from.tell(new WriteMessage.Wait(region));
     } else {
@@ -183,6 +187,7 @@ public final class Intake {
     if (streams[stream + GENERATION] < generation) {
       Arrays.fill(streams, stream, stream + LONGS_PER_SLOT, 0);
       streams[stream + GENERATION] = generation;
+      numbers.forget(from.slot());
     }
     long mark = data.marks().sequence(from.slot(), generation);
     streams[stream + LOGGED_CUT] = Math.max(streams[stream + LOGGED_CUT], mark);
@@ -206,34 +211,42 @@ public final class Intake {
   }
 
   private void log(Arrival arrival, int part) {
-    Numbering numbers = numbering;
-    boolean restarts = numbers == null || numbers.isFull(memory.definitionsPerRegionBytes());
-    if (numbers == null || restarts) {
-      numbers = new Numbering();
-      numbering = numbers;
-    }
-    Slice entry = arrival.encode(part, numbers, restarts);
+    Slice entry = arrival.encode(part, numbers);
     logged = writer.append(entry, arrival.recipient(), arrival.cut());
-    chargeNumbering(numbers.heapBytes());
     inFlightBytes += entry.length();
     memory.addInFlight(entry.length());
     writtenBytes += arrival.parts().bytes(part);
-    bytesUntilSample -= arrival.parts().bytes(part);
-    if (bytesUntilSample < 0) {
-      sampleKeys(arrival.parts(), part);
+    switch (arrival.parts()) {
+      case FrameReader spelled -> sampleKeys(spelled, part);
+      case NumberedFrameReader numbered -> takeSample(numbered, part);
     }
   }
 
   private void sampleKeys(FrameReader frame, int part) {
+    long rows = (long) frame.endRow(part) - frame.firstRow(part);
+    int bytes = frame.bytes(part);
+    for (bytesUntilSample -= bytes; bytesUntilSample < 0; ) {
+      sample(
+          frame
+              .rows()
+              .key(frame.firstRow(part) + (int) ((bytes + bytesUntilSample) * rows / bytes)));
+      bytesUntilSample += HotKey.BYTES_PER_SAMPLE;
+    }
+  }
+
+  private void takeSample(NumberedFrameReader frame, int part) {
+    if (frame.hasSample(part)) {
+      for (ByteReader keys = new ByteReader(frame.sample(part)); keys.hasRemaining(); ) {
+        sample(keys.readSized());
+      }
+    }
+  }
+
+  private void sample(Slice key) {
     if (hotKey == null) {
       hotKey = new HotKey(lineage);
     }
-    long rows = (long) frame.endRow(part) - frame.firstRow(part);
-    int bytes = frame.bytes(part);
-    for (; bytesUntilSample < 0; bytesUntilSample += HotKey.BYTES_PER_SAMPLE) {
-      hotKey.sample(
-          frame.rows(), frame.firstRow(part) + (int) ((bytes + bytesUntilSample) * rows / bytes));
-    }
+    hotKey.sample(key);
   }
 
   /** See {@link HotKey#name}. */
@@ -252,17 +265,41 @@ public final class Intake {
     }
   }
 
-  private void chargeNumbering(long bytes) {
-    if (bytes != numberingBytes) {
-      memory.addNumbers(bytes - numberingBytes);
-      numberingBytes = bytes;
+  /**
+   * Says whether {@link #endNumbering} may be called now. Otherwise it tells the gateways that
+   * number their rows, whose next parts would be dropped, and runs {@code retry} once they have
+   * heard.
+   */
+  public boolean mayEndNumbering(Runnable retry) {
+    if (renumbering == null && numbers.translatedSlots().findAny().isPresent()) {
+      var notice = new WriteMessage.Renumber(region);
+      numbers
+          .translatedSlots()
+          .forEach(
+              slot -> gateways.tell(slot, streams[slot * LONGS_PER_SLOT + GENERATION], notice));
+      renumbering =
+          loop.after(
+              WriteMessage.Renumber.NOTICE,
+              () -> {
+                renumbering = null;
+                numbers.forgetTranslations();
+                retry.run();
+              });
+    }
+    return renumbering == null || memory.used() >= memory.slowLevel();
+  }
+
+  private void dropNumbers() {
+    numbers.end();
+    if (renumbering != null) {
+      renumbering.cancel();
+      renumbering = null;
     }
   }
 
   /** Has the next entry start the numbers again, and returns the last that uses the old ones. */
   public long endNumbering() {
-    numbering = null;
-    chargeNumbering(0);
+    dropNumbers();
     writer.hurry();
     return logged;
   }
@@ -311,7 +348,7 @@ public final class Intake {
   public void close() {
     memory.addInFlight(-inFlightBytes);
     inFlightBytes = 0;
-    chargeNumbering(0);
+    dropNumbers();
     if (backlog != null) {
       backlog.clear();
     }

@@ -137,7 +137,7 @@ public final class Leader implements Role {
     if (!open()) {
       return;
     }
-    if (!data.awaitsFreeze()) {
+    if (!data.awaitsFreeze() && intake.mayEndNumbering(this::flush)) {
       data.freezeAfter(intake.endNumbering());
     }
     if (intake.behind()) {

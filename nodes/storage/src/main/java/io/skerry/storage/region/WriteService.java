@@ -11,7 +11,7 @@ import io.skerry.storage.intake.Intake;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StorageMetrics;
-import io.skerry.write.FrameReader;
+import io.skerry.write.FrameParts;
 import io.skerry.write.WriteMessage;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +70,9 @@ public final class WriteService {
 
   private void receive(Address from, WriteMessage message) {
     if (message instanceof WriteMessage.Frame frame && validSlot(frame.slot())) {
-      takeApart(from, frame);
+      takeApart(from, frame, false);
+    } else if (message instanceof WriteMessage.Numbered(var frame) && validSlot(frame.slot())) {
+      takeApart(from, frame, true);
     } else if (message instanceof WriteMessage.Probe probe && validSlot(probe.slot())) {
       Gateways.Session session = heardFrom(from, probe.slot(), probe.generation());
       session.oweReply();
@@ -96,21 +98,21 @@ public final class WriteService {
     return session;
   }
 
-  private void takeApart(Address from, WriteMessage.Frame frame) {
+  private void takeApart(Address from, WriteMessage.Frame frame, boolean numbered) {
     Gateways.Session session = heardFrom(from, frame.slot(), frame.generation());
     try {
       Recipient recipient = memory.mayHearLate() ? session.recipient() : null;
-      arrival.begin(frame, session, recipient, frame.deadline().hasPassed(context));
+      arrival.begin(frame, numbered, session, recipient, frame.deadline().hasPassed(context));
     } catch (MalformedException e) {
       LOG.warn("dropped a frame from {}: {}", from, e.getMessage());
       return;
     }
-    FrameReader parts = arrival.parts();
+    FrameParts parts = arrival.parts();
     @Nullable Intake[] byPart = new Intake[parts.parts()];
     for (int part = 0; part < byPart.length; part++) {
       byPart[part] = intakeOf(parts.region(part));
     }
-    warmed = Intake.warm(byPart, parts);
+    warmed = Intake.warm(byPart, parts, frame.slot());
     for (int part = 0; part < byPart.length; part++) {
       Intake intake = byPart[part];
       if (intake == null) {

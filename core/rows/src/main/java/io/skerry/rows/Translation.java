@@ -1,0 +1,87 @@
+package io.skerry.rows;
+
+import static io.skerry.rows.ForeignRows.END;
+import static io.skerry.rows.ForeignRows.KEY;
+import static io.skerry.rows.ForeignRows.REST;
+import static io.skerry.rows.ForeignRows.ROW_INTS;
+import static io.skerry.rows.ForeignRows.SCHEMA;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
+import java.util.Arrays;
+
+/**
+ * What another process's {@link Numbering} of a region means in this one's. A row then costs two
+ * reads of a small array, where its text would cost two hashes and two look-ups in a large table.
+ */
+public final class Translation {
+  private static final int FIXED_BYTES = 48;
+  private static final int MAX_NUMBERS_BYTES = 2 * 5;
+
+  private final long id;
+  private int[] numbers = {};
+  private int count;
+
+  /** The id tells the other's numbering from its earlier and later ones. */
+  public Translation(long id) {
+    this.id = id;
+  }
+
+  /** Whether it is of this numbering, and has had exactly so many of its texts. */
+  public boolean isAt(long numbering, int texts) {
+    return id == numbering && count == texts;
+  }
+
+  /** How many texts it has had. */
+  public int count() {
+    return count;
+  }
+
+  public long heapBytes() {
+    return FIXED_BYTES + (long) Integer.BYTES * numbers.length;
+  }
+
+  /** Pulls the start of the array into the processor's cache. See {@link #warm}. */
+  public int touch() {
+    return numbers.length;
+  }
+
+  /** As {@link Numbering#warm}. */
+  public int warm(ForeignRows rows, int from, int to) {
+    int sum = 0;
+    for (int at = from * ROW_INTS; at < to * ROW_INTS; at += ROW_INTS) {
+      int key = rows.rows[at + KEY];
+      sum += key < numbers.length ? numbers[key] : 0;
+    }
+    return sum;
+  }
+
+  /** Takes the other's next texts, and writes those that are new to {@code own} as definitions. */
+  public void define(ForeignRows rows, int from, int to, Numbering own, ByteWriter definitions) {
+    if (count + to - from > numbers.length) {
+      numbers = Arrays.copyOf(numbers, count + Math.max(to - from, 4 + count / 2));
+    }
+    for (int text = from; text < to; text++) {
+      numbers[count++] = own.number(rows.texts, text, definitions);
+    }
+  }
+
+  /** Writes some rows as {@link NumberedRows} of this process's numbers. */
+  public void write(ForeignRows rows, int from, int to, ByteWriter out) {
+    if (from == to) {
+      return;
+    }
+    int[] row = rows.rows;
+    int restBytes = row[(to - 1) * ROW_INTS + END] - row[from * ROW_INTS + REST];
+    byte[] array = out.reserve(restBytes + (to - from) * MAX_NUMBERS_BYTES + Bytes.SHORT_COPY);
+    int size = out.size();
+    for (int at = from * ROW_INTS; at < to * ROW_INTS; at += ROW_INTS) {
+      size = Bytes.putVarLong(array, size, numbers[row[at + SCHEMA]]);
+      size = Bytes.putVarLong(array, size, numbers[row[at + KEY]]);
+      size =
+          Bytes.copyWithSlack(
+              rows.array, row[at + REST], array, size, row[at + END] - row[at + REST]);
+    }
+    out.setSize(size);
+  }
+}

@@ -1,0 +1,91 @@
+package io.skerry.write;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.ForeignRows;
+import java.util.Arrays;
+
+/** Takes apart what a {@link NumberedFrameWriter} built. Reusable. */
+public final class NumberedFrameReader extends FrameParts {
+  // For each part. One more first text ends the last.
+  private static final int AGE = 0;
+  private static final int KNOWN_TEXTS = 1;
+  private static final int FIRST_TEXT = 2;
+  private static final int SAMPLE = 3;
+  private static final int SAMPLE_BYTES = 4;
+  private static final int PART_INTS = 5;
+
+  private final ForeignRows rows;
+  private int[] heads = new int[16 * PART_INTS];
+  private long cut;
+
+  /** The seed is that of the texts' hashes. */
+  public NumberedFrameReader(long seed) {
+    rows = new ForeignRows(seed);
+  }
+
+  /** Throws {@link MalformedException} if the framing is broken, or a number is not defined. */
+  public void read(WriteMessage.Frame frame) {
+    clear();
+    cut = frame.cut();
+    for (reset(frame.parts()); in.hasRemaining(); ) {
+      readPart();
+    }
+  }
+
+  @Override
+  public void clear() {
+    super.clear();
+    rows.clear();
+  }
+
+  public ForeignRows rows() {
+    return rows;
+  }
+
+  /** The cut with which the gateway began the part's numbering. */
+  public long numbering(int part) {
+    return cut - heads[part * PART_INTS + AGE];
+  }
+
+  /** How many texts that numbering had before the part. With none, the part stands alone. */
+  public int knownTexts(int part) {
+    return heads[part * PART_INTS + KNOWN_TEXTS];
+  }
+
+  public int firstText(int part) {
+    return heads[part * PART_INTS + FIRST_TEXT];
+  }
+
+  public int endText(int part) {
+    return firstText(part + 1);
+  }
+
+  public boolean hasSample(int part) {
+    return heads[part * PART_INTS + SAMPLE_BYTES] > 0;
+  }
+
+  /** Some of the part's keys, each after its length. */
+  public Slice sample(int part) {
+    return new Slice(
+        in.array(), heads[part * PART_INTS + SAMPLE], heads[part * PART_INTS + SAMPLE_BYTES]);
+  }
+
+  private void readPart() {
+    int at = parts() * PART_INTS;
+    if (at + 2 * PART_INTS > heads.length) {
+      heads = Arrays.copyOf(heads, 2 * heads.length);
+    }
+    beginPart(cut);
+    int count = in.readCount();
+    int spelledBytes = in.readVarInt();
+    heads[at + AGE] = in.readVarInt();
+    heads[at + KNOWN_TEXTS] = in.readVarInt();
+    heads[at + SAMPLE_BYTES] = in.readVarInt();
+    heads[at + SAMPLE] = in.skip(heads[at + SAMPLE_BYTES]);
+    rows.readTexts(in, in.readCount());
+    heads[at + PART_INTS + FIRST_TEXT] = rows.textCount();
+    rows.readRows(in, count, heads[at + KNOWN_TEXTS] + rows.textCount() - heads[at + FIRST_TEXT]);
+    endPart(spelledBytes, rows.count());
+  }
+}
