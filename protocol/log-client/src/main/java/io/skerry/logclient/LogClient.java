@@ -40,7 +40,6 @@ public final class LogClient implements Log {
   /** The furthest that answers have shown each region, apart from what its writer knows. */
   private final Map<Integer, Sighting> sightings = new HashMap<>();
 
-  
   private Loop.@Nullable Timer lazyTick;
 
   private boolean ticking;
@@ -300,7 +299,6 @@ public final class LogClient implements Log {
         case LogMessage.Summons(int topic) -> nodes.send(from, testimony(topic));
         case LogMessage.Request _,
             LogMessage.Testimony _,
-            
             LogMessage.Appends _,
             LogMessage.Batch _,
             LogMessage.Hurry _ -> {}

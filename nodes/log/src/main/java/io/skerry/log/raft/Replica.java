@@ -85,7 +85,7 @@ public final class Replica {
 
   public void onRequest(Address client, LogMessage.Request request) {
     rollbackGuard.onRequest(client, request);
-    
+
     Requests requests = requests();
     if (requests != null) {
       requests.onRequest(client, request);

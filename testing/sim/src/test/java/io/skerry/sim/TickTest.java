@@ -1,0 +1,127 @@
+package io.skerry.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.Role;
+import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.WriteResult;
+import io.skerry.logclient.LogMessage;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.sim.cluster.Clients;
+import io.skerry.sim.cluster.Operator;
+import io.skerry.sim.cluster.Shape;
+import io.skerry.sim.cluster.SimCluster;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import io.skerry.write.WriteMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a tick costs in messages and bytes, while rows with long keys reach every region. */
+class TickTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final int STORAGE_NODES = 3;
+  private static final int LOG_NODES = 3;
+  private static final int KEYS = 100;
+  private static final int KEY_BYTES = 300;
+
+  private final SimCluster cluster =
+      new SimCluster(1, new Shape(LOG_NODES, STORAGE_NODES, 1, 2, 24, 12, 0, 64 << 20, 0));
+  private final SimWorld world = cluster.world();
+  private final List<Object> messages = new ArrayList<>();
+  private final List<WriteResult> results = new ArrayList<>();
+  private int writes;
+
+  @BeforeEach
+  void warmUp() {
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    new Clients(cluster).writeEveryRegion(PATIENCE);
+    write(40);
+    world.network().addFilter((_, _, message) -> messages.add(message));
+  }
+
+  @Test
+  void aStorageNodeSendsEachLogNodeOneMessageWhateverItsTopics() {
+    write(10);
+
+    assertThat(count(LogMessage.Batch.class)).isBetween(10L, 10L * STORAGE_NODES * LOG_NODES);
+    assertThat(count(LogMessage.Appends.class) + count(LogMessage.Append.class)).isZero();
+    assertThat(count(LogMessage.Committed.class)).isLessThan(count(LogMessage.Batch.class) / 3);
+  }
+
+  @Test
+  void aKnownKeyIsNotSentAgain() {
+    long before = cluster.count("skerry_gateway_sent_bytes_total");
+    write(10);
+
+    long bytesPerRow = (cluster.count("skerry_gateway_sent_bytes_total") - before) / (10 * KEYS);
+    assertThat(bytesPerRow).isBetween(1L, KEY_BYTES / 5L);
+    assertThat(count(WriteMessage.Frame.class)).isZero();
+  }
+
+  @Test
+  void aFlushMakesNoGatewayResend() {
+    long before = cluster.count("skerry_gateway_resends_total");
+    flushWhileWriting();
+
+    assertThat(cluster.count("skerry_gateway_resends_total")).isEqualTo(before);
+  }
+
+  @Test
+  void aGatewayThatMissesTheNoticeOfAFlushSpellsItsKeysOut() {
+    world
+        .network()
+        .addFilter(
+            (_, _, message) ->
+                !(message instanceof WriteMessage.Reply reply
+                    && reply.notices().stream().anyMatch(WriteMessage.Renumber.class::isInstance)));
+    flushWhileWriting();
+
+    assertThat(count(WriteMessage.Frame.class)).isPositive();
+  }
+
+  private void flushWhileWriting() {
+    long flushes = cluster.count("skerry_storage_flushes_total");
+    for (int write = 0; write < 100; write++) {
+      world.after(Duration.ofMillis(15L * write), this::sendOne);
+    }
+    new Operator(cluster).flush(PATIENCE);
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.count("skerry_storage_flushes_total")).isGreaterThan(flushes);
+    assertAllStored();
+  }
+
+  private void write(int count) {
+    for (int write = 0; write < count; write++) {
+      sendOne();
+      world.runFor(Duration.ofMillis(30));
+    }
+    assertAllStored();
+  }
+
+  private void assertAllStored() {
+    world.await("the answers", PATIENCE, () -> results.size() == writes);
+    assertThat(results).hasOnlyElementsOfType(WriteResult.Stored.class);
+  }
+
+  private void sendOne() {
+    BatchBuilder batch = new BatchBuilder();
+    writes++;
+    for (int key = 0; key < KEYS; key++) {
+      batch.point("load", Map.of("id", key + "x".repeat(KEY_BYTES)), writes, 1.5);
+    }
+    Slice rows = batch.build();
+    SimHost host = world.hosts(Role.GATEWAY).getFirst();
+    host.post(() -> ((GatewayNode) cluster.node(host)).write(rows, results::add));
+  }
+
+  private long count(Class<?> kind) {
+    return messages.stream().filter(kind::isInstance).count();
+  }
+}
