@@ -118,8 +118,7 @@ final class Admission {
       write.blocker = Write.NO_REGION;
       return false;
     }
-    if (write.blocker != Write.NO_REGION
-        && (!isOpen(write.blocker, small) || (write.heavy && holdsHeavy(write.blocker)))) {
+    if (write.blocker != Write.NO_REGION && (!isOpen(write.blocker, small) || staysHeavy(write))) {
       return block(write, write.blocker, write.heavy);
     }
     shares.clear();
@@ -138,6 +137,7 @@ final class Admission {
     for (Map.Entry<Integer, RegionLimit.Share> share : shares.entrySet()) {
       int region = share.getKey();
       if (holdsHeavy(region) && Objects.requireNonNull(limitOf(region)).isHeavy(share.getValue())) {
+        write.heavyBytesPerSecond = Objects.requireNonNull(limitOf(region)).heavyBytesPerSecond();
         return block(write, region, true);
       }
     }
@@ -163,6 +163,14 @@ final class Admission {
   private @Nullable RegionLimit limitOf(int region) {
     Peer peer = destinations.leader(region);
     return peer != null && peer.restricts() ? peer.limitOf(region) : null;
+  }
+
+  /** Spares a look at each row of each waiting write at each tick. */
+  private boolean staysHeavy(Write write) {
+    RegionLimit limit = write.heavy ? limitOf(write.blocker) : null;
+    return limit != null
+        && limit.heavyBytesPerSecond() <= write.heavyBytesPerSecond
+        && holdsHeavy(write.blocker);
   }
 
   private boolean holdsHeavy(int region) {

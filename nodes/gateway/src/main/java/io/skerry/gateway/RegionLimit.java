@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Senders often share an address and a token, so a request's rows count in two <i>flows</i>: the
  * sender's to their partition key, and the sender's to the whole region. Requests that are mostly
- * for this region count apart from those that merely touch it. A flow that passes the limit's rate
- * is heavy for as long as the region has a limit.
+ * for this region count apart from those that merely touch it, and in the second flow so do those
+ * of very different sizes. A flow that passes the limit's rate is heavy until that rate rises, or
+ * the region has no limit any more.
  */
 final class RegionLimit {
   private static final int MAX_FLOWS = 1024;
@@ -36,12 +37,13 @@ final class RegionLimit {
     }
 
     private FlowKey flow(long partition) {
+      int sizeClass = partition == WHOLE_REGION ? Long.numberOfLeadingZeros(bytes) / 2 : 0;
       return new FlowKey(
-          write.listener.sender(), 2 * bytes > write.rows.bodies().length, partition);
+          write.listener.sender(), 2 * bytes > write.rows.bodies().length, sizeClass, partition);
     }
   }
 
-  private record FlowKey(int sender, boolean aimed, long partition) {}
+  private record FlowKey(int sender, boolean aimed, int sizeClass, long partition) {}
 
   /** A leaky bucket. */
   private static final class Flow {
@@ -55,10 +57,17 @@ final class RegionLimit {
   /** Least recently used first. */
   private final LinkedHashMap<FlowKey, Flow> flows;
 
-  /** Goes on with the flows of the region's earlier limit, if it had one. */
+  /**
+   * Goes on with the flows of the region's earlier limit, if it had one. A higher rate means that a
+   * larger sender has come, beside which those that were heavy may be light.
+   */
   RegionLimit(Room.Limit limit, @Nullable RegionLimit earlier) {
     this.limit = limit;
-    flows = earlier == null ? new LinkedHashMap<>(16, 0.75f, true) : earlier.flows;
+    boolean afresh =
+        earlier != null
+            && !earlier.closed()
+            && limit.heavyBytesPerSecond() > earlier.limit.heavyBytesPerSecond();
+    flows = earlier == null || afresh ? new LinkedHashMap<>(16, 0.75f, true) : earlier.flows;
   }
 
   Room.Closure closure() {
@@ -67,6 +76,10 @@ final class RegionLimit {
 
   boolean closed() {
     return limit.closed();
+  }
+
+  long heavyBytesPerSecond() {
+    return limit.heavyBytesPerSecond();
   }
 
   /** Whether heavy flows may go on, given what the gateway holds for the region. */

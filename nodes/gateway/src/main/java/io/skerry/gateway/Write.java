@@ -30,6 +30,9 @@ final class Write {
   /** Whether that region counts it in a heavy flow. */
   boolean heavy;
 
+  /** The rate that made a flow heavy when that was judged. */
+  long heavyBytesPerSecond;
+
   /** Once admitted: the rows that are neither acknowledged nor abandoned. */
   int openRows;
 

@@ -136,6 +136,17 @@ class GatewayNodeTest {
     heavy.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(Stored.class));
   }
 
+  @Test
+  void aSenderThatWasHeavyIsLightOnceALargerOneRaisesTheRate() {
+    announceRoom(1 << 20, new Room.Limit(0, Room.Closure.NONE, 1_000, 500, 0));
+    becomeHeavy();
+    Sent held = rig.write(0);
+
+    rig.nodes.getFirst().setRoom(1 << 20, new Room.Limit(0, Room.Closure.NONE, 1 << 20, 500, 0));
+
+    assertThat(rig.await(held)).isInstanceOf(Stored.class);
+  }
+
   private void becomeHeavy() {
     for (int batch = 0; batch < 2; batch++) {
       assertThat(rig.await(rig.writeMany(0, 50))).isInstanceOf(Stored.class);

@@ -143,6 +143,56 @@ class MemoryTest {
   }
 
   @Test
+  void aFloodIsSlowedWhileItsFollowerCanStillHoldItAllSoAFailoverStopsNobody() {
+    Rig rig = new Rig(11, 2, SETTINGS);
+    rig.order("s2", new RegionOrder.Follow(0));
+    rig.world.store().failPuts(_ -> true);
+    List<Boolean> light = floodBesideALightSender(rig);
+    rig.runMillis(3_000);
+    assertThat(rig.memory("s1").used()).isLessThan(BUDGET / 2);
+
+    rig.host("s1").losePower();
+    rig.lead("s2", 0);
+    rig.runMillis(3_000);
+    rig.stopWriting();
+
+    assertThat(light).hasSizeGreaterThan(50).containsOnly(true);
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void aFloodWaitsForARegionsReplayAndDoesNotCloseIt() {
+    Rig rig = new Rig(12, 1, SETTINGS);
+    rig.write(0, 3, 0);
+    rig.host("s1").losePower();
+    rig.order("s2", new RegionOrder.Lead(0, 2, Optional.empty(), true));
+    rig.awaitLeader("s2", 0);
+
+    List<Boolean> light = floodBesideALightSender(rig);
+    rig.runMillis(3_000);
+    rig.stopWriting();
+
+    assertThat(light).hasSizeGreaterThan(20).containsOnly(true);
+    assertThat(rig.metric("s2", "part_bytes_total")).isLessThan(BUDGET / 8.0);
+  }
+
+  /** Returns whether each of the light sender's writes was admitted. */
+  private static List<Boolean> floodBesideALightSender(Rig rig) {
+    List<Boolean> light = new ArrayList<>();
+    int[] steps = {0};
+    rig.keepWriting(
+        4,
+        () -> {
+          if (steps[0]++ % 25 == 0) {
+            light.add(rig.sender.offer(0, 0));
+          } else if (rig.sender.idle()) {
+            rig.sender.offer(0, 9_000);
+          }
+        });
+    return light;
+  }
+
+  @Test
   void aSlowedRegionIsClosedForItsOwnGrowthAndNotForItsNeighbours() {
     Rig rig = new Rig(10, 40, SETTINGS);
     rig.world.store().failPuts(_ -> true);

@@ -34,6 +34,7 @@ final class Backlog {
     // A copy, since the slice keeps its whole frame alive.
     newest.add(new Entry(sequence, Slice.of(entry.toArray())));
     addedBytes += awaitsLog ? 0 : entry.length();
+    memory.drift(entry.length());
     keptBytes += entry.length();
     memory.addInFlight(entry.length());
     while (!newest.isEmpty()

@@ -121,10 +121,11 @@ public final class Governor {
     }
   }
 
+  /** A leader's reads wait for its replay, so that may take the room of heavy senders. */
   private boolean mayFinishReplay(Region region) {
+    boolean nearlyLevel = region.wantedSequence() - region.data().applied() <= NEARLY_LEVEL_ENTRIES;
     return region.role() instanceof Leader
-        && region.wantedSequence() - region.data().applied() <= NEARLY_LEVEL_ENTRIES
-        && memory.used() < memory.creditLevel();
+        && memory.used() < (nearlyLevel ? memory.creditLevel() : memory.closeLevel());
   }
 
   private List<Room.Limit> limits() {

@@ -1,8 +1,10 @@
 package io.skerry.storage.memory;
 
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Loop;
 import io.skerry.storage.intake.Intake;
 import io.skerry.storage.region.Leader;
+import io.skerry.storage.services.Lineage;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.write.Room;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a region that holds more than its share of memory from stopping its neighbours, or the
  * senders that merely touch it. First its heavy senders wait. It is closed only if the rest still
  * outrun its flushes.
+ *
+ * <p>Heavy senders also wait while they would pile up entries that the region's reads must wait
+ * for, as after a failover or in a split.
  */
 final class HotRegions {
   /** A region that opens again is paced, or all that waited for it would hold up its neighbours. */
@@ -46,22 +51,25 @@ final class HotRegions {
     long periodStartBytes;
     long periodStartHeldBytes;
 
-    /** The rate at which it was written when it was slowed; 0 until that is measured. */
-    long firstBytesPerSecond;
+    /** The highest rate at which it has been written; 0 until that is measured. */
+    long peakBytesPerSecond;
 
     long heavyBytesPerSecond;
   }
 
   private final Loop loop;
   private final MemoryBudget memory;
+  private final Lineage lineage;
   private final Map<Leader, Hot> hot = new LinkedHashMap<>();
   private long slowAboveBytes;
+  private long typicalBytes;
   private long closeAboveBytes;
   private int gateways;
 
   HotRegions(Services services) {
     loop = services.loop();
     memory = services.memory();
+    lineage = services.lineage();
   }
 
   /** Works out each region's share, ahead of the calls of {@link #limit}. */
@@ -71,62 +79,87 @@ final class HotRegions {
     closeAboveBytes = Long.MAX_VALUE;
     if (memory.bufferBytes() > memory.slowLevel()) {
       long[] sizes = leaders.stream().mapToLong(leader -> leader.data().bytes()).toArray();
+      typicalBytes = typicalBytes(sizes);
       slowAboveBytes = shareAt(memory.slowLevel(), sizes, followerBytes);
       if (sizes.length > 1) {
-        closeAboveBytes = shareAt(memory.closeLevel(), sizes, followerBytes);
+        closeAboveBytes =
+            Math.max(typicalBytes, shareAt(memory.closeLevel(), sizes, followerBytes));
       }
     }
     long now = loop.nowNanos();
     hot.values().removeIf(region -> region.pacedUntilNanos - now < 0);
+    memory.setAnyRegionHot(!hot.isEmpty());
   }
 
   /** What gateways are to be told of a region, if anything. */
   Room.@Nullable Limit limit(Leader leader) {
     long bytes = leader.data().bytes() + leader.intake().deferredBytes();
     Hot region = hot.isEmpty() ? null : hot.get(leader);
-    if (region == null && bytes > slowAboveBytes) {
+    // A region that has proved hot is held to its share, even when its neighbours are as large.
+    long shareBytes = region == null ? Math.max(typicalBytes, slowAboveBytes) : slowAboveBytes;
+    boolean slowed = bytes > Math.min(shareBytes, memory.regionLevel()) || delaysReads(leader);
+    if (region == null && slowed) {
       region = new Hot();
       hot.put(leader, region);
     }
     Intake intake = leader.intake();
     if (region != null) {
-      judge(region, intake, bytes);
+      judge(region, intake, bytes, slowed);
     }
     if ((region != null && region.closed) || intake.deferredBytes() > memory.limit() / 4) {
       return Room.Limit.closing(leader.region(), Room.Closure.MEMORY);
     }
-    return region == null || region.firstBytesPerSecond == 0
+    return region == null || region.peakBytesPerSecond == 0
         ? null
         : new Room.Limit(
             leader.region(),
             Room.Closure.NONE,
             region.heavyBytesPerSecond,
             memory.slowedGrowthBytes() / 8,
-            region.slowed ? 0 : PACED_CREDIT_BYTES);
+            region.slowed ? 0 : pacedCreditBytes());
   }
 
-  private void judge(Hot region, Intake intake, long bytes) {
+  /**
+   * Reads wait until deferred entries are applied. In a split they also wait for the flush of all
+   * that came in during the flush before it.
+   */
+  private boolean delaysReads(Leader leader) {
+    return leader.intake().deferredBytes() > memory.floodBytes()
+        || (leader.liveBytes() > memory.floodBytes()
+            && !leader.data().frozen().isEmpty()
+            && lineage.layout().firstChild(leader.region()) != RegionLayout.UNSPLIT);
+  }
+
+  /** What all gateways let in at once must not be enough to close the region. */
+  private int pacedCreditBytes() {
+    return Math.clamp(memory.slowedGrowthBytes() / gateways, 1, PACED_CREDIT_BYTES);
+  }
+
+  private void judge(Hot region, Intake intake, long bytes, boolean slowed) {
     long now = loop.nowNanos();
-    boolean wasSlowed = region.slowed;
-    region.slowed = bytes > slowAboveBytes;
-    if (region.slowed && !wasSlowed) {
+    if (slowed && !region.slowed) {
       region.leastBytes = bytes;
-      region.periodStartHeldBytes = bytes;
-      region.periodStartNanos = now;
-      region.periodStartBytes = intake.writtenBytes();
+      startPeriod(region, intake, bytes, now);
     }
-    if (region.slowed) {
+    region.slowed = slowed;
+    if (slowed) {
       region.pacedUntilNanos = now + PACED_NANOS;
       region.leastBytes = Math.min(region.leastBytes, bytes);
-      measure(region, intake, bytes, now);
     }
+    measure(region, intake, bytes, now);
     region.closed =
         bytes > closeAboveBytes && bytes - region.leastBytes > memory.slowedGrowthBytes();
   }
 
+  private static void startPeriod(Hot region, Intake intake, long heldBytes, long now) {
+    region.periodStartNanos = now;
+    region.periodStartBytes = intake.writtenBytes();
+    region.periodStartHeldBytes = heldBytes;
+  }
+
   /**
-   * Halves the rate that makes a sender heavy, until the region's own has halved, and again if it
-   * nears closing.
+   * Halves the rate that makes a sender heavy, until the slowed region's own has halved, and again
+   * if it nears closing. A flood that comes later than the first measurement raises it again.
    */
   private void measure(Hot region, Intake intake, long heldBytes, long now) {
     long nanos = now - region.periodStartNanos;
@@ -136,19 +169,18 @@ final class HotRegions {
         && nanos < (bytes < memory.slowedGrowthBytes() ? MAX_PERIOD_NANOS : MIN_PERIOD_NANOS)) {
       return;
     }
-    region.periodStartNanos = now;
-    region.periodStartBytes = intake.writtenBytes();
-    region.periodStartHeldBytes = heldBytes;
+    startPeriod(region, intake, heldBytes, now);
     long bytesPerSecond = (long) (bytes * 1e9 / nanos);
-    if (region.firstBytesPerSecond == 0) {
-      region.firstBytesPerSecond = bytesPerSecond;
+    boolean nearsClosing = heldBytes - slowAboveBytes > (closeAboveBytes - slowAboveBytes) / 2;
+    if (region.peakBytesPerSecond == 0) {
       region.heavyBytesPerSecond = bytesPerSecond / 2;
-    } else if (2 * bytesPerSecond > region.firstBytesPerSecond
-        || heldBytes - slowAboveBytes > (closeAboveBytes - slowAboveBytes) / 2) {
-      // A sender may spread its requests over all gateways, each of which judges it alone.
-      long least = region.firstBytesPerSecond / LIGHT_DIVISOR / gateways;
-      region.heavyBytesPerSecond = Math.max(least, region.heavyBytesPerSecond / 2);
+    } else if (region.slowed && (2 * bytesPerSecond > region.peakBytesPerSecond || nearsClosing)) {
+      region.heavyBytesPerSecond /= 2;
     }
+    region.peakBytesPerSecond = Math.max(region.peakBytesPerSecond, bytesPerSecond);
+    // A sender may spread its requests over all gateways, each of which judges it alone.
+    long least = region.peakBytesPerSecond / LIGHT_DIVISOR / gateways;
+    region.heavyBytesPerSecond = Math.max(least, region.heavyBytesPerSecond);
   }
 
   /**
@@ -159,7 +191,7 @@ final class HotRegions {
     long capacity = level - Math.min(followerBytes, memory.followerAskLevel());
     long ofLarge = Math.max(memory.chunkBytes(), FairShares.level(sizes, capacity));
     long ofSmall = FairShares.level(sizes, capacity + memory.smallRegionGraceBytes());
-    return Math.max(typicalBytes(sizes), Math.min(ofLarge, ofSmall));
+    return Math.min(ofLarge, ofSmall);
   }
 
   /** The size up to which a region is like the others, so that only the node's credit limits it. */

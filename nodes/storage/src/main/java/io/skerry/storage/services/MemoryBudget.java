@@ -28,6 +28,7 @@ public final class MemoryBudget {
   private long pinnedBytes;
   private long deferredBytes;
   private long driftBytes;
+  private boolean anyRegionHot;
 
   /** Calls {@code onDrift} each time that buffers have changed by a small part of the limit. */
   public MemoryBudget(long limit, Runnable onDrift) {
@@ -63,6 +64,11 @@ public final class MemoryBudget {
 
   public void addBuffered(long bytes) {
     bufferBytes += bytes;
+    drift(bytes);
+  }
+
+  /** Notes a change in what regions hold, in buffers or in the log for later. */
+  public void drift(long bytes) {
     driftBytes += Math.abs(bytes);
     if (driftBytes > limit >> 6) {
       driftBytes = 0;
@@ -85,6 +91,16 @@ public final class MemoryBudget {
   /** Sets how much is acknowledged but only in the log, for which memory will be needed. */
   public void setDeferredBytes(long bytes) {
     deferredBytes = bytes;
+  }
+
+  /** Sets whether any region is slowed, or lately was. */
+  public void setAnyRegionHot(boolean hot) {
+    anyRegionHot = hot;
+  }
+
+  /** Whether writes wait for flushes, or soon will. */
+  public boolean flushesLag() {
+    return anyRegionHot || used() > slowLevel();
   }
 
   /** What gateways may still be promised; not positive if nothing. */
@@ -121,6 +137,14 @@ public final class MemoryBudget {
   /** A slowed region that grows by this much is judged at once, or it would soon be closed. */
   public long floodBytes() {
     return limit / 32;
+  }
+
+  /**
+   * A region that holds this much is slowed, however much is free. Its flushes are busy by then,
+   * and no other node could follow it or take it over if it held more.
+   */
+  public long regionLevel() {
+    return limit * 4 / 10;
   }
 
   public long creditLevel() {
