@@ -1,5 +1,7 @@
 package io.skerry.series;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -54,6 +56,11 @@ public final class ByteKeyTable {
 
   public int end(int number) {
     return starts[number + 1];
+  }
+
+  /** A key, read as UTF-8. */
+  public String text(int number) {
+    return new String(arena, start(number), end(number) - start(number), UTF_8);
   }
 
   /**

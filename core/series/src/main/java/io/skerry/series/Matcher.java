@@ -2,7 +2,9 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.re2j.Pattern;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A condition on one label. A missing label has the empty value. Immutable and thread-safe. */
@@ -39,14 +41,29 @@ public final class Matcher {
    * @throws IllegalArgumentException if a regular expression is malformed or too large
    */
   public Matcher(Type type, String name, String value) {
+    this(
+        type,
+        name,
+        value,
+        type == Type.REGEX || type == Type.NOT_REGEX
+            ? ValuePattern.compile(value)
+            : ValuePattern.anyOf(List.of(value)));
+  }
+
+  private Matcher(Type type, String name, String value, ValuePattern pattern) {
     this.type = type;
     this.name = name;
     this.value = value;
     nameBytes = name.getBytes(UTF_8);
     onMetricName = name.equals(Labels.METRIC_NAME);
     negated = type == Type.NOT_EQUAL || type == Type.NOT_REGEX;
-    boolean regex = type == Type.REGEX || type == Type.NOT_REGEX;
-    pattern = regex ? ValuePattern.compile(value) : ValuePattern.anyOf(List.of(value));
+    this.pattern = pattern;
+  }
+
+  /** Accepts these values, of which there must be one at least. */
+  public static Matcher anyOf(String name, List<String> values) {
+    String regex = values.stream().map(Pattern::quote).collect(Collectors.joining("|"));
+    return new Matcher(Type.REGEX, name, regex, ValuePattern.anyOf(values));
   }
 
   public static Matcher equal(String name, String value) {

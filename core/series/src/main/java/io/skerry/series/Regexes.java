@@ -126,7 +126,7 @@ public final class Regexes {
     return end < 0 ? regex.length() : end + 2;
   }
 
-  private static int classEnd(String regex, int from) {
+  static int classEnd(String regex, int from) {
     int position = regex.startsWith("^", from) ? from + 1 : from;
     position += regex.startsWith("]", position) ? 1 : 0;
     while (position < regex.length() && regex.charAt(position) != ']') {

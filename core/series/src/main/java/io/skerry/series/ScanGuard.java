@@ -52,8 +52,13 @@ public interface ScanGuard {
     return true;
   }
 
-  /** Hears that a file or buffer adds this many keys to the scan, before they are read. */
-  default void admitKeys(int count) {}
+  /**
+   * Hears that the scan is to match up or test this many keys, or to do as much other work. It
+   * includes a {@link #check}.
+   */
+  default void admitKeys(int count) {
+    check();
+  }
 
   /**
    * Hears that the calling thread is about to wait for the object store. It may throw instead, and

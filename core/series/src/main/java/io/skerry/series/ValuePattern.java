@@ -32,7 +32,7 @@ sealed interface ValuePattern {
         return new Prefix(prefix.getFirst().getBytes(UTF_8), regex.endsWith("+") ? 1 : 0);
       }
     }
-    return new General(Regexes.compile(regex));
+    return new General(Regexes.compile(regex), RequiredTexts.of(regex));
   }
 
   /** The alternatives of a pattern such as {@code a|b\.c}, or null if it has any other operator. */
@@ -100,10 +100,11 @@ sealed interface ValuePattern {
   }
 
   /** Any other regular expression. */
-  record General(Pattern pattern) implements ValuePattern {
+  record General(Pattern pattern, RequiredTexts required) implements ValuePattern {
     @Override
     public boolean matches(byte[] bytes, int from, int to) {
-      return pattern.matches(Arrays.copyOfRange(bytes, from, to));
+      return required.areIn(bytes, from, to)
+          && pattern.matches(Arrays.copyOfRange(bytes, from, to));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.skerry.series;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +30,45 @@ class MatcherTest {
       assertThat(regex(regex).matches(value))
           .as("%s on %s", regex, value)
           .isEqualTo(reference.matches(value));
+    }
+  }
+
+  @Test
+  void requiredTextsNeverTurnAwayAMatch() {
+    var random = new Random(2);
+    List<String> patternParts =
+        List.of(
+            "a", "b", "ab", "1", "é", "|", ".*", ".", "*", "+", "?", "{0}", "{1,2}", "{", "}",
+            "(a|b)", "(?:b)", "(?i)", "[a|(]", "[]a]", "\\d", "\\x61", "\\pL", "\\Qa\\E", "\\.",
+            "^", "$");
+    List<String> valueParts = List.of("a", "b", "ab", "A", "1", "é", ".", "{", "}");
+    int matches = 0;
+    for (int round = 0; round < 20_000; round++) {
+      String regex = draw(random, patternParts) + draw(random, patternParts.subList(0, 8));
+      Pattern reference;
+      try {
+        reference = Pattern.compile(regex, Pattern.DOTALL);
+      } catch (PatternSyntaxException malformed) {
+        continue;
+      }
+      Matcher matcher = regex(regex);
+      for (int each = 0; each < 20; each++) {
+        String value = draw(random, valueParts);
+        boolean expected = reference.matches(value.getBytes(UTF_8));
+        matches += expected ? 1 : 0;
+        if (matcher.matches(value) != expected) {
+          throw new AssertionError(regex + " on " + value);
+        }
+      }
+    }
+    assertThat(matches).isGreaterThan(10_000);
+  }
+
+  @Test
+  void aValueWithoutTheRequiredTextsNeedsNoEngine() {
+    byte[] value = "meter-17-east".getBytes(UTF_8);
+    for (String regex : List.of("lab-[0-9]+.*", ".*-west", ".*(test|spare)7x.*", "m.*17.*17.*")) {
+      assertThat(RequiredTexts.of(regex).areIn(value, 0, value.length)).as(regex).isFalse();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.skerry.ingest;
 
+import java.util.List;
+
 /** Tells a parser which points are past retention or too far ahead. Times are in nanoseconds. */
 public interface Expiry {
   Expiry NONE =
@@ -20,6 +22,14 @@ public interface Expiry {
 
   /** The series' points before this time have expired. */
   long cutoff(String metric, byte[] key, int offset, int length);
+
+  /** The latest {@link #cutoff} among the series of one row. */
+  default long latestCutoff(List<String> metrics, byte[] key, int offset, int length) {
+    return metrics.stream()
+        .mapToLong(metric -> cutoff(metric, key, offset, length))
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
 
   /** Points after this time are too far in the future. Asked once for each request. */
   default long horizon() {

@@ -208,7 +208,7 @@ final class LineParser {
     String flaw = last.ambiguous == null ? null : spellings.addRow(last.ambiguous, out, body);
     if (flaw != null) {
       return flaw;
-    } else if (output.mayBeUntimely(fields.timestamp)) {
+    } else if (output.hasUntimely(schema, out, body, fields.timestamp)) {
       return addUnexpired(schema, out, body);
     }
     output.addRow(schema, count, beforePartition);

@@ -8,6 +8,7 @@ import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +26,16 @@ final class Output {
       2 * Rows.MAX_KEY_BYTES + Rows.MAX_VALUES_BYTES + Limits.FIELDS * Values.MAX_NUMBER_BYTES;
 
   private static final int CAUSES_KEPT = 100;
+  private static final int SCHEMAS_KEPT = 64;
 
   private final Partitioner partitioner;
   private final RoutedRows.Builder rows;
   private final Runnable onLarge;
   private final List<String> causes = new ArrayList<>();
+
+  /** Those of the request's schemas that needed them, which are costly to spell out. */
+  private final IdentityHashMap<Schema, List<String>> namesOf = new IdentityHashMap<>();
+
   private int rejected;
   private boolean hasUntimedLines;
   private Expiry expiry = Expiry.NONE;
@@ -83,6 +89,18 @@ final class Output {
     return nanos < latestCutoff || nanos > horizon;
   }
 
+  /** Whether any point of a row needs {@link #whyUntimely}. Its key is looked at only once. */
+  boolean hasUntimely(Schema schema, byte[] row, int body, long nanos) {
+    if (!mayBeUntimely(nanos)) {
+      return false;
+    } else if (namesOf.size() > SCHEMAS_KEPT) {
+      namesOf.clear();
+    }
+    List<String> names = namesOf.computeIfAbsent(schema, Schema::names);
+    return nanos > horizon
+        || nanos < expiry.latestCutoff(names, row, Rows.keyOffset(body), Rows.keyLength(row, body));
+  }
+
   /** Says so if a point is past its series' retention or too far ahead, and is otherwise null. */
   @Nullable String whyUntimely(String metric, byte[] key, int offset, int length, long nanos) {
     if (nanos > horizon) {
@@ -128,6 +146,7 @@ final class Output {
   void reset() {
     rows.reset();
     causes.clear();
+    namesOf.clear();
     rejected = 0;
     hasUntimedLines = false;
   }

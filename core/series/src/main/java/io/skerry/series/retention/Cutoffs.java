@@ -1,12 +1,11 @@
 package io.skerry.series.retention;
 
 import io.skerry.base.codec.Codec;
-import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** For each series, the time before which its points have expired. Immutable and thread-safe. */
 public final class Cutoffs {
@@ -17,36 +16,36 @@ public final class Cutoffs {
 
   private static final long NANOS_PER_MILLI = 1_000_000;
 
-  private record CompiledRule(Selection series, long nanos) {}
+  /** About 5 MB for each label that rules test with many regular expressions. */
+  private static final int VALUES_REMEMBERED_MAX = 1 << 16;
 
-  /**
-   * One policy at one time.
-   *
-   * @param rules earliest cutoff first, so the first match counts
-   */
-  private record CompiledPolicy(long defaultNanos, List<CompiledRule> rules) {
+  /** One policy at one time. */
+  private record CompiledPolicy(long defaultNanos, SelectorIndex rules, List<Long> ruleNanos) {
     long of(SeriesKey key) {
-      for (int index = 0; index < rules.size(); index++) {
-        if (rules.get(index).series.matches(key)) {
-          return rules.get(index).nanos;
-        }
+      int[] matching = rules.matching(key);
+      long cutoff = matching.length == 0 ? defaultNanos : Long.MAX_VALUE;
+      for (int rule : matching) {
+        cutoff = Math.min(cutoff, ruleNanos.get(rule));
       }
-      return defaultNanos;
+      return cutoff;
     }
   }
 
   private final List<Policy> policies;
-  private final List<CompiledPolicy> compiled;
   private final long clockMillis;
   private final long earliestNanos;
   private final long latestNanos;
+  private final long ordinaryNanos;
   private final long fingerprint;
+
+  /** Made by the first thread that needs it, since a deciding loop makes the rest. */
+  private volatile @Nullable List<CompiledPolicy> compiled;
 
   /** A point has expired only if it has under every one of the policies. */
   public Cutoffs(List<Policy> policies, long clockMillis) {
     this.policies = List.copyOf(policies);
     this.clockMillis = clockMillis;
-    compiled = policies.stream().map(this::compile).toList();
+    ordinaryNanos = nanosFor(policies.stream().mapToLong(Policy::periodMillis).max().orElseThrow());
     CRC32C checksum = new CRC32C();
     policies.forEach(policy -> checksum.update(Codec.of(Policy.class).encode(policy)));
     fingerprint = checksum.getValue();
@@ -54,13 +53,21 @@ public final class Cutoffs {
     latestNanos = nanosFor(policies.stream().mapToLong(Policy::shortestMillis).max().orElseThrow());
   }
 
+  private List<CompiledPolicy> compiled() {
+    List<CompiledPolicy> known = compiled;
+    if (known == null) {
+      known = policies.stream().map(this::compile).toList();
+      compiled = known;
+    }
+    return known;
+  }
+
   private CompiledPolicy compile(Policy policy) {
     return new CompiledPolicy(
         nanosFor(policy.periodMillis()),
-        policy.rules().stream()
-            .map(rule -> new CompiledRule(rule.selector().compile(), nanosFor(rule.periodMillis())))
-            .sorted(Comparator.comparingLong(CompiledRule::nanos))
-            .toList());
+        new SelectorIndex(
+            policy.rules().stream().map(Policy.Rule::selector).toList(), VALUES_REMEMBERED_MAX),
+        policy.rules().stream().map(rule -> nanosFor(rule.periodMillis())).toList());
   }
 
   /** The cutoff that goes with a period. */
@@ -76,10 +83,56 @@ public final class Cutoffs {
 
   public long of(SeriesKey key) {
     long cutoff = latestNanos;
-    for (int index = 0; index < compiled.size() && cutoff > earliestNanos; index++) {
-      cutoff = Math.min(cutoff, compiled.get(index).of(key));
+    List<CompiledPolicy> all = compiled();
+    for (int index = 0; index < all.size() && cutoff > earliestNanos; index++) {
+      cutoff = Math.min(cutoff, all.get(index).of(key));
     }
     return cutoff;
+  }
+
+  /** The latest cutoff among the series that these metrics have with one key. */
+  public long latestOf(List<String> metrics, byte[] key, int offset, int length) {
+    boolean singledOut = singlesOutKey(key, offset, length);
+    long latest = NEVER;
+    for (int index = 0; index < metrics.size(); index++) {
+      String metric = metrics.get(index);
+      long cutoff =
+          singledOut || singlesOutMetric(metric)
+              ? of(new SeriesKey().set(metric, key, offset, length))
+              : ordinaryNanos;
+      latest = Math.max(latest, cutoff);
+    }
+    return latest;
+  }
+
+  /** The cutoff of a series that no rule matches. */
+  long ordinaryNanos() {
+    return ordinaryNanos;
+  }
+
+  /** See {@link SelectorIndex#singlesOutKey}. */
+  boolean singlesOutKey(byte[] key, int offset, int length) {
+    List<CompiledPolicy> all = compiled();
+    for (int index = 0; index < all.size(); index++) {
+      if (all.get(index).rules.singlesOutKey(key, offset, length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean singlesOutMetric(String metric) {
+    List<CompiledPolicy> all = compiled();
+    for (int index = 0; index < all.size(); index++) {
+      if (all.get(index).rules.singlesOutMetric(metric)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  int stepsPerKey() {
+    return compiled().stream().mapToInt(policy -> policy.rules.stepsPerKey()).sum();
   }
 
   /** Earlier points have expired, whatever their series. */

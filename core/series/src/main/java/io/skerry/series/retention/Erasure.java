@@ -1,8 +1,6 @@
 package io.skerry.series.retention;
 
-import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -10,19 +8,15 @@ import org.jspecify.annotations.Nullable;
  * The points that one file or buffer still holds, but that have expired or were deleted. Immutable
  * and thread-safe.
  *
- * @param deleted what the deletes that came after its writes select
+ * @param deleted null if no delete came after its writes
  * @param foreign for a file that regions share since a split, the series that are another's
  */
 public record Erasure(
-    Cutoffs cutoffs, List<Selection> deleted, @Nullable Predicate<SeriesKey> foreign) {
-  public static final Erasure NONE = new Erasure(Cutoffs.NONE, List.of());
-
-  public Erasure(Cutoffs cutoffs, List<Selection> deleted) {
-    this(cutoffs, deleted, null);
-  }
+    Cutoffs cutoffs, @Nullable DeletedPoints deleted, @Nullable Predicate<SeriesKey> foreign) {
+  public static final Erasure NONE = new Erasure(Cutoffs.NONE, null, null);
 
   public boolean isEmpty() {
-    return foreign == null && deleted.isEmpty() && cutoffs.latestNanos() == Cutoffs.NEVER;
+    return foreign == null && deleted == null && cutoffs.latestNanos() == Cutoffs.NEVER;
   }
 
   /** The times at which a series' points are gone. */
@@ -30,17 +24,36 @@ public record Erasure(
     if (foreign != null && foreign.test(key)) {
       return TimeRanges.NONE.with(Long.MIN_VALUE, Long.MAX_VALUE);
     }
-    long cutoff = cutoffs.of(key);
-    TimeRanges gone =
-        cutoff == Cutoffs.NEVER
-            ? TimeRanges.NONE
-            : TimeRanges.NONE.with(Long.MIN_VALUE, cutoff - 1);
-    for (int index = 0; index < deleted.size(); index++) {
-      Selection selection = deleted.get(index);
-      if (selection.matches(key)) {
-        gone = gone.with(selection.minNanos(), selection.maxNanos());
-      }
-    }
-    return gone;
+    TimeRanges expired = before(cutoffs.of(key));
+    return deleted == null ? expired : deleted.addTo(expired, key);
+  }
+
+  /** What {@link #of} gives for a series of which neither the key nor the metric is singled out. */
+  public TimeRanges ordinary() {
+    return before(cutoffs.ordinaryNanos());
+  }
+
+  /** The series' metric makes no difference. */
+  public boolean singlesOutKey(SeriesKey key) {
+    return (foreign != null && foreign.test(key))
+        || cutoffs.singlesOutKey(key.bytes(), key.offset(), key.length())
+        || (deleted != null
+            && deleted.index().singlesOutKey(key.bytes(), key.offset(), key.length()));
+  }
+
+  public boolean singlesOutMetric(String metric) {
+    return cutoffs.singlesOutMetric(metric)
+        || (deleted != null && deleted.index().singlesOutMetric(metric));
+  }
+
+  /** See {@link SelectorIndex#stepsPerKey}. */
+  public int stepsPerKey() {
+    return cutoffs.stepsPerKey() + (deleted == null ? 0 : deleted.index().stepsPerKey());
+  }
+
+  private static TimeRanges before(long cutoff) {
+    return cutoff == Cutoffs.NEVER
+        ? TimeRanges.NONE
+        : TimeRanges.NONE.with(Long.MIN_VALUE, cutoff - 1);
   }
 }

@@ -7,6 +7,7 @@ import io.skerry.ingest.Expiry;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Retention;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -24,6 +25,11 @@ final class ClusterExpiry {
     @Override
     public long latestCutoff() {
       return cutoffs.latestNanos();
+    }
+
+    @Override
+    public long latestCutoff(List<String> metrics, byte[] key, int offset, int length) {
+      return cutoffs.latestOf(metrics, key, offset, length);
     }
 
     @Override

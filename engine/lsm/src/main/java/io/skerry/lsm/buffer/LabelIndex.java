@@ -30,6 +30,8 @@ final class LabelIndex {
   /** With no more keys than this, testing each is as quick as a look-up. */
   private static final int UNINDEXED_KEYS_MAX = 8;
 
+  private static final int KEYS_PER_REPORT = 256;
+
   private final List<Postings> indexed = new ArrayList<>();
   private volatile long heapBytes;
 
@@ -54,8 +56,8 @@ final class LabelIndex {
         memory.growTo(IntList.heapBytesToHold(selected.size() + 1));
         selected.add(key);
       }
-      if ((index & 1023) == 1023) {
-        guard.check();
+      if ((index + 1) % KEYS_PER_REPORT == 0) {
+        guard.admitKeys(KEYS_PER_REPORT);
       }
     }
     return selected.toArray();

@@ -43,6 +43,8 @@ final class KeyIndex {
   /** So few candidates are not worth narrowing by metric. */
   private static final int FEW_KEYS = 64;
 
+  private static final int KEYS_PER_REPORT = 256;
+
   private final List<Name> names;
   private final StringCursor keys;
   private final StringCursor terms;
@@ -75,6 +77,7 @@ final class KeyIndex {
     for (Matcher matcher : selection.matchers()) {
       if (!matcher.onMetricName()) {
         List<String> values = matcher.requiredValues();
+        guard.admitKeys(values == null ? 0 : values.size());
         Hits hits = values == null ? null : lookUp(matcher, values);
         if (hits != null && hits.keyCount == 0) {
           return new int[0];
@@ -201,6 +204,7 @@ final class KeyIndex {
     sized.writeSized(name.text());
     Slice prefix = sized.slice();
     ByteWriter previous = new ByteWriter();
+    int visited = 0;
     for (int number = table.firstFrom(prefix); table.startsWith(number, prefix); ) {
       table.checkLabels();
       long value = LabelKeys.spanAt(table.bytes(), prefix.length());
@@ -217,8 +221,8 @@ final class KeyIndex {
         Slice sameLength = new Slice(previous.array(), 0, LabelKeys.start(value));
         number = Math.max(number + 1, table.firstAfter(sameLength));
       }
-      if ((number & 1023) == 1023) {
-        guard.check();
+      if (++visited % KEYS_PER_REPORT == 0) {
+        guard.admitKeys(KEYS_PER_REPORT);
       }
     }
   }
@@ -289,8 +293,8 @@ final class KeyIndex {
       if (selection.matchesKey(key.bytes(), 0, key.length())) {
         candidates[kept++] = candidates[at];
       }
-      if ((at & 1023) == 1023) {
-        guard.check();
+      if ((at + 1) % KEYS_PER_REPORT == 0) {
+        guard.admitKeys(KEYS_PER_REPORT);
       }
     }
     guard.reserve((long) Integer.BYTES * kept);

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Erasure;
 import io.skerry.series.retention.TimeRanges;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class ErasingScan implements SourceScan {
   private record Piece(int keyNumber, long handle, long maxNanos) {}
 
+  /** Matching up one key, which is the scan's unit of work, costs as much as this many steps. */
+  private static final int STEPS_PER_KEY = 8;
+
   private final SourceScan scan;
+  private final ScanGuard guard;
+  private final TimeRanges ordinary;
   private final Erasure erasure;
   private final Selection selection;
   private final SeriesKey key = new SeriesKey();
@@ -26,11 +33,20 @@ final class ErasingScan implements SourceScan {
   /** By handle, for those pieces of the current metric that are gone only in part. */
   private final Map<Long, TimeRanges> partlyGone = new HashMap<>();
 
+  /** Of the batch's keys: those that were judged, for any metric, and those that are ordinary. */
+  private final BitSet judged = new BitSet();
+
+  private final BitSet ordinaryKeys = new BitSet();
+
+  private int batchStart;
+  private boolean ordinaryMetric;
   private String metric = "";
   private int lastKeyNumber;
   private TimeRanges lastGone = TimeRanges.NONE;
 
-  ErasingScan(SourceScan scan, Erasure erasure, Selection selection) {
+  ErasingScan(SourceScan scan, Erasure erasure, Selection selection, ScanGuard guard) {
+    this.guard = guard;
+    ordinary = erasure.ordinary();
     this.scan = scan;
     this.erasure = erasure;
     this.selection = selection;
@@ -54,6 +70,11 @@ final class ErasingScan implements SourceScan {
   @Override
   public void startBatch(int from, int to) {
     scan.startBatch(from, to);
+    batchStart = from;
+    judged.clear();
+    ordinaryKeys.clear();
+    long work = (long) (to - from) * erasure.stepsPerKey() / STEPS_PER_KEY;
+    guard.admitKeys(Math.clamp(work, 0, Integer.MAX_VALUE));
   }
 
   @Override
@@ -61,6 +82,7 @@ final class ErasingScan implements SourceScan {
     Slice name = scan.nextMetric();
     if (name != null) {
       metric = new String(name.array(), name.offset(), name.length(), UTF_8);
+      ordinaryMetric = !erasure.singlesOutMetric(metric);
     }
     return name;
   }
@@ -70,7 +92,7 @@ final class ErasingScan implements SourceScan {
     partlyGone.clear();
     lastKeyNumber = -1;
     // A listing of labels reads no points, but must not name a series whose points were deleted.
-    boolean mustLook = selection.need() == Selection.Need.LABELS && !erasure.deleted().isEmpty();
+    boolean mustLook = selection.need() == Selection.Need.LABELS && erasure.deleted() != null;
     List<Piece> doubtful = new ArrayList<>();
     scan.listPieces(
         (keyNumber, handle, maxNanos) -> {
@@ -94,7 +116,22 @@ final class ErasingScan implements SourceScan {
     }
   }
 
+  private boolean isOrdinary(int keyNumber) {
+    int place = keyNumber - batchStart;
+    if (!judged.get(place)) {
+      judged.set(place);
+      scan.key(keyNumber, metric, key);
+      if (!erasure.singlesOutKey(key)) {
+        ordinaryKeys.set(place);
+      }
+    }
+    return ordinaryKeys.get(place);
+  }
+
   private TimeRanges goneOf(int keyNumber) {
+    if (ordinaryMetric && isOrdinary(keyNumber)) {
+      return ordinary;
+    }
     if (keyNumber != lastKeyNumber) {
       lastKeyNumber = keyNumber;
       scan.key(keyNumber, metric, key);
@@ -124,13 +161,15 @@ final class ErasingScan implements SourceScan {
   public boolean read(long handle, int weightMax, Column into) {
     int from = into.size();
     boolean complete = scan.read(handle, weightMax, into);
-    into.erase(from, partlyGone.getOrDefault(handle, TimeRanges.NONE));
+    if (!partlyGone.isEmpty()) {
+      into.erase(from, partlyGone.getOrDefault(handle, TimeRanges.NONE));
+    }
     return complete;
   }
 
   @Override
   public void readLatest(long handle, Column into) {
-    if (partlyGone.containsKey(handle)) {
+    if (!partlyGone.isEmpty() && partlyGone.containsKey(handle)) {
       read(handle, Integer.MAX_VALUE, into);
     } else {
       scan.readLatest(handle, into);

@@ -1,5 +1,6 @@
 package io.skerry.lsm.scan;
 
+import io.skerry.series.ByteKeyTable;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Labels;
 import io.skerry.series.ScanGuard;
@@ -7,10 +8,12 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.DeletedPoints;
 import io.skerry.series.retention.Erasure;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A source without the points that have expired under a rule, or were deleted. */
 public record ErasingSource(Source source, Erasure erasure) implements Source {
@@ -22,44 +25,61 @@ public record ErasingSource(Source source, Erasure erasure) implements Source {
 
   @Override
   public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
-    return source.scan(selection, guard).map(scan -> new ErasingScan(scan, erasure, selection));
+    return source
+        .scan(selection, guard)
+        .map(scan -> new ErasingScan(scan, erasure, selection, guard));
   }
 
   @Override
   public void metrics(ScanGuard guard, LabelSink names) {
-    if (indexListsMore(guard)) {
+    LabelSink filter = withoutVanished(Labels.METRIC_NAME, guard, names);
+    if (filter == null) {
       remaining().labelValues(Labels.METRIC_NAME, ALL_SERIES, guard, names);
     } else {
-      source.metrics(guard, names);
+      source.metrics(guard, filter);
     }
   }
 
   @Override
   public void labelNames(ScanGuard guard, LabelSink names) {
-    if (indexListsMore(guard)) {
+    LabelSink filter = withoutVanished(VanishedLabels.NAMES, guard, names);
+    if (filter == null) {
       remaining().labelNames(ALL_SERIES, guard, names);
     } else {
-      source.labelNames(guard, names);
+      source.labelNames(guard, filter);
     }
   }
 
   @Override
   public void labelValues(byte[] name, ScanGuard guard, LabelSink values) {
-    if (indexListsMore(guard)) {
-      remaining().labelValues(new String(name, StandardCharsets.UTF_8), ALL_SERIES, guard, values);
+    String label = new String(name, StandardCharsets.UTF_8);
+    LabelSink filter = withoutVanished(label, guard, values);
+    if (filter == null) {
+      remaining().labelValues(label, ALL_SERIES, guard, values);
     } else {
-      source.labelValues(name, guard, values);
+      source.labelValues(name, guard, filter);
     }
   }
 
-  private boolean indexListsMore(ScanGuard guard) {
-    return erasure.foreign() != null || holdsDeleted(guard);
+  /** Corrects what the source's index lists. Null if so much is gone that only a scan can tell. */
+  private @Nullable LabelSink withoutVanished(String label, ScanGuard guard, LabelSink sink) {
+    DeletedPoints deleted = erasure.deleted();
+    if (erasure.foreign() != null || deleted == null) {
+      return erasure.foreign() == null ? sink : null;
+    }
+    ByteKeyTable vanished = VanishedLabels.find(source, deleted, label, guard);
+    return vanished == null
+        ? null
+        : (bytes, from, to) -> vanished.find(bytes, from, to) >= 0 || sink.accept(bytes, from, to);
   }
 
   /** Whether any chunk overlaps a delete of its series. It reads no points. */
   public boolean holdsDeleted(ScanGuard guard) {
-    return erasure.deleted().stream()
-        .anyMatch(selection -> MergingCursor.open(List.of(source), selection, guard).next());
+    DeletedPoints deleted = erasure.deleted();
+    return deleted != null
+        && deleted
+            .selections()
+            .anyMatch(selection -> MergingCursor.open(List.of(source), selection, guard).next());
   }
 
   /** Whether any chunk begins before its series' cutoff. It reads no points. */
@@ -77,7 +97,7 @@ public record ErasingSource(Source source, Erasure erasure) implements Source {
     return false;
   }
 
-  /** The indexes still list what was deleted, so labels must come from a scan of the series. */
+  /** The series that are left, for look-ups that the indexes cannot answer. */
   private SeriesSnapshot remaining() {
     return new SeriesSnapshot() {
       @Override

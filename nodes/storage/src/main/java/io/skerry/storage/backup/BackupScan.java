@@ -4,6 +4,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.Erasures;
 import io.skerry.lsm.FileStore;
+import io.skerry.lsm.TombstoneIndex;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -96,7 +97,10 @@ public final class BackupScan {
           StoredManifest manifest =
               StoredManifest.load(store, region.getValue()).followedBy(deletes);
           Erasures hidden =
-              new Erasures(visible, manifest.tombstones(), lineage.ownership(region.getKey()));
+              new Erasures(
+                  visible,
+                  new TombstoneIndex(manifest.tombstones()),
+                  lineage.ownership(region.getKey()));
           try (SeriesSnapshot view =
               files.view(manifest.files(), List.of(), visible.earliestNanos(), hidden, () -> {})) {
             return series.addAndGet(scan(view, selections, sinks.get()));

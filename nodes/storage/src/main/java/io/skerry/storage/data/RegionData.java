@@ -4,6 +4,8 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.TombstoneIndex;
+import io.skerry.lsm.Tombstones;
 import io.skerry.rows.Definitions;
 import io.skerry.rows.migration.BatchUnpacker;
 import io.skerry.storage.manifest.Manifest;
@@ -42,6 +44,7 @@ public final class RegionData {
   private final List<Frozen> frozen = new ArrayList<>();
   private Checkpoint checkpoint = Checkpoint.NONE;
   private Manifest manifest;
+  private TombstoneIndex tombstones = new TombstoneIndex(Tombstones.NONE);
   private Marks marks = new Marks(List.of());
   private @Nullable Definitions definitions;
   private @Nullable Buffer live;
@@ -70,6 +73,11 @@ public final class RegionData {
 
   public Manifest manifest() {
     return manifest;
+  }
+
+  /** Those of the manifest. */
+  public TombstoneIndex tombstones() {
+    return tombstones;
   }
 
   /**
@@ -292,6 +300,7 @@ public final class RegionData {
     }
     checkpoint = next;
     manifest = nextManifest;
+    tombstones = tombstones.updatedTo(manifest.tombstones());
     fileBytes =
         manifest.files().stream()
             .filter(file -> !SharedFiles.isShared(file, manifest.region()))

@@ -37,7 +37,7 @@ public final class Snapshots {
                 services.removals().visible().earliestNanos(),
                 new Erasures(
                     services.removals().visible(),
-                    data.manifest().tombstones(),
+                    data.tombstones(),
                     services.lineage().ownership(data.manifest().region())),
                 () -> {});
     long id = nextId++;

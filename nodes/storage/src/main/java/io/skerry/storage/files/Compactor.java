@@ -59,7 +59,7 @@ public final class Compactor {
    * has so many files that its reads suffer.
    */
   public void fillSlots() {
-    boolean flushesLag = services.memory().used() > services.memory().slowLevel();
+    boolean flushesLag = services.memory().flushesLag();
     int manyFiles = MERGES_PUT_OFF * services.settings().lsm().mergeFiles();
     for (int left = queue.size(); left > 0 && running < SLOTS && !queue.isEmpty(); left--) {
       Checkpointer region = queue.pollFirstEntry().getValue();
@@ -102,9 +102,7 @@ public final class Compactor {
 
   private Erasures erasures(Checkpointer region, Cutoffs cutoffs) {
     return new Erasures(
-        cutoffs,
-        region.data().manifest().tombstones(),
-        services.lineage().ownership(region.region()));
+        cutoffs, region.data().tombstones(), services.lineage().ownership(region.region()));
   }
 
   /** Carries out the first of a purge's rewrites that would drop anything. */

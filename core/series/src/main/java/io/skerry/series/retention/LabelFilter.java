@@ -1,0 +1,128 @@
+package io.skerry.series.retention;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.series.ByteKeyTable;
+import io.skerry.series.Condition;
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds which of many numbered conditions on one label accept a value. Those that list their values
+ * are looked up. The others are tested, and the outcome is remembered. Thread-safe.
+ */
+final class LabelFilter {
+  static final int[] NONE = {};
+
+  private static final int REMEMBERED_PER_TEST = 1024;
+  private static final int REMEMBERED_VALUE_BYTES_MAX = 64;
+
+  /** Immutable, so threads may share the array of these without a lock. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Outcome(byte[] value, int[] accepting) {}
+
+  final byte[] nameBytes;
+  private final String name;
+  private final ByteKeyTable listed = new ByteKeyTable();
+
+  /** For each listed value, the conditions that list it. */
+  private final int[][] listing;
+
+  private final Matcher[] tests;
+  private final int[] testNumbers;
+  private final @Nullable Outcome[] remembered;
+
+  LabelFilter(String name, Map<Integer, Condition> conditions, int rememberedMax) {
+    this.name = name;
+    nameBytes = name.getBytes(UTF_8);
+    List<List<Integer>> numbersOfValue = new ArrayList<>();
+    List<Matcher> matchers = new ArrayList<>();
+    List<Integer> numbers = new ArrayList<>();
+    conditions.forEach(
+        (number, condition) -> {
+          Matcher matcher = condition.type() == Matcher.Type.EQUAL ? null : condition.compile();
+          List<String> values =
+              matcher == null ? List.of(condition.value()) : matcher.requiredValues();
+          if (values == null) {
+            matchers.add(matcher);
+            numbers.add(number);
+            return;
+          }
+          for (String value : values) {
+            byte[] bytes = value.getBytes(UTF_8);
+            int place = listed.intern(bytes, 0, bytes.length);
+            if (place == numbersOfValue.size()) {
+              numbersOfValue.add(new ArrayList<>(1));
+            }
+            numbersOfValue.get(place).add(number);
+          }
+        });
+    listing = numbersOfValue.stream().map(LabelFilter::toArray).toArray(int[][]::new);
+    tests = matchers.toArray(Matcher[]::new);
+    testNumbers = toArray(numbers);
+    long slots = Math.min(rememberedMax, (long) REMEMBERED_PER_TEST * tests.length);
+    remembered = new Outcome[(int) Long.highestOneBit(slots)];
+  }
+
+  private static int[] toArray(List<Integer> numbers) {
+    int[] array = new int[numbers.size()];
+    Arrays.setAll(array, numbers::get);
+    return array;
+  }
+
+  /** How many conditions a value that is not remembered is tested against. */
+  int tests() {
+    return tests.length;
+  }
+
+  /** Selects every series that a condition accepts, and perhaps more. */
+  Selection covering() {
+    return tests.length > 0
+        ? Selection.of()
+        : Selection.of(
+            Matcher.anyOf(name, IntStream.range(0, listed.size()).mapToObj(listed::text).toList()));
+  }
+
+  /** The numbers of the conditions that accept the value. The array may be shared. */
+  int[] accepting(byte[] bytes, int from, int to) {
+    int place = listing.length == 0 ? -1 : listed.find(bytes, from, to);
+    return join(
+        place < 0 ? NONE : listing[place], tests.length == 0 ? NONE : passed(bytes, from, to));
+  }
+
+  private int[] passed(byte[] bytes, int from, int to) {
+    int slot = ByteKeyTable.hash(bytes, from, to) & (remembered.length - 1);
+    Outcome known = remembered[slot];
+    if (known != null && Arrays.equals(known.value, 0, known.value.length, bytes, from, to)) {
+      return known.accepting;
+    }
+    int[] accepting = NONE;
+    int count = 0;
+    for (int index = 0; index < tests.length; index++) {
+      if (tests[index].matches(bytes, from, to - from)) {
+        accepting = count < accepting.length ? accepting : Arrays.copyOf(accepting, 2 * count + 1);
+        accepting[count++] = testNumbers[index];
+      }
+    }
+    accepting = count == accepting.length ? accepting : Arrays.copyOf(accepting, count);
+    if (to - from + Integer.BYTES * count <= REMEMBERED_VALUE_BYTES_MAX) {
+      remembered[slot] = new Outcome(Arrays.copyOfRange(bytes, from, to), accepting);
+    }
+    return accepting;
+  }
+
+  static int[] join(int[] first, int[] second) {
+    if (first.length == 0 || second.length == 0) {
+      return first.length == 0 ? second : first;
+    }
+    int[] both = Arrays.copyOf(first, first.length + second.length);
+    System.arraycopy(second, 0, both, first.length, second.length);
+    return both;
+  }
+}

@@ -1,0 +1,167 @@
+package io.skerry.series.retention;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.series.Condition;
+import io.skerry.series.LabelKeys;
+import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds which of many selectors match a series, without trying each. A selector is filed under its
+ * <i>anchor</i>, the condition that it shares with the fewest others, and the rest of it is tried
+ * only on series that pass the anchor. Selectors go by their positions in the list. Thread-safe.
+ */
+public final class SelectorIndex {
+  private static final int METRICS_REMEMBERED_MAX = 4096;
+
+  /** The anchor of a selector with no conditions. */
+  private static final Condition ALWAYS =
+      new Condition(Matcher.Type.REGEX, Labels.METRIC_NAME, ".*");
+
+  private final List<Selector> selectors;
+  private final Condition[] anchors;
+
+  /** What is left of each selector without its anchor, compiled when first needed. */
+  private final @Nullable Selection[] rests;
+
+  private final LabelFilter[] labels;
+  private final @Nullable LabelFilter metrics;
+  private final Map<String, int[]> byMetric = new ConcurrentHashMap<>();
+
+  /**
+   * Builds the index.
+   *
+   * @param rememberedMax for how many values of a label it keeps the outcome of regular expressions
+   */
+  public SelectorIndex(List<Selector> selectors, int rememberedMax) {
+    this.selectors = selectors;
+    anchors = new Condition[selectors.size()];
+    rests = new Selection[selectors.size()];
+    Map<Condition, Integer> sharers = new HashMap<>();
+    for (Selector selector : selectors) {
+      selector.conditions().forEach(condition -> sharers.merge(condition, 1, Integer::sum));
+    }
+    Comparator<Condition> narrowestFirst =
+        Comparator.comparing(SelectorIndex::isNegated)
+            .thenComparing(condition -> sharers.getOrDefault(condition, 0))
+            .thenComparing(condition -> condition.label().equals(Labels.METRIC_NAME))
+            .thenComparing(Condition::type);
+    Map<String, Map<Integer, Condition>> byLabel = new TreeMap<>();
+    for (int number = 0; number < anchors.length; number++) {
+      Condition anchor =
+          selectors.get(number).conditions().stream().min(narrowestFirst).orElse(ALWAYS);
+      anchors[number] = anchor;
+      byLabel.computeIfAbsent(anchor.label(), _ -> new LinkedHashMap<>()).put(number, anchor);
+    }
+    Map<Integer, Condition> onMetric = byLabel.remove(Labels.METRIC_NAME);
+    metrics = onMetric == null ? null : new LabelFilter(Labels.METRIC_NAME, onMetric, 1);
+    labels =
+        byLabel.entrySet().stream()
+            .map(label -> new LabelFilter(label.getKey(), label.getValue(), rememberedMax))
+            .toArray(LabelFilter[]::new);
+  }
+
+  private static boolean isNegated(Condition condition) {
+    return condition.type() == Matcher.Type.NOT_EQUAL || condition.type() == Matcher.Type.NOT_REGEX;
+  }
+
+  /** The most look-ups and tests that a key takes before any anchor has accepted it. */
+  public int stepsPerKey() {
+    return Arrays.stream(labels).mapToInt(label -> 1 + label.tests()).sum();
+  }
+
+  /** A few selections that have between them every series that a selector matches, and more. */
+  public List<Selection> covering() {
+    List<Selection> each =
+        Stream.concat(Arrays.stream(labels), Stream.ofNullable(metrics))
+            .map(LabelFilter::covering)
+            .toList();
+    return each.contains(Selection.of()) ? List.of(Selection.of()) : each;
+  }
+
+  /** No selector matches a series unless this or {@link #singlesOutMetric} holds. */
+  public boolean singlesOutKey(byte[] key, int offset, int length) {
+    return anchoredByKey(key, offset, length).length > 0;
+  }
+
+  public boolean singlesOutMetric(String metric) {
+    return anchoredByMetric(metric).length > 0;
+  }
+
+  /** Whether any selector can match a series whose key is not singled out. */
+  public boolean singlesOutMetrics() {
+    return metrics != null;
+  }
+
+  /** The numbers of the selectors that match, in any order. */
+  public int[] matching(SeriesKey key) {
+    int[] anchored =
+        LabelFilter.join(
+            anchoredByKey(key.bytes(), key.offset(), key.length()), anchoredByMetric(key.metric()));
+    if (anchored.length == 0) {
+      return anchored;
+    }
+    int[] matching = new int[anchored.length];
+    int count = 0;
+    for (int number : anchored) {
+      if (rest(number).matches(key)) {
+        matching[count++] = number;
+      }
+    }
+    return count == matching.length ? matching : Arrays.copyOf(matching, count);
+  }
+
+  private int[] anchoredByKey(byte[] key, int offset, int length) {
+    int[] numbers = LabelFilter.NONE;
+    for (LabelFilter label : labels) {
+      long span = LabelKeys.find(key, offset, length, label.nameBytes);
+      numbers =
+          LabelFilter.join(
+              numbers, label.accepting(key, LabelKeys.start(span), LabelKeys.end(span)));
+    }
+    return numbers;
+  }
+
+  private int[] anchoredByMetric(String metric) {
+    if (metrics == null) {
+      return LabelFilter.NONE;
+    }
+    int[] numbers = byMetric.get(metric);
+    if (numbers == null) {
+      byte[] bytes = metric.getBytes(UTF_8);
+      numbers = metrics.accepting(bytes, 0, bytes.length);
+      if (byMetric.size() >= METRICS_REMEMBERED_MAX) {
+        byMetric.clear();
+      }
+      byMetric.put(metric, numbers);
+    }
+    return numbers;
+  }
+
+  /** Threads may each compile it, which is harmless since a selection is immutable. */
+  private Selection rest(int number) {
+    Selection rest = rests[number];
+    if (rest == null) {
+      List<Condition> others =
+          selectors.get(number).conditions().stream()
+              .filter(condition -> !condition.equals(anchors[number]))
+              .toList();
+      rest = new Selector(others).compile();
+      rests[number] = rest;
+    }
+    return rest;
+  }
+}

@@ -1,0 +1,87 @@
+package io.skerry.series.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SelectorIndexTest {
+  private static final List<String> NAMES = List.of("__name__", "site", "device");
+  private static final List<String> VALUES = List.of("a", "b", "ab", "");
+  private static final List<String> PATTERNS = List.of("a", "", "a|b", "a|", "a.*", ".*b", ".?");
+
+  @Test
+  void itFindsWhatTryingEachSelectorFinds() {
+    var random = new Random(1);
+    for (int round = 0; round < 500; round++) {
+      List<Selector> selectors =
+          Stream.generate(() -> selector(random)).limit(1 + random.nextInt(12)).toList();
+      List<Selection> each = selectors.stream().map(Selector::compile).toList();
+      var index = new SelectorIndex(selectors, 2);
+      List<Policy.Rule> rules =
+          selectors.stream().map(one -> new Policy.Rule(one, random.nextLong(1, 100))).toList();
+      var cutoffs = new Cutoffs(List.of(new Policy(50, rules)), 1_000);
+      for (int series = 0; series < 30; series++) {
+        byte[] labels =
+            Labels.of("site", pick(random, VALUES), "device", pick(random, VALUES)).key();
+        var key = new SeriesKey().set(VALUES.get(random.nextInt(3)), labels, 0, labels.length);
+        int[] expected =
+            IntStream.range(0, each.size()).filter(n -> each.get(n).matches(key)).toArray();
+
+        assertThat(Arrays.stream(index.matching(key)).sorted().toArray()).isEqualTo(expected);
+        assertThat(expected.length == 0 || index.covering().stream().anyMatch(s -> s.matches(key)))
+            .isTrue();
+        long period =
+            Arrays.stream(expected).mapToLong(n -> rules.get(n).periodMillis()).max().orElse(50);
+        assertThat(cutoffs.of(key)).isEqualTo(cutoffs.nanosFor(period));
+        assertThat(cutoffs.latestOf(List.of(key.metric()), labels, 0, labels.length))
+            .isEqualTo(cutoffs.nanosFor(period));
+      }
+    }
+  }
+
+  @Test
+  void tenThousandErasuresCostAKeyOneLookUp() {
+    var index =
+        new SelectorIndex(
+            IntStream.range(0, 10_000)
+                .mapToObj(
+                    n ->
+                        Selector.of(
+                            List.of(
+                                new Matcher(Matcher.Type.REGEX, "__name__", "meter_.+"),
+                                Matcher.equal("db", "grid"),
+                                Matcher.equal("device", "m" + n))))
+                .toList(),
+            2);
+    byte[] other = Labels.of("db", "grid", "device", "m10000").key();
+
+    assertThat(index.stepsPerKey()).isEqualTo(1);
+    assertThat(index.singlesOutKey(other, 0, other.length)).isFalse();
+    assertThat(index.singlesOutMetric("meter_kwh")).isFalse();
+  }
+
+  private static Selector selector(Random random) {
+    return Selector.of(
+        Stream.generate(
+                () ->
+                    new Matcher(
+                        pick(random, List.of(Matcher.Type.values())),
+                        pick(random, NAMES),
+                        pick(random, PATTERNS)))
+            .limit(random.nextInt(4))
+            .toList());
+  }
+
+  private static <T> T pick(Random random, List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

@@ -1,0 +1,119 @@
+package io.skerry.lsm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.rows.BatchBuilder;
+import io.skerry.series.LabelSink;
+import io.skerry.series.Matcher;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Selector;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** What a scan tells its query of its work, by which a node knows a long one from a short one. */
+class ScanWorkTest {
+  private static final int METERS = 20_000;
+
+  private final FileStore store = new Fixtures().start(LsmSettings.defaults());
+  private final BufferSnapshot buffer = meters();
+  private final FileInfo file = store.flush(buffer, "f");
+  private long keys;
+
+  private final ScanGuard guard =
+      new ScanGuard() {
+        @Override
+        public void check() {}
+
+        @Override
+        public void admitKeys(int count) {
+          keys += count;
+        }
+      };
+
+  ScanWorkTest() throws IOException {}
+
+  private static BufferSnapshot meters() {
+    var batch = new BatchBuilder().point("rare", Map.of("device", "m0", "note", "x"), 1, 1);
+    for (int meter = 0; meter < METERS; meter++) {
+      batch.point("kwh", Map.of("device", "m" + meter), 1, 1);
+    }
+    return Fixtures.buffer(batch.build());
+  }
+
+  /** Every other meter is deleted, each by a delete of its own. */
+  private SeriesSnapshot erasing(int deletes, Matcher.Type type, String suffix) {
+    Tombstones tombstones = Tombstones.NONE;
+    for (int id = 1; id <= deletes; id++) {
+      var matcher = new Matcher(type, "device", "m" + 2 * (id - 1) + suffix);
+      tombstones =
+          tombstones.with(id, new Deletion(List.of(Selector.of(List.of(matcher))), 0, 9), 1);
+    }
+    var erasures = new Erasures(Cutoffs.NONE, tombstones);
+    return store.view(List.of(file), List.of(), Long.MIN_VALUE, erasures, () -> {});
+  }
+
+  private int count(SeriesSnapshot region, Matcher matcher) {
+    int count = 0;
+    for (SeriesCursor series = region.open(Selection.of(matcher), guard); series.next(); ) {
+      count++;
+    }
+    return count;
+  }
+
+  private Set<String> values(SeriesSnapshot region, String label) {
+    Set<String> values = new TreeSet<>();
+    region.labelValues(label, Selection.of(), guard, LabelSink.of(values::add));
+    return values;
+  }
+
+  @Test
+  void pendingErasuresAddLittleToAScan() {
+    SeriesSnapshot region = erasing(2_000, Matcher.Type.EQUAL, "");
+
+    assertThat(count(region, Matcher.metric("kwh"))).isEqualTo(METERS - 2_000);
+    assertThat(keys).isLessThan(METERS * 6 / 5);
+  }
+
+  @Test
+  void lookUpsBesidePendingErasuresNeedOnlyTheIndexAfterTheFirst() {
+    SeriesSnapshot region = erasing(2_000, Matcher.Type.EQUAL, "");
+    Set<String> names = new TreeSet<>();
+    region.labelNames(Selection.of(), guard, LabelSink.of(names::add));
+    assertThat(names).containsExactly("__name__", "device");
+    assertThat(values(region, "device")).hasSize(METERS - 2_000).doesNotContain("m0");
+    assertThat(values(region, "__name__")).containsExactly("kwh");
+    keys = 0;
+
+    assertThat(values(region, "__name__")).containsExactly("kwh");
+    assertThat(keys).isZero();
+  }
+
+  @Test
+  void selectorsThatMustBeTriedAreCounted() {
+    SeriesSnapshot region = erasing(80, Matcher.Type.REGEX, "x+");
+
+    assertThat(count(region, Matcher.metric("kwh"))).isEqualTo(METERS);
+    assertThat(keys).isGreaterThan(10L * METERS);
+  }
+
+  @Test
+  void keysThatARegexTurnsAwayAreCounted() {
+    for (SeriesSnapshot region :
+        List.of(
+            store.view(List.of(file), List.of(), Long.MIN_VALUE, () -> {}),
+            store.view(List.of(), List.of(buffer), Long.MIN_VALUE, () -> {}))) {
+      keys = 0;
+      assertThat(count(region, new Matcher(Matcher.Type.REGEX, "device", ".*x"))).isZero();
+      assertThat(keys).isGreaterThan(METERS * 9 / 10);
+    }
+  }
+}
