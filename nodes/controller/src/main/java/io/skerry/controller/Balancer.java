@@ -42,7 +42,7 @@ final class Balancer {
   private static final int FOLLOWER_SHIFTS = 8;
   private static final int FOLLOWER_CANDIDATES = 64;
 
-  /** A node counts as heavier, for this long, once one region holds half of its write buffer. */
+  /** A node counts as heavier, for this long, once one region holds a third of its write buffer. */
   private static final int HEAT_TICKS = 300 * Ticks.PER_SECOND;
 
   private static final double HEAT_SHARE_OF_MEAN = 0.5;
@@ -160,7 +160,7 @@ final class Balancer {
     Map<Member, Double> weights = new LinkedHashMap<>();
     for (Member node : placer.nodes()) {
       if (node.leads.size() >= MIN_REGIONS_FOR_HEAT
-          && 2 * node.storage.largestRegionBytes() > node.storage.bufferLimit()) {
+          && 3 * node.storage.largestRegionBytes() > node.storage.bufferLimit()) {
         hotUntil.put(node, now + HEAT_TICKS);
       }
       boolean hot = hotUntil.getOrDefault(node, 0L) > now;
@@ -187,7 +187,7 @@ final class Balancer {
     return movable;
   }
 
-  /** A region that holds half of a write buffer would only carry its trouble along. */
+  /** A region that holds a third of a write buffer would only carry its trouble along. */
   private List<Region> movableOn(Member node, long now) {
     List<Region> movable = new ArrayList<>();
     for (int id : node.leads) {
@@ -197,7 +197,7 @@ final class Balancer {
           && !Quarantine.onTrial(region)
           && region.restUntil <= now
           && region.retryAt <= now
-          && 2 * region.bufferBytes <= node.storage.bufferLimit()) {
+          && !region.fillsBufferOf(node)) {
         movable.add(region);
       }
     }

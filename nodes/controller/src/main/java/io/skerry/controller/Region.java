@@ -48,6 +48,7 @@ final class Region {
   /** As of the last survey of its leader, or -1. */
   long bytesPerSecond = -1;
 
+  long steadyBytesPerSecond;
   long bufferBytes;
   long memoryBytes;
   long fileBytes;
@@ -55,7 +56,10 @@ final class Region {
   /** The partition key that most of its writes have; empty if there is none. */
   String hotKey = "";
 
-  /** The tick since which every survey has found it too hot; -1 if the last did not. */
+  /**
+   * The tick since which every survey has found it too hot, or the last that found a hot key; -1 if
+   * the last found it cool.
+   */
   long hotSince = -1;
 
   /** The rate on which the balancer planned the latest move; 0 after any other move. */
@@ -69,6 +73,11 @@ final class Region {
     this.topic = topic;
     placement = Placement.none(id);
     committed = placement;
+  }
+
+  /** Whether it holds so much of its leader's write buffer that its heavy senders must wait. */
+  boolean fillsBufferOf(Member leader) {
+    return 3 * bufferBytes > leader.storage.bufferLimit();
   }
 
   boolean moving() {

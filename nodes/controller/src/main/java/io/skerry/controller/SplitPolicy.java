@@ -88,7 +88,9 @@ final class SplitPolicy {
     boolean hot =
         rate * nodes.size() > HOT_SHARE_OF_MEAN_NODE * total
             && rate * (regionCount - 1) >= HOT_TIMES_OTHER_REGIONS * (total - rate);
-    region.hotSince = !hot ? -1 : region.hotSince >= 0 ? region.hotSince : now;
+    // A hot key drops out of the samples while its senders wait, so it must stay away for a while.
+    boolean goesOn = region.hotSince >= 0 && region.hotKey.isEmpty();
+    region.hotSince = !hot ? -1 : goesOn ? region.hotSince : now;
   }
 
   void everySecond() {
@@ -134,15 +136,19 @@ final class SplitPolicy {
     List<Region> led =
         surveyed.stream().flatMap(node -> node.leads.stream()).map(regions::get).toList();
     led.forEach(region -> judgeHeat(region, roster, regions.all().size(), around.ticks().now()));
-    split(
-        led.stream()
-            .filter(
-                region ->
-                    region.hotSince >= 0
-                        && around.ticks().since(region.hotSince) >= PATIENCE_TICKS),
-        MAX_UNFINISHED,
-        "they are too hot");
+    split(led.stream().filter(this::staysHot), MAX_UNFINISHED, "they are too hot");
     split(led.stream().filter(this::isLarge), MAX_UNFINISHED, "they are too large");
+  }
+
+  /**
+   * The smoothed rate outlasts the writes, so they must also be going on without a break, unless
+   * the breaks are those of senders that wait for the region's flushes.
+   */
+  private boolean staysHot(Region region) {
+    return region.hotSince >= 0
+        && around.ticks().since(region.hotSince) >= PATIENCE_TICKS
+        && (2 * region.steadyBytesPerSecond > Math.max(HOT_BYTES_PER_SECOND, region.bytesPerSecond)
+            || (region.holder != null && region.fillsBufferOf(region.holder)));
   }
 
   private boolean isLarge(Region region) {

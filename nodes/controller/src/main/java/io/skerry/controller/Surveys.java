@@ -38,6 +38,7 @@ final class Surveys {
       Region region = regions.get(load.region());
       if (node.equals(region.holder)) {
         region.bytesPerSecond = load.bytesPerSecond();
+        region.steadyBytesPerSecond = load.steadyBytesPerSecond();
         region.bufferBytes = load.bufferBytes();
         region.memoryBytes = load.memoryBytes();
         region.fileBytes = load.fileBytes();

@@ -74,6 +74,42 @@ class SplitPolicyTest {
   }
 
   @Test
+  void burstsOfThreeSecondsNeitherSplitNorMoveAnything() {
+    ModelCluster cluster = loaded(48, 4, ControllerSettings.defaults());
+    cluster.run(30_000);
+    long epochs = cluster.epochs();
+
+    for (int site = 0; site < 30; site++) {
+      burst(cluster, site * 7 % 20);
+    }
+    cluster.run(60_000);
+
+    assertThat(ids(cluster)).hasSize(48);
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+  }
+
+  @Test
+  void burstsThatKeepComingCountAsLoadButSplitNothing() {
+    ModelCluster cluster = loaded(48, 4, ControllerSettings.defaults());
+    cluster.run(30_000);
+
+    for (int minute = 0; minute < 6; minute++) {
+      cluster.run(57_000);
+      burst(cluster, 5);
+    }
+    cluster.run(30_000);
+
+    assertThat(ids(cluster)).hasSize(48);
+    assertThat(cluster.ledBy(cluster.leader(5))).hasSizeLessThan(6);
+  }
+
+  private static void burst(ModelCluster cluster, int region) {
+    cluster.setRate(region, 30 * MIB);
+    cluster.run(3_000);
+    cluster.setRate(region, 100_000);
+  }
+
+  @Test
   void aLargeRegionIsSplit() {
     ModelCluster cluster = loaded(24, 3, ControllerSettings.defaults());
     cluster.fileBytes.put(7, 20L << 30);

@@ -10,15 +10,11 @@ import java.util.SequencedMap;
 import java.util.function.IntFunction;
 
 /**
- * Turns the running byte counts of the regions that a node leads into smoothed rates, so that one
- * burst does not move a region. It reads a bounded number of regions a second, in turn, and keeps
- * the node's totals up to date from those.
+ * Turns the running byte counts of the regions that a node leads into rates. It reads a bounded
+ * number of regions a second, in turn, and keeps the node's totals up to date from those.
  */
 final class LoadMeter {
   static final int REGIONS_PER_SAMPLE = 256;
-
-  /** Traffic this old counts 1/e as much as the newest. */
-  private static final double MEMORY_SECONDS = 15;
 
   /** A region's largest buffer is remembered across flushes, which are 30 minutes apart at most. */
   private static final double PEAK_SECONDS = 3_600;
@@ -26,37 +22,34 @@ final class LoadMeter {
   /** What an open region is taken to need with nothing buffered. */
   private static final long LEAST_MEMORY_BYTES = 64;
 
-  /** Bytes and seconds decay alike, so a region that has just arrived gets an unbiased rate. */
-  private record Rate(long count, long atNanos, double bytes, double seconds, double peakBytes) {
-    long perSecond() {
-      return seconds == 0 ? 0 : Math.round(bytes / seconds);
+  /** What is known of one region. */
+  private static final class Load {
+    final WriteRate rate;
+    private double peakBytes;
+    private long atNanos;
+
+    Load(WriteRate rate, long peakBytes, long nowNanos) {
+      this.rate = rate;
+      this.peakBytes = (double) peakBytes;
+      atNanos = nowNanos;
     }
 
     long memoryBytes() {
       return Math.max(LEAST_MEMORY_BYTES, (long) peakBytes);
     }
 
-    Rate next(RegionUsage usage, long nowNanos) {
-      long nextCount = usage.writtenBytes();
-      if (nextCount < count) {
-        return new Rate(nextCount, nowNanos, 0, 0, peakBytes);
-      }
-      double elapsed = (nowNanos - atNanos) / 1e9;
-      double kept = StrictMath.exp(-elapsed / MEMORY_SECONDS);
-      return new Rate(
-          nextCount,
-          nowNanos,
-          bytes * kept + (double) (nextCount - count),
-          seconds * kept + elapsed,
-          Math.max(
-              (double) usage.bufferBytes(), peakBytes * StrictMath.exp(-elapsed / PEAK_SECONDS)));
+    void sample(RegionUsage usage, long nowNanos) {
+      rate.sample(usage.writtenBytes(), nowNanos);
+      double kept = StrictMath.exp(-(nowNanos - atNanos) / 1e9 / PEAK_SECONDS);
+      peakBytes = Math.max((double) usage.bufferBytes(), peakBytes * kept);
+      atNanos = nowNanos;
     }
   }
 
   private final IntFunction<RegionUsage> usage;
 
   /** In the order in which they are to be read. */
-  private final SequencedMap<Integer, Rate> rates = new LinkedHashMap<>();
+  private final SequencedMap<Integer, Load> rates = new LinkedHashMap<>();
 
   private long bytesPerSecond;
   private long memoryBytes;
@@ -74,26 +67,23 @@ final class LoadMeter {
     int region = order.region();
     long inherited = order.bytesPerSecond();
     if (!rates.containsKey(region)) {
-      double seconds = inherited > 0 ? MEMORY_SECONDS : 0;
-      long count = usage.apply(region).writtenBytes();
-      Rate rate =
-          new Rate(
-              count, nowNanos, (double) inherited * seconds, seconds, (double) order.memoryBytes());
-      rates.putFirst(region, rate);
-      tally(rate, 1);
+      var rate = new WriteRate(usage.apply(region).writtenBytes(), inherited, nowNanos);
+      var load = new Load(rate, order.memoryBytes(), nowNanos);
+      rates.putFirst(region, load);
+      tally(load, 1);
     }
   }
 
   void remove(int region) {
-    Rate rate = rates.remove(region);
-    if (rate != null) {
-      tally(rate, -1);
+    Load load = rates.remove(region);
+    if (load != null) {
+      tally(load, -1);
     }
   }
 
-  private void tally(Rate rate, int sign) {
-    bytesPerSecond += sign * rate.perSecond();
-    memoryBytes += sign * rate.memoryBytes();
+  private void tally(Load load, int sign) {
+    bytesPerSecond += sign * load.rate.perSecond();
+    memoryBytes += sign * load.memoryBytes();
   }
 
   /** Call once a second. */
@@ -102,10 +92,11 @@ final class LoadMeter {
     for (int left = Math.min(rates.size(), REGIONS_PER_SAMPLE); left > 0; left--) {
       var oldest = rates.pollFirstEntry();
       RegionUsage now = usage.apply(oldest.getKey());
-      Rate rate = oldest.getValue().next(now, nowNanos);
-      rates.putLast(oldest.getKey(), rate);
-      tally(oldest.getValue(), -1);
-      tally(rate, 1);
+      Load load = oldest.getValue();
+      tally(load, -1);
+      load.sample(now, nowNanos);
+      tally(load, 1);
+      rates.putLast(oldest.getKey(), load);
       if (now.bufferBytes() > largest) {
         largest = now.bufferBytes();
         largestRegion = oldest.getKey();
@@ -128,16 +119,17 @@ final class LoadMeter {
   List<RegionLoad> loads() {
     List<RegionLoad> loads = new ArrayList<>();
     rates.forEach(
-        (region, rate) -> {
+        (region, load) -> {
           RegionUsage now = usage.apply(region);
           loads.add(
               new RegionLoad(
                   region,
-                  rate.perSecond(),
+                  load.rate.perSecond(),
                   now.bufferBytes(),
                   now.fileBytes(),
                   now.hotKey(),
-                  rate.memoryBytes()));
+                  load.memoryBytes(),
+                  load.rate.steadyPerSecond()));
         });
     return loads;
   }

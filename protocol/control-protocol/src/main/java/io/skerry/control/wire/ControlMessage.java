@@ -57,6 +57,7 @@ public sealed interface ControlMessage {
    * @param fileBytes of the files that it shares with no other region
    * @param hotKey the partition key that most of its writes have; empty if there is none
    * @param memoryBytes the largest that its buffer has been lately
+   * @param steadyBytesPerSecond the rate that it has kept up without a break for over 10 s
    */
   record RegionLoad(
       int region,
@@ -64,7 +65,8 @@ public sealed interface ControlMessage {
       long bufferBytes,
       long fileBytes,
       String hotKey,
-      long memoryBytes) {}
+      long memoryBytes,
+      long steadyBytesPerSecond) {}
 
   /**
    * An operator's request, repeated until it is answered. The id is random.
