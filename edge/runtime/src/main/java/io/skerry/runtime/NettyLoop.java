@@ -16,6 +16,7 @@ import java.util.Timer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -56,8 +57,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
           case FLUSH -> Math.clamp(cores, 4, 8);
           case BACKGROUND -> Math.clamp(cores / 2, 2, 4);
           // The scans' scheduler decides how many of these compute at once.
-          case QUERY, FETCH -> 64;
+          case QUERY, LONG_QUERY, FETCH -> 64;
         };
+    ThreadFactory named = new DefaultThreadFactory(pool.name().toLowerCase(Locale.ROOT), true);
+    boolean givesWay = pool == Pool.BACKGROUND || pool == Pool.LONG_QUERY;
     // Callers bound their own jobs, as the Loop contract says.
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
@@ -66,7 +69,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
             30,
             SECONDS,
             new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(pool.name().toLowerCase(Locale.ROOT), true),
+            givesWay ? task -> named.newThread(LowPriority.of(task)) : named,
             new ThreadPoolExecutor.DiscardPolicy());
     executor.allowCoreThreadTimeOut(true);
     return executor;

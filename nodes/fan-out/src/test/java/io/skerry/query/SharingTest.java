@@ -9,6 +9,7 @@ import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.testkit.SimWorld;
@@ -65,6 +66,31 @@ class SharingTest {
     assertThat(storm).anyMatch(asked -> asked.outcome.wasQueued);
     test.world.runFor(Duration.ofSeconds(1));
     assertThat(test.openSnapshots()).isZero();
+  }
+
+  @Test
+  void aStormIsQueuedAtItsFirstKeysAndLeavesRoomForASmallQuery() {
+    var test = new ReadWorld(1);
+    int[] regionsRead = {0};
+    int smallRegion = test.regionOf(Labels.of("site", "s40"));
+    test.onOpen =
+        (region, guard) -> {
+          // One region's keys are few enough for a short scan, but not those of all.
+          guard.admitKeys(region == smallRegion ? 0 : 3);
+          regionsRead[0]++;
+        };
+    List<Asked> storm = storm(test, 1_100);
+    test.world.runFor(Duration.ofMillis(1));
+
+    assertThat(Asked.of(test, ONE).await(test)).isEqualTo(40);
+    test.world.await(
+        "all are queued",
+        Duration.ofSeconds(10),
+        () -> storm.stream().allMatch(asked -> asked.outcome.wasQueued || asked.outcome.over()));
+    assertThat(finished(storm)).isLessThan(300);
+    assertThat(regionsRead[0]).as("of 4,400 scans").isLessThan(4_400);
+    storm.forEach(asked -> assertThat(asked.await(test)).isEqualTo(FLEET_SUM));
+    assertThat(test.gateway().metrics().sum("skerry_gateway_read_retries_total")).isZero();
   }
 
   @Test

@@ -4,7 +4,8 @@ package io.skerry.query;
  * Limits on reads, for gateways and storage nodes alike.
  *
  * @param memoryBytes for all of a process's queries together; one query may use half
- * @param parallelism how many threads of a storage node work on long scans at once
+ * @param parallelism how many threads of a storage node work on long scans at once, and how many
+ *     others on short ones
  * @param spareLongScans how many more long scans than that take turns. Others wait to begin
  * @param pageBytes the most data in one message. Two pages stay under the size at which the
  *     collector gives an array regions of its own, which is slow
@@ -12,6 +13,9 @@ package io.skerry.query;
  */
 public record ReadSettings(
     long memoryBytes, int parallelism, int spareLongScans, int pageBytes, int sliceWork) {
+  /** Enough for one point of one series. */
+  private static final long GLANCE_WORK_MIN = 20;
+
   public static ReadSettings defaults() {
     return new ReadSettings(256 << 20, 4, 6, 120 << 10, 1 << 22);
   }
@@ -24,6 +28,11 @@ public record ReadSettings(
   /** The most that a scan reads on one node, in points, and still counts as short. */
   public long shortScanWork() {
     return sliceWork / 8;
+  }
+
+  /** The most that a scan reads without waiting for any that is larger. */
+  public long glanceWork() {
+    return Math.max(GLANCE_WORK_MIN, shortScanWork() / 32);
   }
 
   /** How large one scan thread's aggregates may grow before it hands them on. */

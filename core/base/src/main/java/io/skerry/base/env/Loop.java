@@ -81,10 +81,12 @@ public interface Loop {
     IO,
     /** Writing buffers to files. */
     FLUSH,
-    /** Compaction and clean-up. */
+    /** Compaction and clean-up. They give way to other threads. */
     BACKGROUND,
-    /** Scans for queries. */
+    /** Short scans for queries. */
     QUERY,
+    /** Long scans. They give way to other threads. */
+    LONG_QUERY,
     /** Reads ahead from the object store for queries. They mostly wait, so there are many. */
     FETCH
   }

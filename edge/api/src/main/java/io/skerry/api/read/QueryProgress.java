@@ -5,7 +5,7 @@ import java.time.Duration;
 /** What the storage nodes say of a read that is slow to finish. Thread-safe. */
 final class QueryProgress {
   /** Nodes repeat that a read is queued more often than this. */
-  private static final long QUEUED_LASTS_NANOS = Duration.ofMillis(600).toNanos();
+  private static final long QUEUED_LASTS_NANOS = Duration.ofMillis(1_400).toNanos();
 
   private boolean wasQueued;
   private long lastQueuedNanos;
@@ -30,7 +30,7 @@ final class QueryProgress {
     return queuedNanos;
   }
 
-  /** The time that nodes' threads have spent on it, short of their last half second. */
+  /** The time that nodes' threads have spent on it, short of their last second. */
   synchronized long scanNanos() {
     return scanNanos;
   }

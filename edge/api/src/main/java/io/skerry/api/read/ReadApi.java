@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * the storage nodes, evaluates and writes. The gateway's loop only moves pages.
  */
 public final class ReadApi {
-  static final int QUERIES_MAX = 512;
+  static final int QUERIES_MAX = 1536;
   static final int EXPORTS_MAX = 32;
 
   private static final Logger LOG = LoggerFactory.getLogger(ReadApi.class);

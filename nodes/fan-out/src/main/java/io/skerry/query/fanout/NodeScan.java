@@ -25,6 +25,9 @@ final class NodeScan {
   private static final int SILENT_TICKS_MAX = 12;
   private static final int SILENT_TICKS_IF_FATAL = 40;
 
+  /** A queued scan is asked after once a second, since there may be thousands. */
+  private static final int QUEUED_REST_TICKS = 3;
+
   private final Read read;
   private final Address node;
   private final ReadMessage.Open open;
@@ -48,6 +51,7 @@ final class NodeScan {
   private int limit = ReadMessage.WINDOW_PAGES;
   private int ticksSincePage;
   private int silentTicks;
+  private int restTicks;
 
   NodeScan(Read read, Address node, List<Integer> regions) {
     this.read = read;
@@ -63,6 +67,8 @@ final class NodeScan {
 
   void onMessage(ReadMessage message) {
     silentTicks = 0;
+    restTicks =
+        message instanceof ReadMessage.Working working && working.queued() ? QUEUED_REST_TICKS : 0;
     switch (message) {
       case ReadMessage.Page page when page.number() == received && isOurs(page.run()) ->
           onPage(page);
@@ -82,6 +88,10 @@ final class NodeScan {
   }
 
   void onTick() {
+    if (restTicks > 0) {
+      restTicks--;
+      return;
+    }
     int patience =
         !halfDelivered.isEmpty()
             ? SILENT_TICKS_IF_FATAL

@@ -14,7 +14,12 @@ import java.util.Map;
 
 /** Answers gateways' scans on a storage node. Lives on the node's loop. */
 public final class ReadService {
-  static final int SCANS_MAX = 1024;
+  /** For the requests of all open scans. The last quarter is kept for those that need not queue. */
+  private static final long OPEN_BYTES_MAX = 32 << 20;
+
+  /** What a scan counts for beyond its task. */
+  private static final int SCAN_BYTES = 8 << 10;
+
   static final int SILENT_SECONDS_MAX = 10;
   static final int STALLED_SECONDS_MAX = 300;
 
@@ -23,6 +28,7 @@ public final class ReadService {
   private final Map<Long, ScanRun> runs = new LinkedHashMap<>();
   private final Metrics.Counter started;
   private final Metrics.Gauge active;
+  private long openBytes;
   private boolean ticking;
 
   public ReadService(NodeContext context, RegionSource regions, ReadSettings settings) {
@@ -52,12 +58,18 @@ public final class ReadService {
   }
 
   private void open(Address from, ReadMessage.Open open) {
-    if (runs.size() >= SCANS_MAX) {
-      refuse(from, open.scan(), 0, "the storage node is running " + SCANS_MAX + " scans");
+    if (openBytes >= OPEN_BYTES_MAX) {
+      refuse(from, open.scan(), 0, "the storage node is running " + runs.size() + " scans");
       return;
     }
     var run =
-        new ScanRun(shared, open, reply -> channel.send(from, reply), () -> forget(open.scan()));
+        new ScanRun(
+            shared,
+            open,
+            reply -> channel.send(from, reply),
+            () -> openBytes > OPEN_BYTES_MAX / 4 * 3,
+            () -> forget(open));
+    openBytes += SCAN_BYTES + open.task().length();
     runs.put(open.scan(), run);
     started.increment();
     active.set(runs.size());
@@ -69,8 +81,9 @@ public final class ReadService {
     channel.send(to, new ReadMessage.Failed(scan, run, QueryException.Kind.UNAVAILABLE, reason));
   }
 
-  private void forget(long scan) {
-    runs.remove(scan);
+  private void forget(ReadMessage.Open open) {
+    runs.remove(open.scan());
+    openBytes -= SCAN_BYTES + open.task().length();
     active.set(runs.size());
   }
 

@@ -53,12 +53,9 @@ final class ScanAttempt {
   }
 
   void start() {
-    SliceScheduler.Job first = slice(newWorker(), SliceScheduler.FIRST_SLICE_NANOS);
-    if (job.admitted) {
-      services.scheduler().submitLong(first);
-    } else {
-      services.scheduler().submitFirst(first);
-    }
+    services
+        .scheduler()
+        .submit(slice(newWorker(), SliceScheduler.FIRST_SLICE_NANOS), size(), false);
   }
 
   /** How long its slices have taken. */
@@ -77,6 +74,7 @@ final class ScanAttempt {
     workers.forEach(ScanWorker::close);
     workers.clear();
     job.budget.release(job.budget.reservedBytes());
+    job.leaveEarlyPlace();
     prefetch(onDone);
   }
 
@@ -110,18 +108,18 @@ final class ScanAttempt {
     return worker;
   }
 
-  private boolean isLong() {
-    return job.admitted || job.streamsPoints();
+  private SliceScheduler.Size size() {
+    return job.heavy
+        ? SliceScheduler.Size.LONG
+        : job.pastGlance ? SliceScheduler.Size.SHORT : SliceScheduler.Size.GLANCE;
   }
 
   private void schedule(ScanWorker worker) {
     SliceScheduler.Job slice = slice(worker, SliceScheduler.LATER_SLICE_NANOS);
     if (listener.isFull()) {
       paused.add(worker);
-    } else if (isLong()) {
-      services.scheduler().submitLong(slice);
     } else {
-      services.scheduler().submitShort(slice);
+      services.scheduler().submit(slice, size(), true);
     }
   }
 
@@ -135,8 +133,12 @@ final class ScanAttempt {
       runningJobs++;
       long startNanos = loop.nowNanos();
       loop.offload(
-          Loop.Pool.QUERY,
-          () -> worker.step(sliceNanos, () -> loop.post(() -> onWaitForStore(place))),
+          job.heavy ? Loop.Pool.LONG_QUERY : Loop.Pool.QUERY,
+          () ->
+              worker.step(
+                  sliceNanos,
+                  () -> loop.post(() -> onWaitForStore(place)),
+                  () -> loop.post(place::giveUp)),
           step -> afterSlice(place, startNanos, () -> onStep(worker, step)),
           failure -> afterSlice(place, startNanos, () -> listener.onFailure(failure)));
     };
@@ -144,6 +146,7 @@ final class ScanAttempt {
 
   private void onWaitForStore(SliceScheduler.Place place) {
     place.giveUp();
+    job.leaveEarlyPlace();
     if (!ended && !job.prefetched) {
       prefetch(() -> {});
     }
@@ -162,6 +165,9 @@ final class ScanAttempt {
 
   private void onStep(ScanWorker worker, ScanWorker.Step step) {
     step.released().forEach(region -> Objects.requireNonNull(snapshots.remove(region)).close());
+    if (job.admitted || step.chunk() != null) {
+      job.leaveEarlyPlace();
+    }
     if (step.chunk() == null) {
       proceed(worker, step);
     } else {
@@ -188,7 +194,7 @@ final class ScanAttempt {
 
   /** Called between two slices of a worker, which is therefore unfinished. */
   private void addHelpers() {
-    if (isLong()) {
+    if (job.admitted || (job.heavy && job.streamsPoints())) {
       helperSource = job.streamsPoints() ? services.exportHelpers() : services.helpers();
       int added = helperSource.takeUpTo(Math.max(0, snapshots.size() - workers.size()));
       helpers += added;
@@ -199,6 +205,7 @@ final class ScanAttempt {
   }
 
   private void giveBackPlaces() {
+    job.leaveEarlyPlace();
     if (helperSource != null) {
       helperSource.giveBack(helpers);
       helpers = 0;

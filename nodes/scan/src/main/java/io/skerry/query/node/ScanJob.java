@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** What the workers of one attempt at a scan share. Thread-safe. */
@@ -34,10 +35,20 @@ final class ScanJob {
   /** The aggregates of workers that finished or grew too large, so that the node sends one set. */
   private @Nullable FragmentRunner combined;
 
-  private final LongScans longScans;
-  private final long shortBytes;
+  private final ScanServices services;
 
-  /** Whether the scan holds a place among the {@link LongScans}. */
+  /** The place that it holds as a short scan or a trial. */
+  private final AtomicReference<@Nullable ScanQueue> earlyPlace = new AtomicReference<>();
+
+  /**
+   * Whether it has read more than {@link ReadSettings#glanceWork}, now or in an earlier attempt.
+   */
+  volatile boolean pastGlance;
+
+  /** Whether it is long or promises to be, so that it runs in the long lane. */
+  volatile boolean heavy;
+
+  /** Whether the scan holds a place among the long scans. */
   volatile boolean admitted;
 
   /** Whether part of the answer is on its way, so that the scan cannot begin again. */
@@ -46,30 +57,71 @@ final class ScanJob {
   /** Whether the scan's files are fetched, or being fetched. */
   volatile boolean prefetched;
 
-  ScanJob(Slice codedTask, ScanServices services) {
+  /** Takes over the place in which a queue has admitted the scan, if one has. */
+  ScanJob(Slice codedTask, ScanServices services, @Nullable ScanQueue admittedBy) {
     this.codedTask = codedTask;
+    this.services = services;
     budget = services.memory().newBudget();
     settings = services.settings();
-    longScans = services.longScans();
-    shortBytes = services.memory().smallQueryBytes();
+    pastGlance = admittedBy != null;
+    heavy = pastGlance && admittedBy != services.shortScans();
+    admitted = admittedBy == services.longScans();
+    earlyPlace.set(admitted ? null : admittedBy);
   }
 
   /**
-   * Admits the scan or puts it off, if it is no longer short. Until then it has a single worker.
-   * Exports go at their clients' pace, so they take no place: gateways limit their number.
+   * Admits the scan to its next size or puts it off, if it has outgrown the last. Until it is long
+   * it has a single worker. Exports go at their clients' pace, so they take no place: gateways
+   * limit their number.
+   *
+   * @param expectedWork what the keys so far suggest for all of its regions
    */
-  void checkLength(long work, long cachedBytes) {
-    if (admitted
-        || (work <= settings.shortScanWork() && budget.reservedBytes() - cachedBytes <= shortBytes)
-        || streamsPoints()) {
+  void checkLength(long work, long expectedWork, long cachedBytes) {
+    if (admitted) {
       return;
     }
-    if (sent) {
-      longScans.admitAnyway();
-    } else if (!longScans.tryAdmit()) {
-      throw new ScanPutOff(ScanPutOff.Reason.LONG);
+    if (work > settings.shortScanWork()
+        || budget.reservedBytes() - cachedBytes > services.memory().smallQueryBytes()) {
+      becomeLong();
+    } else if (!pastGlance && work > settings.glanceWork()) {
+      passGlance(expectedWork > settings.shortScanWork());
     }
-    admitted = true;
+  }
+
+  private void becomeLong() {
+    if (!streamsPoints()) {
+      if (sent) {
+        services.longScans().admitAnyway();
+      } else if (!services.longScans().tryAdmit()) {
+        throw new ScanPutOff(services.longScans());
+      }
+      admitted = true;
+    }
+    pastGlance = true;
+    heavy = true;
+  }
+
+  private void passGlance(boolean promisesLong) {
+    if (!sent && !streamsPoints()) {
+      ScanQueue queue = promisesLong ? services.trials() : services.shortScans();
+      if (promisesLong && services.longScans().tryAdmit()) {
+        admitted = true;
+      } else if (queue.tryAdmit()) {
+        earlyPlace.set(queue);
+      } else {
+        throw new ScanPutOff(queue);
+      }
+    }
+    pastGlance = true;
+    heavy = promisesLong;
+  }
+
+  /** Called on the loop, once the scan is long, or waits for anything but a thread. */
+  void leaveEarlyPlace() {
+    ScanQueue queue = earlyPlace.getAndSet(null);
+    if (queue != null) {
+      queue.leave();
+    }
   }
 
   /** Counts a worker in. Only while another is unfinished, or before the first starts. */

@@ -8,6 +8,7 @@ import io.skerry.query.protocol.ReadMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,15 +18,16 @@ import org.slf4j.LoggerFactory;
  * One run of a scan on a storage node, from pinning its regions to its last confirmed page.
  *
  * <p>Until it has sent data, a run can drop its {@link ScanAttempt} and begin again on new
- * snapshots. So it holds neither memory nor buffers while it waits behind other long scans.
+ * snapshots. So it holds neither memory nor buffers while it waits in a queue.
  */
-final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
+final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   private static final Logger LOG = LoggerFactory.getLogger(ScanRun.class);
 
   private final ScanServices services;
   private final ReadMessage.Open request;
   private final long token;
   private final Consumer<ReadMessage> send;
+  private final BooleanSupplier crowded;
   private final Runnable onEnd;
   private final PageSender pages;
 
@@ -33,16 +35,23 @@ final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
   private int[] regions;
 
   private @Nullable ScanAttempt attempt;
+  private @Nullable ScanQueue waitingIn;
   private boolean prefetched;
   private int silentSeconds;
   private int stalledSeconds;
   private boolean ended;
 
+  /** While the node is {@code crowded}, the run fails sooner than wait behind long scans. */
   ScanRun(
-      ScanServices services, ReadMessage.Open request, Consumer<ReadMessage> send, Runnable onEnd) {
+      ScanServices services,
+      ReadMessage.Open request,
+      Consumer<ReadMessage> send,
+      BooleanSupplier crowded,
+      Runnable onEnd) {
     this.services = services;
     this.request = request;
     this.send = send;
+    this.crowded = crowded;
     this.onEnd = onEnd;
     regions = request.regions();
     token = services.loop().random().nextLong();
@@ -55,21 +64,22 @@ final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
   }
 
   void begin() {
-    begin(false);
+    begin(null);
   }
 
   @Override
-  public void onAdmitted() {
-    services.loop().post(() -> begin(true));
+  public void onAdmitted(ScanQueue queue) {
+    waitingIn = null;
+    services.loop().post(() -> begin(queue));
   }
 
-  private void begin(boolean admitted) {
+  private void begin(@Nullable ScanQueue admittedBy) {
     services
         .regions()
-        .pin(regions, request.followerWillDo(), answers -> onPinned(answers, admitted));
+        .pin(regions, request.followerWillDo(), answers -> onPinned(answers, admittedBy));
   }
 
-  private void onPinned(List<RegionSource.Answer> answers, boolean admitted) {
+  private void onPinned(List<RegionSource.Answer> answers, @Nullable ScanQueue admittedBy) {
     Invariant.check(answers.size() == regions.length, "one answer for each region");
     List<Pinned> pinned = new ArrayList<>();
     List<ReadMessage.Refusal> refused = new ArrayList<>();
@@ -81,8 +91,7 @@ final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
       }
     }
     regions = pinned.stream().mapToInt(Pinned::region).toArray();
-    var job = new ScanJob(request.task(), services);
-    job.admitted = admitted;
+    var job = new ScanJob(request.task(), services, admittedBy);
     job.prefetched = prefetched;
     attempt = new ScanAttempt(services, job, pinned, this);
     if (ended) {
@@ -102,13 +111,21 @@ final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
   void onPull(int received, int limit, boolean resend) {
     silentSeconds = 0;
     if (!pages.onPull(received, limit, resend) && resend) {
-      long scanNanos = attempt == null ? 0 : attempt.scanNanos();
-      send.accept(
-          new ReadMessage.Working(request.scan(), services.longScans().isQueued(this), scanNanos));
+      sayWorking();
     }
     if (attempt != null) {
       attempt.resume();
     }
+  }
+
+  /** Whether it waits behind long scans, which may take minutes. */
+  private boolean isQueued() {
+    return waitingIn != null && waitingIn != services.shortScans();
+  }
+
+  private void sayWorking() {
+    long scanNanos = attempt == null ? 0 : attempt.scanNanos();
+    send.accept(new ReadMessage.Working(request.scan(), isQueued(), scanNanos));
   }
 
   private void release(long pageBytes) {
@@ -135,7 +152,9 @@ final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
   void end() {
     if (!ended) {
       ended = true;
-      services.longScans().cancel(this);
+      if (waitingIn != null) {
+        waitingIn.cancel(this);
+      }
       onEnd.run();
       if (attempt != null) {
         attempt.end();
@@ -170,9 +189,10 @@ final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
       Invariant.check(
           !failed.job.sent && !failed.job.admitted,
           "only a short scan that sent nothing is put off");
-      switch (putOff.reason) {
-        case LONG -> waitForTurn(failed);
-        case COLD -> failed.abandonAndPrefetch(() -> onPrefetched(failed));
+      if (putOff.queue == null) {
+        failed.abandonAndPrefetch(() -> onPrefetched(failed));
+      } else {
+        waitForTurn(failed, putOff.queue);
       }
     } else if (!(failure instanceof QueryException known)) {
       LOG.warn("A scan of regions {} failed", regions, failure);
@@ -182,10 +202,19 @@ final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
     }
   }
 
-  private void waitForTurn(ScanAttempt failed) {
+  private void waitForTurn(ScanAttempt failed, ScanQueue queue) {
     failed.end();
     attempt = null;
-    services.longScans().enqueue(this);
+    if (queue != services.shortScans() && crowded.getAsBoolean()) {
+      fail(QueryException.Kind.UNAVAILABLE, "too many long scans are waiting");
+      return;
+    }
+    waitingIn = queue;
+    queue.enqueue(this);
+    if (isQueued()) {
+      // At once, since the gateway keeps its last places free of queued queries.
+      sayWorking();
+    }
   }
 
   /** Returns whether the scan can begin again once others have given back memory. */
@@ -193,9 +222,10 @@ final class ScanRun implements ScanAttempt.Listener, LongScans.Waiter {
     if (failed.job.sent || failed.job.streamsPoints()) {
       return false;
     } else if (!failed.job.admitted) {
-      waitForTurn(failed);
+      waitForTurn(failed, services.longScans());
       return true;
     } else if (services.longScans().stepBack(this)) {
+      waitingIn = services.longScans();
       failed.endWithoutPlace();
       attempt = null;
       return true;

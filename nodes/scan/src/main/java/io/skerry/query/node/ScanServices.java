@@ -9,6 +9,8 @@ import io.skerry.query.ReadSettings;
 /**
  * What the scans of one node share.
  *
+ * @param shortScans those that are more than a glance, and promise to stay short
+ * @param trials those that promise to be long, but have yet to prove it
  * @param helpers the workers that long scans may have beyond one each. Each holds memory, so there
  *     are no more than could run at once
  * @param exportHelpers the same for exports, which keep theirs while clients read
@@ -19,23 +21,33 @@ record ScanServices(
     ReadSettings settings,
     QueryMemory memory,
     SliceScheduler scheduler,
-    LongScans longScans,
+    ScanQueue shortScans,
+    ScanQueue trials,
+    ScanQueue longScans,
     Prefetcher prefetcher,
     Allowance helpers,
     Allowance exportHelpers) {
   static ScanServices of(NodeContext context, RegionSource regions, ReadSettings settings) {
     var memory = new QueryMemory(settings.memoryBytes());
-    Metrics.Gauge queued =
-        context.metrics().gauge("skerry_storage_scans_queued", "Long scans that wait to begin");
+    int places = settings.parallelism() + settings.spareLongScans();
     return new ScanServices(
         context.loop(),
         regions,
         settings,
         memory,
         new SliceScheduler(settings.parallelism()),
-        new LongScans(settings.parallelism() + settings.spareLongScans(), memory, queued),
+        new ScanQueue(places, () -> true, queued(context, "short")),
+        new ScanQueue(1, () -> true, queued(context, "trial")),
+        new ScanQueue(
+            places, () -> memory.usedBytes() < memory.queryBytesMax(), queued(context, "long")),
         new Prefetcher(context.loop()),
         new Allowance(settings.parallelism() - 1),
         new Allowance(settings.parallelism() - 1));
+  }
+
+  private static Metrics.Gauge queued(NodeContext context, String size) {
+    return context
+        .metrics()
+        .gauge("skerry_storage_scans_queued", "Scans that wait to begin", "size", size);
   }
 }

@@ -66,6 +66,11 @@ final class ScanWorker implements ScanGuard {
   /** The work so far, without the collector's arithmetic. */
   private long readWork;
 
+  /** The part of that which went on keys. */
+  private long keyWork;
+
+  private int regionsBegun;
+
   /** What the store has reserved for the open cursor. */
   private long cursorBytes;
 
@@ -76,6 +81,13 @@ final class ScanWorker implements ScanGuard {
   private Runnable onFetch = () -> {};
 
   private boolean fetched;
+
+  /** Tells the scheduler that the running slice has outgrown the short lane; null once it has. */
+  private @Nullable Runnable onHeavy;
+
+  /** Whether the running slice is to end as soon as it can. */
+  private boolean yielding;
+
   private long admittedPoints = 1024;
   private int partPoints = Integer.MAX_VALUE;
 
@@ -95,9 +107,14 @@ final class ScanWorker implements ScanGuard {
     job.addWorker();
   }
 
-  /** Scans for about this long, or until a chunk is complete or it has waited for the store. */
-  Step step(long sliceNanos, Runnable onWait) {
+  /**
+   * Scans for about this long, or until a chunk is complete, it has waited for the store, or it
+   * belongs in the other lane.
+   */
+  Step step(long sliceNanos, Runnable onWait, Runnable onOutgrown) {
     onFetch = onWait;
+    onHeavy = job.heavy ? null : onOutgrown;
+    yielding = false;
     fetched = false;
     Collector into = collector();
     long deadline = clock.getAsLong() + sliceNanos;
@@ -107,6 +124,7 @@ final class ScanWorker implements ScanGuard {
       check();
       if (region == null) {
         region = regions.poll();
+        regionsBegun++;
         filter = 0;
       }
       if (region == null) {
@@ -124,7 +142,7 @@ final class ScanWorker implements ScanGuard {
       if (chunkIsComplete(into)) {
         return endChunk(released, false);
       }
-    } while ((work < settings.sliceWork() && !fetched && clock.getAsLong() < deadline)
+    } while ((work < settings.sliceWork() && !yielding && clock.getAsLong() < deadline)
         || (region == null && regions.isEmpty()));
     return new Step(released, null, Progress.NONE, false, false);
   }
@@ -142,12 +160,30 @@ final class ScanWorker implements ScanGuard {
   @Override
   public void check() {
     budget.check();
-    job.checkLength(readWork + (collector == null ? 0 : collector.work()), cachedBytes);
+    if (!job.admitted) {
+      long work = readWork + (collector == null ? 0 : collector.work());
+      job.checkLength(work, job.pastGlance ? work : expectedWork(), cachedBytes);
+    }
+    if (onHeavy != null && job.heavy) {
+      onHeavy.run();
+      onHeavy = null;
+      yielding = true;
+    }
+  }
+
+  /**
+   * If each key has one series, and the other regions as many keys. Points say nothing of the other
+   * regions, since they may all be one device's.
+   */
+  private long expectedWork() {
+    long begun = Math.max(1, regionsBegun);
+    return keyWork / KEY_WORK * (KEY_WORK + SERIES_WORK) * (begun + regions.size()) / begun;
   }
 
   @Override
   public void admitKeys(int count) {
     readWork += (long) KEY_WORK * count;
+    keyWork += (long) KEY_WORK * count;
     check();
   }
 
@@ -182,10 +218,11 @@ final class ScanWorker implements ScanGuard {
   @Override
   public void beforeFetch() {
     if (!job.prefetched && !job.admitted && !job.sent && !job.streamsPoints()) {
-      throw new ScanPutOff(ScanPutOff.Reason.COLD);
+      throw new ScanPutOff(null);
     }
     if (!fetched) {
       fetched = true;
+      yielding = true;
       onFetch.run();
     }
   }
@@ -241,7 +278,7 @@ final class ScanWorker implements ScanGuard {
       work += SERIES_WORK + series.points().size();
       readWork += SERIES_WORK + series.points().size();
       into.accept(filter, series);
-      if (work + into.work() >= workMax || fetched || chunkIsComplete(into)) {
+      if (work + into.work() >= workMax || yielding || chunkIsComplete(into)) {
         return work + into.work();
       }
     }

@@ -5,20 +5,28 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Shares the query pool. Short scans have a wide lane to themselves, and each is finished before
- * others begin. Long scans take turns in a narrow lane, which leaves cores for writes. So a short
- * scan never waits for a long one.
+ * Shares the query threads. Long scans take turns in one lane. The other is for short scans, of
+ * which each is finished before others begin, and for glances, which go ahead of those. So a scan
+ * waits for a larger one for one slice at most, and both lanes together leave cores for writes.
  *
- * <p>A slice that waits for the object store gives up its place in its lane.
+ * <p>A slice gives up its place if it waits for the object store, or proves long before it can end.
  */
 final class SliceScheduler {
   static final long FIRST_SLICE_NANOS = 1_000_000;
   static final long LATER_SLICE_NANOS = 4_000_000;
 
-  private static final int SHORT_LANE_WIDTH = 16;
+  /** So that one slice whose thread is kept from its core does not stop all short scans. */
+  private static final int SHORT_LANE_WIDTH_MIN = 2;
 
   /** Each has a thread, so with both lanes they must fit the pool. */
   private static final int WAITING_SLICES_MAX = 32;
+
+  /** How large a scan is known to be. Each starts as a glance. */
+  enum Size {
+    GLANCE,
+    SHORT,
+    LONG
+  }
 
   /** Starts a slice, which must call {@link Place#end} on the loop when it is over. */
   @FunctionalInterface
@@ -36,7 +44,7 @@ final class SliceScheduler {
       this.lane = lane;
     }
 
-    /** Lets another slice start, since this one waits for the store. */
+    /** Lets another slice start, though this one has not ended. */
     void giveUp() {
       if (!givenUp && !ended && waitingSlices < WAITING_SLICES_MAX) {
         givenUp = true;
@@ -57,6 +65,7 @@ final class SliceScheduler {
   }
 
   private final class Lane {
+    private final Deque<Job> urgent = new ArrayDeque<>();
     private final Deque<Job> waiting = new ArrayDeque<>();
     private int free;
     private boolean starting;
@@ -75,35 +84,32 @@ final class SliceScheduler {
         return;
       }
       starting = true;
-      while (free > 0 && !waiting.isEmpty()) {
+      while (free > 0 && !(urgent.isEmpty() && waiting.isEmpty())) {
         free--;
-        waiting.remove().start(new Place(this));
+        (urgent.isEmpty() ? waiting : urgent).remove().start(new Place(this));
       }
       starting = false;
     }
   }
 
-  private final Lane shortLane = new Lane(SHORT_LANE_WIDTH);
+  private final Lane shortLane;
   private final Lane longLane;
   private int waitingSlices;
 
   SliceScheduler(int parallelism) {
+    shortLane = new Lane(Math.max(SHORT_LANE_WIDTH_MIN, parallelism));
     longLane = new Lane(parallelism);
   }
 
-  void submitFirst(Job job) {
-    shortLane.waiting.addLast(job);
-    shortLane.startWaiting();
-  }
-
-  /** Goes ahead of scans that have not begun, so that few short scans hold memory at once. */
-  void submitShort(Job job) {
-    shortLane.waiting.addFirst(job);
-    shortLane.startWaiting();
-  }
-
-  void submitLong(Job job) {
-    longLane.waiting.addLast(job);
-    longLane.startWaiting();
+  /** In the short lane a scan that has begun goes first, so that few hold memory at once. */
+  void submit(Job job, Size size, boolean begun) {
+    Lane lane = size == Size.LONG ? longLane : shortLane;
+    Deque<Job> queue = size == Size.GLANCE ? lane.urgent : lane.waiting;
+    if (begun && size != Size.LONG) {
+      queue.addFirst(job);
+    } else {
+      queue.addLast(job);
+    }
+    lane.startWaiting();
   }
 }

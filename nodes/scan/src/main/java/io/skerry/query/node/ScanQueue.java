@@ -2,36 +2,36 @@ package io.skerry.query.node;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.env.Metrics;
-import io.skerry.promql.model.QueryMemory;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 
 /**
- * Admits a node's long scans, a few at a time and in order of arrival. If all took turns, all would
- * hold memory and all would be late together.
+ * Admits a node's scans of one size, a few at a time and in order of arrival. If all took turns,
+ * all would hold memory and all would be late together.
  *
  * <p>Only {@link #tryAdmit} and {@link #admitAnyway} may be called off the loop.
  */
-final class LongScans {
+final class ScanQueue {
   /** A scan that waits. */
   interface Waiter {
     /** Called on the loop. The scan must {@link #leave} in the end. */
-    void onAdmitted();
+    void onAdmitted(ScanQueue queue);
   }
 
   private final int limit;
-  private final QueryMemory memory;
+  private final BooleanSupplier hasMemory;
   private final Metrics.Gauge queuedGauge;
   private final SequencedSet<Waiter> queue = new LinkedHashSet<>();
   private int admitted;
 
-  LongScans(int limit, QueryMemory memory, Metrics.Gauge queuedGauge) {
+  ScanQueue(int limit, BooleanSupplier hasMemory, Metrics.Gauge queuedGauge) {
     this.limit = limit;
-    this.memory = memory;
+    this.hasMemory = hasMemory;
     this.queuedGauge = queuedGauge;
   }
 
-  /** Admits a scan that has just proved long, if no other is waiting. */
+  /** Admits a scan that has just reached this size, if no other is waiting. */
   synchronized boolean tryAdmit() {
     boolean admit = queue.isEmpty() && hasRoom();
     admitted += admit ? 1 : 0;
@@ -44,7 +44,7 @@ final class LongScans {
   }
 
   private boolean hasRoom() {
-    return admitted == 0 || (admitted < limit && memory.usedBytes() < memory.queryBytesMax());
+    return admitted == 0 || (admitted < limit && hasMemory.getAsBoolean());
   }
 
   synchronized void enqueue(Waiter waiter) {
@@ -54,7 +54,7 @@ final class LongScans {
 
   /**
    * Takes back the place of a scan that ran out of shared memory, and makes it the next. So the
-   * number that run at once falls until they fit. Returns false if no other long scan is to blame.
+   * number that run at once falls until they fit. Returns false if no other scan here is to blame.
    */
   synchronized boolean stepBack(Waiter waiter) {
     if (admitted <= 1) {
@@ -64,10 +64,6 @@ final class LongScans {
     queue.addFirst(waiter);
     queuedGauge.set(queue.size());
     return true;
-  }
-
-  synchronized boolean isQueued(Waiter waiter) {
-    return queue.contains(waiter);
   }
 
   synchronized void cancel(Waiter waiter) {
@@ -87,7 +83,7 @@ final class LongScans {
     queuedGauge.set(queue.size());
     if (next != null) {
       admitted++;
-      next.onAdmitted();
+      next.onAdmitted(this);
     }
   }
 }

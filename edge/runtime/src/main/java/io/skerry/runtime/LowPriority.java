@@ -1,0 +1,45 @@
+package io.skerry.runtime;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * Has a thread give way to those that take writes, in this process and in others on the machine.
+ * The JVM ignores its own priorities on Linux, where a nice value belongs to one thread.
+ */
+final class LowPriority {
+  /**
+   * A tenth of a normal thread's share. Lower still, and a collection waits long for it to stop.
+   */
+  static final int NICE = 10;
+
+  private static final int PRIO_PROCESS = 0;
+  private static final int CALLER = 0;
+
+  /** Linked by the first such thread, and so not by the loop. */
+  private static final class Native {
+    @SuppressWarnings("restricted")
+    static final MethodHandle SET_PRIORITY =
+        Linker.nativeLinker()
+            .downcallHandle(
+                Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
+                FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+  }
+
+  private LowPriority() {}
+
+  /** The task lowers its thread's priority for good. */
+  static Runnable of(Runnable task) {
+    return () -> {
+      try {
+        Native.SET_PRIORITY.invokeExact(PRIO_PROCESS, CALLER, NICE);
+      } catch (Throwable impossible) {
+        throw new AssertionError(impossible);
+      }
+      task.run();
+    };
+  }
+}

@@ -1,0 +1,38 @@
+package io.skerry.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.env.Loop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class NettyLoopTest {
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void onlyLongScansAndBackgroundWorkGiveWay() throws Exception {
+    int own = nice();
+    try (var loop = new NettyLoop(1, Throwable::printStackTrace)) {
+      for (Loop.Pool pool : Loop.Pool.values()) {
+        var seen = new CompletableFuture<Integer>();
+        loop.post(
+            () ->
+                loop.offload(
+                    pool, NettyLoopTest::nice, seen::complete, seen::completeExceptionally));
+        boolean givesWay = pool == Loop.Pool.LONG_QUERY || pool == Loop.Pool.BACKGROUND;
+        assertThat(seen.get())
+            .as("%s", pool)
+            .isEqualTo(givesWay ? Math.max(own, LowPriority.NICE) : own);
+      }
+    }
+  }
+
+  private static int nice() throws IOException {
+    String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+    return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
+  }
+}
