@@ -59,7 +59,7 @@ public final class Compactor {
    * has so many files that its reads suffer.
    */
   public void fillSlots() {
-    boolean flushesLag = services.memory().flushesLag();
+    boolean flushesLag = services.memory().used() > services.memory().slowLevel();
     int manyFiles = MERGES_PUT_OFF * services.settings().lsm().mergeFiles();
     for (int left = queue.size(); left > 0 && running < SLOTS && !queue.isEmpty(); left--) {
       Checkpointer region = queue.pollFirstEntry().getValue();

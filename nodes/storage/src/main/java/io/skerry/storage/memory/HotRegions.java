@@ -88,7 +88,6 @@ final class HotRegions {
     }
     long now = loop.nowNanos();
     hot.values().removeIf(region -> region.pacedUntilNanos - now < 0);
-    memory.setAnyRegionHot(!hot.isEmpty());
   }
 
   /** What gateways are to be told of a region, if anything. */

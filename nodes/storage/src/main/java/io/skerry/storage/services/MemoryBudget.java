@@ -28,7 +28,6 @@ public final class MemoryBudget {
   private long pinnedBytes;
   private long deferredBytes;
   private long driftBytes;
-  private boolean anyRegionHot;
 
   /** Calls {@code onDrift} each time that buffers have changed by a small part of the limit. */
   public MemoryBudget(long limit, Runnable onDrift) {
@@ -91,16 +90,6 @@ public final class MemoryBudget {
   /** Sets how much is acknowledged but only in the log, for which memory will be needed. */
   public void setDeferredBytes(long bytes) {
     deferredBytes = bytes;
-  }
-
-  /** Sets whether any region is slowed, or lately was. */
-  public void setAnyRegionHot(boolean hot) {
-    anyRegionHot = hot;
-  }
-
-  /** Whether writes wait for flushes, or soon will. */
-  public boolean flushesLag() {
-    return anyRegionHot || used() > slowLevel();
   }
 
   /** What gateways may still be promised; not positive if nothing. */
