@@ -40,7 +40,7 @@ Two details took most of the thought.
 The first version left this undetected, as a limit. But `--flush-age` is 30 minutes, so a quiet cluster could lose that
 much without a word. Each leader now also stores its regions' epochs and sequences every 10 s if they have changed. With
 60 topics that is at most 6 uploads a second, and nothing waits for them. What stays unseen is a rollback of every disk by
-under 10 s with no flush in it; closing that would put the store on the write path.
+under 10 s with no flush in it; closing that would put the store on the write path. [Witnesses](rollback-witnesses.md) close it instead.
 
 ## The way out
 

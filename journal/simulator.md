@@ -87,9 +87,8 @@ hours, 34M acknowledged writes, 11M reads and 2.3M moves.
 | About 59,000 seeds with splits | 3 | All `ROLLED_BACK_LOG`: one waits for an operator that the script never sends, and two are the case below |
 | 50,000 seeds at 43049664 | 1 | 6593740, the case below |
 
-**Open:** every log disk goes back by under 10 s, with no flush in between, while the other nodes run on. The store has no trace of that, so
-the topic serves. A writer then finds that the log refuses its checkpoint, and stops on an invariant. The fault model excludes the case, but
-the writer is a witness that the topic could use: it should report its committed sequence, and the topic should hold itself as it does for the store's mark.
+In that case every log disk goes back by under 10 s, with no flush in between, while the other nodes run on. The store has no trace of that, so
+the topic served, and a writer stopped on an invariant when the log refused its checkpoint. [The writers are now witnesses](rollback-witnesses.md).
 
 Of 68 planted bugs, 67 were caught at 8554556b. `backup-gives-up-on-merge` survived 1,920 seeds; only `BackupTest` covers it.
 

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * </ol>
  */
 final class Splitter {
-  /** Their children fit in one new topic. */
+  /** The children of this many splits fit in one topic, so one change never needs two new ones. */
   static final int MAX_UNFINISHED = 64;
 
   private static final Logger LOG = LoggerFactory.getLogger(Splitter.class);
@@ -56,9 +56,10 @@ final class Splitter {
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private final List<Region> unplaced = new ArrayList<>();
 
-  /** Children that the log is being asked about, and those that it has shown to have their data. */
+  /** The children whose checkpoint the log is being asked for. */
   private final Map<Integer, Log.Call> asking = new TreeMap<>();
 
+  /** The children whose first checkpoint, with their parent's data, the log has shown. */
   private final Set<Integer> inherited = new HashSet<>();
 
   private long settingsVersion = -1;
@@ -81,7 +82,7 @@ final class Splitter {
     finishedSplits = around.metrics().counter("skerry_controller_splits_total", "Finished splits");
   }
 
-  /** An operator's request. The settings must have been loaded. */
+  /** Answers an operator once the region is split. The settings must have been loaded. */
   void split(long callId, int region, Consumer<AdminReply> onDone) {
     catchUp();
     RegionLayout layout = regions.layout();
@@ -102,7 +103,7 @@ final class Splitter {
     }
   }
 
-  /** The caller has had its answer. The work goes on. */
+  /** Stops waiting to answer a call that has timed out. Its split goes on. */
   void forget(long callId) {
     waiters.remove(callId);
   }
@@ -195,8 +196,8 @@ final class Splitter {
     List<String> founders = chooseFounders();
     ClusterSpec cluster = around.cluster();
     LOG.info("splitting regions {}, since {}", ids, reason);
-    // Not while the log is held: a topic that was born on disks which are then put right would be
-    // lost.
+    // A split may found a topic, so the log must answer first. If the log nodes ran on disks that
+    // were rolled back, the new topic would be lost when an operator put the right disks back.
     storing++;
     around
         .log()
@@ -213,7 +214,7 @@ final class Splitter {
             });
   }
 
-  /** Runs on the stored layout, which may show some of these splits already. */
+  /** Adds splits to the stored layout. A retry may find some there already, and skips those. */
   private static Splits beginning(
       RegionLayout layout, List<Integer> wanted, List<String> founders) {
     List<Integer> ids =
@@ -278,7 +279,10 @@ final class Splitter {
     }
   }
 
-  /** Returns whether it is placed. The parent's node has the files in its cache. */
+  /**
+   * Gives a child to its parent's node if that is usable, since it has the files in its cache.
+   * Returns whether the region has a leader now.
+   */
   private boolean place(Region region) {
     if (!region.placement.leader().isEmpty()) {
       return true;
@@ -297,7 +301,10 @@ final class Splitter {
     return node.isPresent();
   }
 
-  /** Returns whether both children have the parent's data. */
+  /**
+   * Keeps the balancer off the three regions, and has the parent sealed once its children are
+   * served. Returns whether both children have the parent's data.
+   */
   private boolean advance(Region parent, int firstChild) {
     List<Region> children = List.of(regions.get(firstChild), regions.get(firstChild + 1));
     long restUntil = around.ticks().now() + Ticks.PER_SECOND;

@@ -115,7 +115,7 @@ public final class Flusher {
     Buffer buffer = Objects.requireNonNull(frozen.buffer());
     buffer.pin();
     BufferSnapshot content = buffer.snapshot();
-    String key = region.reserveFile();
+    String key = region.objects().reserveFile();
     Loop loop = services.loop();
     long startNanos = loop.nowNanos();
     loop.offload(

@@ -217,7 +217,7 @@ public final class Janitor {
             found -> {
               found.ofAncestors.garbage().forEach(this::deleteLater);
               if (!region.closed()) {
-                List<String> garbage = region.garbageAmong(found.own);
+                List<String> garbage = region.objects().garbageAmong(found.own);
                 garbage.forEach(this::deleteLater);
                 onGarbage.accept(
                     Stream.concat(garbage.stream(), found.ofAncestors.stored().stream()).toList());

@@ -40,6 +40,10 @@ public record Manifest(
     return new FileSet(files, tombstones, rules);
   }
 
+  public Manifest withMarks(List<Mark> others) {
+    return new Manifest(region, sequence, files, others, definitions, tombstones, rules);
+  }
+
   /** The first manifest of a child, given its parent's last. */
   public Manifest inheritedBy(int child) {
     return new Manifest(child, 0, files, marks, Slice.EMPTY, tombstones, rules);

@@ -99,8 +99,7 @@ public final class Disasters {
       rollBackAndRepent(old);
       stallUploads(world.hosts(), false);
     } else {
-      onLoss.accept(flushedNanos);
-      rollBackWhileTheWritersSleep(old);
+      rollBackWhileTheWritersSleep(old, flushedNanos);
       onLoss.accept(flushedNanos);
       forceEveryTopic();
     }
@@ -112,11 +111,14 @@ public final class Disasters {
   }
 
   /** The topics serve until the writers wake, and must then be held, through a full restart too. */
-  private void rollBackWhileTheWritersSleep(Map<SimHost, SimDisk.Image> old) {
+  private void rollBackWhileTheWritersSleep(Map<SimHost, SimDisk.Image> old, long flushedNanos) {
     clients.stop();
     List<SimHost> others = world.hosts().stream().filter(host -> !old.containsKey(host)).toList();
     others.forEach(SimHost::pause);
     others.forEach(host -> cluster.history().disturb(host.id()));
+    // The checkers start afresh, so no request that they have not seen may be on its way.
+    world.runFor(Duration.ofSeconds(1));
+    onLoss.accept(flushedNanos);
     LOG.info("ROLL BACK every log disk");
     old.forEach((host, image) -> host.disk().restore(image));
     old.keySet().forEach(cluster::start);

@@ -1,0 +1,46 @@
+# Writers as witnesses of a rollback
+
+## The problem
+
+If every log disk goes back by under 10 s with no flush in between, [the store has no trace](log-behind-the-store.md).
+The topic served without acknowledged writes, and in simulator seed 6593740 of 0.4.0 their writer then stopped on an
+invariant, which destroyed the only proof.
+
+## Options
+
+Only the last was built.
+
+| Option | Against it |
+| --- | --- |
+| Each append carries the writer's committed sequence | A cost on every append, and an idle writer says nothing |
+| A client reports to each new leader, unasked | The topic serves others first. Once it has taken writes or changed members, the right disks cannot go back |
+| A new leader asks the owners, and waits | When a zone fails, each election would wait for dead owners |
+| **Each replica asks once after it starts, as a follower too** | A topic's first leader after a full stop waits up to a second for owners that are down |
+
+A rollback restarts every replica, so an answer that was given after the start holds for good. Clients that call are asked
+too, which covers a region that moved within the lost seconds. A sighting has the checkpoint's version as well: a log that
+lacks only the last checkpoint passes the store's test, and names files that its writer is about to delete.
+
+Proof that is only in memory would end with the first restart that an operator tries. So a leader that is contradicted
+writes it into the progress note, whose format is unchanged and which 0.4.0 obeys. That note has no place for a checkpoint's version.
+
+## What is left
+
+- If the writers have all restarted too, nobody knows. Closing that would put the store on the write path.
+- A witness that is silent for a second is heard late. The topic stops then, but may have answered reads and moved on, and a forced recovery may be the only way out.
+
+## The simulator
+
+`BRIEF_ROLLBACK` stalls uploads, rolls the disks back, and either puts the right ones back or has the writers sleep at first.
+Two earlier versions tested little. Failed puts land a quarter to a half of the time, so the store exposed most rollbacks,
+and `witnesses-ignored` failed only 5 of 24 seeds. Nodes that were cut off from the store could not admit the restarted
+log nodes, so no witness was heard at all.
+
+| Planted bug | Of 16 seeds, failed |
+| --- | --: |
+| `witnesses-ignored` | 16 |
+| `late-witness-ignored`, `testimony-not-stored` | 9 each |
+| `witnesses-not-awaited` | 2 |
+
+A writer no longer stops when a rolled-back log refuses its checkpoint. The simulator's testimony always arrives before
+that, so only `RollbackTest` covers it.

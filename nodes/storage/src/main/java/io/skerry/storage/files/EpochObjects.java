@@ -1,0 +1,89 @@
+package io.skerry.storage.files;
+
+import io.skerry.logclient.Checkpoint;
+import io.skerry.lsm.FileInfo;
+import io.skerry.storage.data.RegionData;
+import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.ObjectKeys;
+import io.skerry.storage.manifest.SharedFiles;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Names the objects that one epoch of a region writes, and knows which may be deleted. A later
+ * epoch never lists a file that this one left unlisted, which makes it safe to delete such files.
+ */
+final class EpochObjects {
+  private final ObjectKeys keys;
+  private final long epoch;
+  private final RegionData data;
+  private final Janitor janitor;
+
+  /** The objects that are being written, or are written and may yet be listed. */
+  private final Set<String> unlisted = new TreeSet<>();
+
+  EpochObjects(ObjectKeys keys, long epoch, RegionData data, Janitor janitor) {
+    this.keys = keys;
+    this.epoch = epoch;
+    this.data = data;
+    this.janitor = janitor;
+  }
+
+  /** Names a file that is about to be written. */
+  String reserveFile() {
+    return reserve(keys.nextData());
+  }
+
+  String reserveManifest(long sequence, boolean sealed) {
+    return reserve(keys.nextManifest(data.checkpoint(), sequence, sealed));
+  }
+
+  /** The object will never be listed. */
+  void release(String key) {
+    unlisted.remove(key);
+  }
+
+  /** Only for an epoch that has ended with no checkpoint in doubt. */
+  void deleteUnlisted() {
+    unlisted.forEach(janitor::deleteLater);
+    unlisted.clear();
+  }
+
+  /** The stored objects that no manifest lists, or ever will. */
+  List<String> garbageAmong(List<String> stored) {
+    Set<String> listed = objectsOf(data.checkpoint(), data.manifest());
+    return stored.stream()
+        .filter(key -> ObjectKeys.epochOf(key).orElse(Long.MAX_VALUE) <= epoch)
+        .filter(key -> !listed.contains(key) && !unlisted.contains(key))
+        .toList();
+  }
+
+  /** Deletes what a committed checkpoint replaces. The data must still be at the one before. */
+  void onCommitted(Checkpoint checkpoint, Manifest manifest) {
+    Set<String> listed = objectsOf(checkpoint, manifest);
+    // The manifest goes first, so that one that is in the store finds its files there.
+    if (data.checkpoint().version() > 0) {
+      janitor.deleteLater(data.checkpoint().manifest());
+    }
+    for (FileInfo file : data.manifest().files()) {
+      if (!listed.contains(file.name()) && !SharedFiles.isShared(file, manifest.region())) {
+        janitor.deleteLater(file.name());
+      }
+    }
+    unlisted.removeIf(listed::contains);
+  }
+
+  private String reserve(String key) {
+    unlisted.add(key);
+    return key;
+  }
+
+  private static Set<String> objectsOf(Checkpoint checkpoint, Manifest manifest) {
+    Set<String> keys = new HashSet<>();
+    keys.add(checkpoint.manifest());
+    manifest.files().forEach(file -> keys.add(file.name()));
+    return keys;
+  }
+}

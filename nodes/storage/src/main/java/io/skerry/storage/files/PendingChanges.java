@@ -1,0 +1,125 @@
+package io.skerry.storage.files;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.Tombstones;
+import io.skerry.storage.data.RegionData;
+import io.skerry.storage.manifest.FileSet;
+import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.Mark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * The flushes, the rewrite and the deletes that wait for a manifest, and the one that they make.
+ */
+final class PendingChanges {
+  /**
+   * The next manifest, with all of its marks.
+   *
+   * @param changed whether it says anything that the current one does not
+   */
+  record Draft(Manifest manifest, boolean withRewrite, boolean changed) {}
+
+  /** A region has one rewrite at a time, since each names files by their place in the list. */
+  private sealed interface Rewrite {
+    record None() implements Rewrite {}
+
+    record Running() implements Rewrite {}
+
+    record Finished(UnaryOperator<FileSet> change) implements Rewrite {}
+  }
+
+  private final RegionData data;
+  private final RegionDeletes deletes = new RegionDeletes();
+
+  /** By the last sequence of the frozen entries; they may finish in any order. */
+  private final Map<Long, FileInfo> flushed = new TreeMap<>();
+
+  private Rewrite rewrite = new Rewrite.None();
+
+  PendingChanges(RegionData data) {
+    this.data = data;
+  }
+
+  RegionDeletes deletes() {
+    return deletes;
+  }
+
+  boolean isFlushed(RegionData.Frozen frozen) {
+    return frozen.buffer() == null || flushed.containsKey(frozen.lastSequence());
+  }
+
+  void onFlushed(RegionData.Frozen frozen, FileInfo file) {
+    flushed.put(frozen.lastSequence(), file);
+  }
+
+  /** Returns false if another rewrite is not yet committed or cancelled. */
+  boolean beginRewrite() {
+    if (!(rewrite instanceof Rewrite.None)) {
+      return false;
+    }
+    rewrite = new Rewrite.Running();
+    return true;
+  }
+
+  void cancelRewrite() {
+    endRewrite(new Rewrite.None());
+  }
+
+  void finishRewrite(UnaryOperator<FileSet> change) {
+    endRewrite(new Rewrite.Finished(change));
+  }
+
+  Draft draft() {
+    Manifest current = data.manifest();
+    boolean withRewrite = rewrite instanceof Rewrite.Finished;
+    FileSet set =
+        rewrite instanceof Rewrite.Finished(UnaryOperator<FileSet> change)
+            ? change.apply(current.fileSet())
+            : current.fileSet();
+    List<FileInfo> files = new ArrayList<>(set.files());
+    long sequence = current.sequence();
+    List<Mark> marks = current.marks();
+    Slice definitions = current.definitions();
+    for (RegionData.Frozen frozen : data.frozen()) {
+      if (!isFlushed(frozen)) {
+        break;
+      }
+      sequence = frozen.lastSequence();
+      marks = frozen.marks();
+      definitions = frozen.definitions();
+      Optional.ofNullable(flushed.get(sequence)).ifPresent(files::add);
+    }
+    Tombstones tombstones = deletes.addTo(set.tombstones(), sequence, files.size());
+    boolean withDelete = tombstones.appliedThrough() > current.tombstones().appliedThrough();
+    return new Draft(
+        new Manifest(
+            current.region(),
+            sequence,
+            List.copyOf(files),
+            marks,
+            definitions,
+            tombstones,
+            set.rules()),
+        withRewrite,
+        withRewrite || withDelete || sequence > current.sequence());
+  }
+
+  void onCommitted(Manifest manifest, boolean withRewrite) {
+    flushed.keySet().removeIf(sequence -> sequence <= manifest.sequence());
+    if (withRewrite) {
+      rewrite = new Rewrite.None();
+    }
+  }
+
+  private void endRewrite(Rewrite next) {
+    Invariant.check(rewrite instanceof Rewrite.Running, "a rewrite ends once, after it began");
+    rewrite = next;
+  }
+}
