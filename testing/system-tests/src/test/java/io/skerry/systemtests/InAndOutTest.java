@@ -32,6 +32,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,7 +62,8 @@ class InAndOutTest {
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = LocalCluster.start(dir, "--storage 2 --controllers 1 --regions 4");
+    cluster =
+        LocalCluster.start(dir, "--storage 2 --controllers 1 --regions 4 --query-memory 64MiB");
     StringBuilder lines = new StringBuilder();
     for (int point = 0; point < LONG_POINTS; point++) {
       lines
@@ -101,6 +106,48 @@ class InAndOutTest {
             "odd_w|null|-1.0|null|null|null");
     Path empty = download("empty.parquet", "absent", "format=parquet");
     assertThat(sql("SELECT count(*) FROM '%s'".formatted(empty))).containsExactly("0");
+  }
+
+  @Test
+  void moreParquetExportsThanFitInMemoryAllFinish() throws Exception {
+    List<Callable<Path>> exports = new ArrayList<>();
+    for (int index = 0; index < 16; index++) {
+      String name = "many" + index + ".parquet";
+      exports.add(() -> download(name, "long_f", "format=parquet"));
+    }
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Path> file : threads.invokeAll(exports)) {
+        assertThat(sql("SELECT count(*), max(value) FROM '%s'".formatted(file.get())))
+            .containsExactly(LONG_POINTS + "|199999.5");
+      }
+    }
+  }
+
+  @Test
+  void parquetKeepsEachRowsLabelsAcrossPagesAndRowGroups() throws Exception {
+    StringBuilder lines = new StringBuilder("wide v=0i 0\n");
+    for (int id = 1; id < 30_000; id++) {
+      String more = id % 3 == 0 ? ",a=x,b=y" + id % 7 : "";
+      for (int time = 0; time < (id % 10_000 == 1 ? 40_000 : 1); time++) {
+        String value = id % 5 == 0 ? "\"" + "t".repeat(id % 900) + id + "\"" : id + "i";
+        lines.append("wide,id=%d%s v=%s %d\n".formatted(id, more, value, time));
+      }
+    }
+    assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
+    Path file = download("wide.parquet", "wide_v", "format=parquet&precision=ns");
+    String query =
+        """
+        SELECT count(*), count(DISTINCT (id, timestamp)), count(text), bool_and(
+            coalesce(integer, ltrim(text, 't')::INT) = id AND value IS NOT DISTINCT FROM integer
+            AND labels['b'] IS NOT DISTINCT FROM if(id %% 3 = 0 AND id > 0, 'y' || id %% 7, NULL))
+        FROM (SELECT * REPLACE (epoch_ns(timestamp) AS timestamp), coalesce(labels['id']::INT, 0) AS id FROM '%s')
+        """
+            .formatted(file);
+    assertThat(sql(query)).containsExactly("149997|149997|5999|true");
+    assertThat(sql("SELECT num_row_groups > 1 FROM parquet_file_metadata('%s')".formatted(file)))
+        .containsExactly("true");
+    Path bare = download("bare.parquet", "odd_w", "format=parquet");
+    assertThat(sql("SELECT labels, value FROM '%s'".formatted(bare))).containsExactly("{}|-1.0");
   }
 
   @Test

@@ -1,18 +1,30 @@
 package io.skerry.api.read;
 
 import io.skerry.base.bytes.ByteReader;
+import io.skerry.promql.model.QueryBudget;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.SeriesStreamReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /** Streams raw points as VictoriaMetrics' JSON lines, as CSV or as Parquet. */
 final class ExportEndpoint {
+  private static final long STOP_POLL_MILLIS = 200;
 
-  private ExportEndpoint() {}
+  /**
+   * Parquet writers share a third of the query memory. More would fail each other, so they wait.
+   */
+  private final Semaphore parquetTurns;
 
-  static void serve(Request request, JsonResponse out) throws IOException {
+  ExportEndpoint(long queryMemoryBytes) {
+    long turns = queryMemoryBytes / 3 / ParquetRows.WORKING_BYTES;
+    parquetTurns = new Semaphore(Math.clamp(turns, 1, ReadApi.EXPORTS_MAX), true);
+  }
+
+  void serve(Request request, JsonResponse out) throws IOException {
     Parameters parameters = request.parameters();
     boolean nanos = PointSelection.inNanos(parameters);
     String format = parameters.choice("format", "json", "csv", "parquet");
@@ -29,9 +41,34 @@ final class ExportEndpoint {
       return;
     }
     parameters.refuseUnless("exact", "false");
-    boolean csv = format.equals("csv");
-    out.setContentType(csv ? CsvRows.CONTENT_TYPE : ParquetRows.CONTENT_TYPE);
-    ExportRows rows = csv ? new CsvRows(out, nanos) : new ParquetRows(out, nanos, request.budget());
+    if (format.equals("csv")) {
+      out.setContentType(CsvRows.CONTENT_TYPE);
+      streamRows(request, filters, new CsvRows(out, nanos), out);
+      return;
+    }
+    out.setContentType(ParquetRows.CONTENT_TYPE);
+    awaitParquetTurn(request.budget());
+    try (QueryBudget memory = request.budget().newPart()) {
+      streamRows(request, filters, new ParquetRows(out, nanos, memory), out);
+    } finally {
+      parquetTurns.release();
+    }
+  }
+
+  private void awaitParquetTurn(QueryBudget budget) throws IOException {
+    try {
+      while (!parquetTurns.tryAcquire(STOP_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+        budget.check();
+      }
+    } catch (InterruptedException stopping) {
+      Thread.currentThread().interrupt();
+      throw new IOException(stopping);
+    }
+  }
+
+  private static void streamRows(
+      Request request, List<ReadTask.Filter> filters, ExportRows rows, JsonResponse out)
+      throws IOException {
     try {
       stream(request, new ReadTask.StreamPoints(filters, true), rows, out);
     } catch (UncheckedIOException clientLeft) {

@@ -2,18 +2,17 @@ package io.skerry.api.read;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryBudget;
-import io.skerry.series.Labels;
+import io.skerry.rows.Keys;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesKey;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
-import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.io.api.RecordConsumer;
-import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.schema.MessageTypeParser;
 
 /** An export as Parquet. */
@@ -41,108 +40,144 @@ final class ParquetRows extends ExportRows {
         .formatted(timeUnit);
   }
 
-  private enum Column {
-    METRIC,
-    LABELS,
-    TIMESTAMP,
-    VALUE,
-    INTEGER,
-    UNSIGNED,
-    TEXT
-  }
+  private static final int PAGE_ROWS = 32 << 10;
+  private static final int PAGE_LABELS = 128 << 10;
+  private static final int PAGE_TEXT_BYTES = 128 << 10;
+  private static final int ROW_GROUP_BYTES = 1 << 20;
+  private static final int DICTIONARY_BYTES = 2 << 20;
 
-  private final MessageType schema;
+  /** For the open pages, a copy to compress, and a row group with its dictionaries. */
+  static final long WORKING_BYTES = 6 << 20;
+
   private final ParquetStream file;
-  private final List<Binary> labels = new ArrayList<>();
-  private Binary metric = Binary.EMPTY;
+  private final ParquetColumn.Names metrics;
+  private final ParquetColumn.Names labelNames;
+  private final ParquetColumn.Names labelValues;
+  private final ParquetColumn.Times times;
+  private final ParquetColumn.Values floats;
+  private final ParquetColumn.Values integers;
+  private final ParquetColumn.Values unsigned;
+  private final ParquetColumn.Values texts;
+  private final List<ParquetColumn> columns;
+  private final ParquetLevels levels = new ParquetLevels();
+
+  private Slice metric = Slice.EMPTY;
+
+  /** The current series' label names and values, in turn. */
+  private final List<Slice> labels = new ArrayList<>();
+
+  /** The rows in the open page, of which the first {@code namedRows} have their series' names. */
+  private int rows;
+
+  private int namedRows;
+
+  /** The page is full at this many rows, if the current series goes on. */
+  private int rowsMax;
 
   ParquetRows(JsonResponse out, boolean inNanos, QueryBudget budget) throws IOException {
     super(inNanos);
-    schema = MessageTypeParser.parseMessageType(schemaText(inNanos ? "NANOS" : "MILLIS"));
+    budget.reserve(WORKING_BYTES);
+    var schema = MessageTypeParser.parseMessageType(schemaText(inNanos ? "NANOS" : "MILLIS"));
     file = new ParquetStream(schema, out, budget);
+    Iterator<ColumnDescriptor> next = schema.getColumns().iterator();
+    metrics = new ParquetColumn.Names(next.next());
+    labelNames = new ParquetColumn.Names(next.next());
+    labelValues = new ParquetColumn.Names(next.next());
+    times = new ParquetColumn.Times(next.next());
+    floats = new ParquetColumn.Values(next.next());
+    integers = new ParquetColumn.Values(next.next());
+    unsigned = new ParquetColumn.Values(next.next());
+    texts = new ParquetColumn.Values(next.next());
+    columns = List.of(metrics, labelNames, labelValues, times, floats, integers, unsigned, texts);
   }
 
   @Override
   public void begin(SeriesKey key) {
-    metric = utf8(key.metric());
+    nameRows();
+    metric = Slice.of(key.metric().getBytes(StandardCharsets.UTF_8));
+    byte[] copy = Arrays.copyOfRange(key.bytes(), key.offset(), key.offset() + key.length());
     labels.clear();
-    key.toLabels()
-        .without(Labels.METRIC_NAME)
-        .forEach(
-            (name, value) -> {
-              labels.add(utf8(name));
-              labels.add(utf8(value));
-            });
+    for (int text = 0; text < copy.length; text = Keys.textEnd(copy, text)) {
+      int start = Keys.textStart(copy, text);
+      labels.add(new Slice(copy, start, Keys.textEnd(copy, text) - start));
+    }
+    rowsMax = dictionariesAreFull() ? rows : rowsThatFit();
   }
 
   @Override
   void numberRow(long time, byte kind, long bits) throws IOException {
-    row(
-        time,
-        record -> {
-          if (kind == Points.INTEGER) {
-            put(record, Column.VALUE, () -> record.addDouble((double) bits));
-            put(record, Column.INTEGER, () -> record.addLong(bits));
-          } else if (kind == Points.UNSIGNED) {
-            double nearest = new BigInteger(Long.toUnsignedString(bits)).doubleValue();
-            put(record, Column.VALUE, () -> record.addDouble(nearest));
-            put(record, Column.UNSIGNED, () -> record.addLong(bits));
-          } else if (bits != Points.STALE_BITS) {
-            put(record, Column.VALUE, () -> record.addDouble(Double.longBitsToDouble(bits)));
-          }
-        });
+    int row = addRow(time);
+    if (kind == Points.INTEGER) {
+      floats.add(row, (double) bits);
+      integers.add(row, bits);
+    } else if (kind == Points.UNSIGNED) {
+      floats.add(row, new BigInteger(Long.toUnsignedString(bits)).doubleValue());
+      unsigned.add(row, bits);
+    } else if (bits != Points.STALE_BITS) {
+      floats.add(row, Double.longBitsToDouble(bits));
+    }
   }
 
   @Override
   void textRow(long time, Slice utf8) throws IOException {
-    Binary text = Binary.fromConstantByteArray(utf8.toArray());
-    row(time, record -> put(record, Column.TEXT, () -> record.addBinary(text)));
+    if (texts.bytes() >= PAGE_TEXT_BYTES) {
+      endPage();
+    }
+    texts.add(addRow(time), utf8);
   }
 
   @Override
   void finish() throws IOException {
+    endPage();
+    file.endRowGroup(columns);
     file.finish();
   }
 
-  private void row(long time, Consumer<RecordConsumer> value) throws IOException {
-    file.write(
-        record -> {
-          put(record, Column.METRIC, () -> record.addBinary(metric));
-          put(record, Column.LABELS, () -> putLabels(record));
-          put(record, Column.TIMESTAMP, () -> record.addLong(time));
-          value.accept(record);
-        });
-  }
-
-  private void putLabels(RecordConsumer record) {
-    record.startGroup();
-    if (!labels.isEmpty()) {
-      record.startField("key_value", 0);
-      for (int index = 0; index < labels.size(); index += 2) {
-        record.startGroup();
-        putText(record, "key", 0, labels.get(index));
-        putText(record, "value", 1, labels.get(index + 1));
-        record.endGroup();
-      }
-      record.endField("key_value", 0);
+  /** Returns the row's place in its page. */
+  private int addRow(long time) throws IOException {
+    if (rows >= rowsMax) {
+      endPage();
     }
-    record.endGroup();
+    times.add(time);
+    return rows++;
   }
 
-  private static void putText(RecordConsumer record, String field, int index, Binary text) {
-    record.startField(field, index);
-    record.addBinary(text);
-    record.endField(field, index);
+  /** Gives the rows that the current series has added to this page its metric and labels. */
+  private void nameRows() {
+    int count = rows - namedRows;
+    if (count > 0) {
+      metrics.name(metric);
+      for (int index = 0; index < labels.size(); index += 2) {
+        labelNames.name(labels.get(index));
+        labelValues.name(labels.get(index + 1));
+      }
+      metrics.addRows(count);
+      labelNames.addRows(count);
+      labelValues.addRows(count);
+      levels.addRows(count, labels.size() / 2);
+      namedRows = rows;
+    }
   }
 
-  private void put(RecordConsumer record, Column column, Runnable content) {
-    String name = schema.getFieldName(column.ordinal());
-    record.startField(name, column.ordinal());
-    content.run();
-    record.endField(name, column.ordinal());
+  private void endPage() throws IOException {
+    nameRows();
+    file.endPage(columns, rows, levels);
+    levels.reset();
+    rows = 0;
+    namedRows = 0;
+    rowsMax = rowsThatFit();
+    if (file.heldBytes() >= ROW_GROUP_BYTES || dictionariesAreFull()) {
+      file.endRowGroup(columns);
+    }
   }
 
-  private static Binary utf8(String text) {
-    return Binary.fromConstantByteArray(text.getBytes(StandardCharsets.UTF_8));
+  private int rowsThatFit() {
+    return Math.min(
+        PAGE_ROWS, rows + (PAGE_LABELS - levels.entries()) / Math.max(1, labels.size() / 2));
+  }
+
+  private boolean dictionariesAreFull() {
+    return metrics.dictionaryBytes() + labelNames.dictionaryBytes() + labelValues.dictionaryBytes()
+        >= DICTIONARY_BYTES;
   }
 }

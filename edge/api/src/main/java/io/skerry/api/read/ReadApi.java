@@ -55,6 +55,7 @@ public final class ReadApi {
   private final GatewayLink link;
   private final ClusterReader reader;
   private final QueryMemory memory;
+  private final ExportEndpoint exportEndpoint;
   private final RunningQueries running;
   private final Metrics.Durations inspections;
   private volatile long lookbackMillis;
@@ -76,6 +77,7 @@ public final class ReadApi {
     lookbackMillis = link.settings().get(Lookback.SETTING);
     link.watchSettings(changed -> lookbackMillis = changed.get(Lookback.SETTING));
     memory = new QueryMemory(settings.memoryBytes());
+    exportEndpoint = new ExportEndpoint(settings.memoryBytes());
     deadlines.setRemoveOnCancelPolicy(true);
   }
 
@@ -86,7 +88,7 @@ public final class ReadApi {
   private List<Route> readRoutes() {
     HttpHandler influxQuery = handler("influxql", InfluxQueryEndpoint::serve);
     return List.of(
-        route("export", ExportEndpoint::serve),
+        route("export", exportEndpoint::serve),
         route("query", QueryEndpoints::instant),
         route("query_range", QueryEndpoints::range),
         route("series", LabelEndpoints::series),

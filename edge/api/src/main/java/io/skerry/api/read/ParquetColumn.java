@@ -1,0 +1,209 @@
+package io.skerry.api.read;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.bytes.HeapByteBufferAllocator;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.page.PageWriter;
+import org.apache.parquet.column.statistics.Statistics;
+import org.apache.parquet.column.values.ValuesWriter;
+import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForLong;
+import org.apache.parquet.io.api.Binary;
+
+/**
+ * The open page of one column. The library's own column writers take each label of each row singly,
+ * and each null; these take a series' labels once, and nulls by the run.
+ */
+abstract sealed class ParquetColumn {
+  final ColumnDescriptor descriptor;
+  Statistics<?> statistics;
+
+  ParquetColumn(ColumnDescriptor descriptor) {
+    this.descriptor = descriptor;
+    statistics = Statistics.createStats(descriptor.getPrimitiveType());
+  }
+
+  /** Hands over the page, which has this many rows, and begins the next. */
+  abstract void endPage(PageWriter out, int rows, ParquetLevels labels) throws IOException;
+
+  void endRowGroup(PageWriter out) throws IOException {}
+
+  final void write(PageWriter out, int rows, int entries, BytesInput page, Encoding encoding)
+      throws IOException {
+    out.writePage(page, entries, rows, statistics, Encoding.RLE, Encoding.RLE, encoding);
+    statistics = Statistics.createStats(descriptor.getPrimitiveType());
+  }
+
+  static BytesInput bytesOf(ByteWriter bytes) {
+    return BytesInput.from(bytes.array(), 0, bytes.size());
+  }
+
+  /** A column that every row has a number in, and whose neighbours differ little. */
+  static final class Times extends ParquetColumn {
+    private final ValuesWriter deltas =
+        new DeltaBinaryPackingValuesWriterForLong(
+            1024, 1 << 20, HeapByteBufferAllocator.getInstance());
+
+    Times(ColumnDescriptor descriptor) {
+      super(descriptor);
+    }
+
+    void add(long time) {
+      deltas.writeLong(time);
+      statistics.updateStats(time);
+    }
+
+    @Override
+    void endPage(PageWriter out, int rows, ParquetLevels labels) throws IOException {
+      write(out, rows, rows, deltas.getBytes(), deltas.getEncoding());
+      deltas.reset();
+    }
+  }
+
+  /** An optional column. Each value comes with its row in the page, and the others are null. */
+  static final class Values extends ParquetColumn {
+    private final ByteWriter plain = new ByteWriter();
+    private final ParquetLevels.Runs defined = new ParquetLevels.Runs();
+    private int nextRow;
+    private int count;
+
+    Values(ColumnDescriptor descriptor) {
+      super(descriptor);
+    }
+
+    void add(int row, double value) {
+      define(row).writeLong(Double.doubleToRawLongBits(value));
+      statistics.updateStats(value);
+    }
+
+    void add(int row, long value) {
+      define(row).writeLong(value);
+      statistics.updateStats(value);
+    }
+
+    void add(int row, Slice utf8) {
+      define(row).writeInt(utf8.length());
+      plain.write(utf8);
+      statistics.updateStats(
+          Binary.fromReusedByteArray(utf8.array(), utf8.offset(), utf8.length()));
+    }
+
+    int bytes() {
+      return plain.size();
+    }
+
+    private ByteWriter define(int row) {
+      defined.add(false, row - nextRow);
+      defined.add(true, 1);
+      nextRow = row + 1;
+      count++;
+      return plain;
+    }
+
+    @Override
+    void endPage(PageWriter out, int rows, ParquetLevels labels) throws IOException {
+      defined.add(false, rows - nextRow);
+      statistics.incrementNumNulls(rows - count);
+      write(out, rows, rows, BytesInput.concat(defined.finish(), bytesOf(plain)), Encoding.PLAIN);
+      defined.reset();
+      plain.reset();
+      nextRow = 0;
+      count = 0;
+    }
+  }
+
+  /**
+   * A column of the texts that name a series, as places in a dictionary. A place takes two whole
+   * bytes, so a series' rows are one pattern copied over and over, which compresses to nothing.
+   */
+  static final class Names extends ParquetColumn {
+    /** What an entry takes besides its text. This also keeps their number under 2^16. */
+    static final int ENTRY_BYTES = 128;
+
+    private final Map<Slice, Integer> places = new HashMap<>();
+    private final ByteWriter dictionary = new ByteWriter();
+    private final ByteWriter pattern = new ByteWriter();
+    private final ByteWriter packed = new ByteWriter();
+
+    Names(ColumnDescriptor descriptor) {
+      super(descriptor);
+    }
+
+    /** Adds a text to those that each of the next rows has. */
+    void name(Slice utf8) {
+      Integer place = places.get(utf8);
+      if (place == null) {
+        place = places.size();
+        places.put(Slice.of(utf8.toArray()), place);
+        dictionary.writeInt(utf8.length());
+        dictionary.write(utf8);
+      }
+      pattern.writeByte(place);
+      pattern.writeByte(place >>> Byte.SIZE);
+      statistics.updateStats(
+          Binary.fromReusedByteArray(utf8.array(), utf8.offset(), utf8.length()));
+    }
+
+    /** Adds rows with the texts that were named since the last call. */
+    void addRows(int rows) {
+      int length = rows * pattern.size();
+      byte[] array = packed.reserve(length);
+      int start = packed.size();
+      System.arraycopy(pattern.array(), 0, array, start, pattern.size());
+      for (int done = pattern.size(); done < length; done *= 2) {
+        System.arraycopy(array, start, array, start + done, Math.min(done, length - done));
+      }
+      packed.setSize(start + length);
+      statistics.incrementNumNulls(length == 0 ? rows : 0);
+      pattern.reset();
+    }
+
+    long dictionaryBytes() {
+      return 2L * dictionary.size() + (long) ENTRY_BYTES * places.size();
+    }
+
+    @Override
+    void endPage(PageWriter out, int rows, ParquetLevels labels) throws IOException {
+      // Packed values come in groups of eight.
+      int groups = Math.ceilDiv(packed.size(), 8 * Short.BYTES);
+      int end = groups * 8 * Short.BYTES;
+      Arrays.fill(packed.reserve(end - packed.size()), packed.size(), end, (byte) 0);
+      packed.setSize(end);
+      BytesInput page =
+          BytesInput.concat(
+              BytesInput.from(new byte[] {Short.SIZE}),
+              groups == 0 ? BytesInput.empty() : BytesInput.fromUnsignedVarInt(groups << 1 | 1),
+              bytesOf(packed));
+      if (descriptor.getMaxRepetitionLevel() == 0) {
+        write(out, rows, rows, page, Encoding.RLE_DICTIONARY);
+      } else {
+        write(
+            out,
+            rows,
+            labels.entries(),
+            BytesInput.concat(labels.finish(), page),
+            Encoding.RLE_DICTIONARY);
+      }
+      packed.reset();
+    }
+
+    @Override
+    void endRowGroup(PageWriter out) throws IOException {
+      // Some readers refuse an empty dictionary, which rows without any label would leave.
+      if (places.isEmpty()) {
+        dictionary.writeInt(0);
+      }
+      out.writeDictionaryPage(
+          new DictionaryPage(bytesOf(dictionary), Math.max(1, places.size()), Encoding.PLAIN));
+      places.clear();
+      dictionary.reset();
+    }
+  }
+}
