@@ -41,7 +41,14 @@ final class CsvRows extends ExportRows {
   }
 
   @Override
-  void numberRow(long time, byte kind, long bits) throws IOException {
+  void numberRows(long[] times, int firstTime, byte kind, long[] bits, int count)
+      throws IOException {
+    for (int index = 0; index < count; index++) {
+      numberRow(times[firstTime + index], kind, bits[index]);
+    }
+  }
+
+  private void numberRow(long time, byte kind, long bits) throws IOException {
     beginRow(time);
     if (kind == Points.INTEGER) {
       // A reader infers one type for the column from its first rows, and would round floats that

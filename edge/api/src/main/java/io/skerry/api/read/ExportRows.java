@@ -13,15 +13,19 @@ import java.io.UncheckedIOException;
  */
 abstract class ExportRows implements SeriesStreamReader.Listener {
   private final boolean inNanos;
-  private long[] nanos = new long[0];
+
+  /** The latest timestamps, in the unit of the export. */
+  private long[] times = new long[0];
+
   private int next;
 
   ExportRows(boolean inNanos) {
     this.inNanos = inNanos;
   }
 
-  /** Writes a number of one of the kinds of {@link Points}. */
-  abstract void numberRow(long time, byte kind, long bits) throws IOException;
+  /** Writes numbers of one of the kinds of {@link Points}, whose times start at a place. */
+  abstract void numberRows(long[] times, int firstTime, byte kind, long[] bits, int count)
+      throws IOException;
 
   abstract void textRow(long time, Slice utf8) throws IOException;
 
@@ -30,16 +34,20 @@ abstract class ExportRows implements SeriesStreamReader.Listener {
 
   @Override
   public final void timestamps(long[] nanos, int count, boolean repeated) {
-    this.nanos = nanos;
+    if (!repeated) {
+      times = times.length < count ? new long[nanos.length] : times;
+      for (int index = 0; index < count; index++) {
+        times[index] = inNanos ? nanos[index] : Grid.toMillis(nanos[index]);
+      }
+    }
     next = 0;
   }
 
   @Override
   public final void numbers(byte kind, long[] bits, int count) {
     try {
-      for (int index = 0; index < count; index++) {
-        numberRow(nextTime(), kind, bits[index]);
-      }
+      numberRows(times, next, kind, bits, count);
+      next += count;
     } catch (IOException clientLeft) {
       throw new UncheckedIOException(clientLeft);
     }
@@ -48,7 +56,7 @@ abstract class ExportRows implements SeriesStreamReader.Listener {
   @Override
   public final void text(Slice utf8) {
     try {
-      textRow(nextTime(), utf8);
+      textRow(times[next++], utf8);
     } catch (IOException clientLeft) {
       throw new UncheckedIOException(clientLeft);
     }
@@ -56,8 +64,4 @@ abstract class ExportRows implements SeriesStreamReader.Listener {
 
   @Override
   public final void end() {}
-
-  private long nextTime() {
-    return inNanos ? nanos[next++] : Grid.toMillis(nanos[next++]);
-  }
 }

@@ -1,6 +1,7 @@
 package io.skerry.api.read;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import java.io.IOException;
 import java.util.Arrays;
@@ -55,9 +56,13 @@ abstract sealed class ParquetColumn {
       super(descriptor);
     }
 
-    void add(long time) {
-      deltas.writeLong(time);
-      statistics.updateStats(time);
+    void add(long[] times, int from, int to) {
+      for (int index = from; index < to; index++) {
+        deltas.writeLong(times[index]);
+      }
+      // A series' points come in order of time.
+      statistics.updateStats(times[from]);
+      statistics.updateStats(times[to - 1]);
     }
 
     @Override
@@ -67,7 +72,7 @@ abstract sealed class ParquetColumn {
     }
   }
 
-  /** An optional column. Each value comes with its row in the page, and the others are null. */
+  /** An optional column. Values come with their rows in the page, and the others are null. */
   static final class Values extends ParquetColumn {
     private final ByteWriter plain = new ByteWriter();
     private final ParquetLevels.Runs defined = new ParquetLevels.Runs();
@@ -78,18 +83,31 @@ abstract sealed class ParquetColumn {
       super(descriptor);
     }
 
-    void add(int row, double value) {
-      define(row).writeLong(Double.doubleToRawLongBits(value));
-      statistics.updateStats(value);
+    void addFloats(int firstRow, long[] bits, int from, int to) {
+      put(firstRow, bits, from, to);
+      double lowest = Double.POSITIVE_INFINITY;
+      double highest = Double.NEGATIVE_INFINITY;
+      for (int index = from; index < to; index++) {
+        double value = Double.longBitsToDouble(bits[index]);
+        // The library is slow to find that a value changes no statistic.
+        if (!(value > lowest && value < highest)) {
+          statistics.updateStats(value);
+          lowest = value < lowest ? value : lowest;
+          highest = value > highest ? value : highest;
+        }
+      }
     }
 
-    void add(int row, long value) {
-      define(row).writeLong(value);
-      statistics.updateStats(value);
+    void addIntegers(int firstRow, long[] values, int from, int to) {
+      put(firstRow, values, from, to);
+      for (int index = from; index < to; index++) {
+        statistics.updateStats(values[index]);
+      }
     }
 
-    void add(int row, Slice utf8) {
-      define(row).writeInt(utf8.length());
+    void addText(int row, Slice utf8) {
+      define(row, 1);
+      plain.writeInt(utf8.length());
       plain.write(utf8);
       statistics.updateStats(
           Binary.fromReusedByteArray(utf8.array(), utf8.offset(), utf8.length()));
@@ -99,12 +117,21 @@ abstract sealed class ParquetColumn {
       return plain.size();
     }
 
-    private ByteWriter define(int row) {
-      defined.add(false, row - nextRow);
-      defined.add(true, 1);
-      nextRow = row + 1;
-      count++;
-      return plain;
+    private void put(int firstRow, long[] words, int from, int to) {
+      define(firstRow, to - from);
+      byte[] array = plain.reserve((to - from) * Long.BYTES);
+      int end = plain.size();
+      for (int index = from; index < to; index++, end += Long.BYTES) {
+        Bytes.putLong(array, end, words[index]);
+      }
+      plain.setSize(end);
+    }
+
+    private void define(int firstRow, int rows) {
+      defined.add(false, firstRow - nextRow);
+      defined.add(true, rows);
+      nextRow = firstRow + rows;
+      count += rows;
     }
 
     @Override

@@ -61,6 +61,9 @@ final class ParquetRows extends ExportRows {
   private final List<ParquetColumn> columns;
   private final ParquetLevels levels = new ParquetLevels();
 
+  /** The floats that are nearest to some integers. */
+  private long[] nearest = new long[0];
+
   private Slice metric = Slice.EMPTY;
 
   /** The current series' label names and values, in turn. */
@@ -105,25 +108,48 @@ final class ParquetRows extends ExportRows {
   }
 
   @Override
-  void numberRow(long time, byte kind, long bits) throws IOException {
-    int row = addRow(time);
-    if (kind == Points.INTEGER) {
-      floats.add(row, (double) bits);
-      integers.add(row, bits);
-    } else if (kind == Points.UNSIGNED) {
-      floats.add(row, new BigInteger(Long.toUnsignedString(bits)).doubleValue());
-      unsigned.add(row, bits);
-    } else if (bits != Points.STALE_BITS) {
-      floats.add(row, Double.longBitsToDouble(bits));
+  void numberRows(long[] stamps, int firstTime, byte kind, long[] bits, int count)
+      throws IOException {
+    for (int from = 0, to; from < count; from = to) {
+      if (rows >= rowsMax) {
+        endPage();
+      }
+      to = Math.min(count, from + rowsMax - rows);
+      times.add(stamps, firstTime + from, firstTime + to);
+      addNumbers(kind, bits, from, to);
+      rows += to - from;
+    }
+  }
+
+  private void addNumbers(byte kind, long[] bits, int from, int to) {
+    if (kind == Points.INTEGER || kind == Points.UNSIGNED) {
+      nearest = nearest.length < to ? new long[bits.length] : nearest;
+      for (int index = from; index < to; index++) {
+        double value =
+            kind == Points.INTEGER
+                ? (double) bits[index]
+                : new BigInteger(Long.toUnsignedString(bits[index])).doubleValue();
+        nearest[index] = Double.doubleToRawLongBits(value);
+      }
+      floats.addFloats(rows, nearest, from, to);
+      (kind == Points.INTEGER ? integers : unsigned).addIntegers(rows, bits, from, to);
+      return;
+    }
+    for (int start = from, end = from; start < to; start = ++end) {
+      while (end < to && bits[end] != Points.STALE_BITS) {
+        end++;
+      }
+      floats.addFloats(rows + start - from, bits, start, end);
     }
   }
 
   @Override
   void textRow(long time, Slice utf8) throws IOException {
-    if (texts.bytes() >= PAGE_TEXT_BYTES) {
+    if (rows >= rowsMax || texts.bytes() >= PAGE_TEXT_BYTES) {
       endPage();
     }
-    texts.add(addRow(time), utf8);
+    times.add(new long[] {time}, 0, 1);
+    texts.addText(rows++, utf8);
   }
 
   @Override
@@ -131,15 +157,6 @@ final class ParquetRows extends ExportRows {
     endPage();
     file.endRowGroup(columns);
     file.finish();
-  }
-
-  /** Returns the row's place in its page. */
-  private int addRow(long time) throws IOException {
-    if (rows >= rowsMax) {
-      endPage();
-    }
-    times.add(time);
-    return rows++;
   }
 
   /** Gives the rows that the current series has added to this page its metric and labels. */
