@@ -17,6 +17,7 @@ import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.column.values.ValuesWriter;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForLong;
 import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /**
  * The open page of one column. The library's own column writers take each label of each row singly,
@@ -44,6 +45,19 @@ abstract sealed class ParquetColumn {
 
   static BytesInput bytesOf(ByteWriter bytes) {
     return BytesInput.from(bytes.array(), 0, bytes.size());
+  }
+
+  /** A page's values, given as places of two bytes in a dictionary. */
+  static BytesInput asPlaces(ByteWriter packed) {
+    // Packed values come in groups of eight.
+    int groups = Math.ceilDiv(packed.size(), 8 * Short.BYTES);
+    int end = groups * 8 * Short.BYTES;
+    Arrays.fill(packed.reserve(end - packed.size()), packed.size(), end, (byte) 0);
+    packed.setSize(end);
+    return BytesInput.concat(
+        BytesInput.from(new byte[] {Short.SIZE}),
+        groups == 0 ? BytesInput.empty() : BytesInput.fromUnsignedVarInt(groups << 1 | 1),
+        bytesOf(packed));
   }
 
   /** A column that every row has a number in, and whose neighbours differ little. */
@@ -76,6 +90,8 @@ abstract sealed class ParquetColumn {
   static final class Values extends ParquetColumn {
     private final ByteWriter plain = new ByteWriter();
     private final ParquetLevels.Runs defined = new ParquetLevels.Runs();
+    private final ParquetNumbers dictionary = new ParquetNumbers();
+    private final ByteWriter places = new ByteWriter();
     private int nextRow;
     private int count;
 
@@ -138,11 +154,28 @@ abstract sealed class ParquetColumn {
     void endPage(PageWriter out, int rows, ParquetLevels labels) throws IOException {
       defined.add(false, rows - nextRow);
       statistics.incrementNumNulls(rows - count);
-      write(out, rows, rows, BytesInput.concat(defined.finish(), bytesOf(plain)), Encoding.PLAIN);
+      boolean isText =
+          descriptor.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY;
+      if (!isText && dictionary.encode(plain, places)) {
+        write(
+            out,
+            rows,
+            rows,
+            BytesInput.concat(defined.finish(), asPlaces(places)),
+            Encoding.RLE_DICTIONARY);
+      } else {
+        write(out, rows, rows, BytesInput.concat(defined.finish(), bytesOf(plain)), Encoding.PLAIN);
+      }
+      places.reset();
       defined.reset();
       plain.reset();
       nextRow = 0;
       count = 0;
+    }
+
+    @Override
+    void endRowGroup(PageWriter out) throws IOException {
+      dictionary.endRowGroup(out);
     }
   }
 
@@ -198,16 +231,7 @@ abstract sealed class ParquetColumn {
 
     @Override
     void endPage(PageWriter out, int rows, ParquetLevels labels) throws IOException {
-      // Packed values come in groups of eight.
-      int groups = Math.ceilDiv(packed.size(), 8 * Short.BYTES);
-      int end = groups * 8 * Short.BYTES;
-      Arrays.fill(packed.reserve(end - packed.size()), packed.size(), end, (byte) 0);
-      packed.setSize(end);
-      BytesInput page =
-          BytesInput.concat(
-              BytesInput.from(new byte[] {Short.SIZE}),
-              groups == 0 ? BytesInput.empty() : BytesInput.fromUnsignedVarInt(groups << 1 | 1),
-              bytesOf(packed));
+      BytesInput page = asPlaces(packed);
       if (descriptor.getMaxRepetitionLevel() == 0) {
         write(out, rows, rows, page, Encoding.RLE_DICTIONARY);
       } else {

@@ -47,7 +47,7 @@ final class ParquetRows extends ExportRows {
   private static final int DICTIONARY_BYTES = 2 << 20;
 
   /** For the open pages, a copy to compress, and a row group with its dictionaries. */
-  static final long WORKING_BYTES = 6 << 20;
+  static final long WORKING_BYTES = 8 << 20;
 
   private final ParquetStream file;
   private final ParquetColumn.Names metrics;

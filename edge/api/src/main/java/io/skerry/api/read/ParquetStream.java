@@ -1,7 +1,5 @@
 package io.skerry.api.read;
 
-import io.airlift.compress.v3.Compressor;
-import io.airlift.compress.v3.snappy.SnappyCompressor;
 import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.skerry.promql.model.QueryBudget;
 import java.io.IOException;
@@ -18,7 +16,6 @@ import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
 import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /** Fits Parquet's file writer to an HTTP answer: it is sent a row group at a time. */
 final class ParquetStream {
@@ -31,11 +28,7 @@ final class ParquetStream {
   private final MessageType schema;
   private final QueryBudget budget;
   private final ParquetFileWriter writer;
-  private final Codec zstd = new Codec(CompressionCodecName.ZSTD, ZstdCompressor.create());
-
-  /** For the floats, which are most of the file and would be half of the work with zstd. */
-  private final Codec snappy = new Codec(CompressionCodecName.SNAPPY, SnappyCompressor.create());
-
+  private final Zstd zstd = new Zstd();
   private ColumnChunkPageWriteStore rowGroup;
   private long rowGroupRows;
 
@@ -90,11 +83,7 @@ final class ParquetStream {
 
   private ColumnChunkPageWriteStore newRowGroup() {
     return ColumnChunkPageWriteStore.builder()
-        .withCompressorProvider(
-            column ->
-                column.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.DOUBLE
-                    ? snappy
-                    : zstd)
+        .withCompressorProvider(_ -> zstd)
         .withSchema(schema)
         .withAllocator(HeapByteBufferAllocator.getInstance())
         .withColumnIndexTruncateLength(STATISTICS_TEXT_BYTES)
@@ -149,22 +138,23 @@ final class ParquetStream {
   }
 
   /** Compresses with the library that Skerry's own files use. */
-  private record Codec(CompressionCodecName name, Compressor compressor)
-      implements CompressionCodecFactory.BytesInputCompressor {
+  private static final class Zstd implements CompressionCodecFactory.BytesInputCompressor {
+    private final ZstdCompressor zstd = ZstdCompressor.create();
+
     @Override
     public BytesInput compress(BytesInput page) throws IOException {
       ByteBuffer plain = page.toByteBuffer(HeapByteBufferAllocator.getInstance(), _ -> {});
-      byte[] packed = new byte[compressor.maxCompressedLength(plain.remaining())];
+      byte[] packed = new byte[zstd.maxCompressedLength(plain.remaining())];
       int start = plain.arrayOffset() + plain.position();
       return BytesInput.from(
           packed,
           0,
-          compressor.compress(plain.array(), start, plain.remaining(), packed, 0, packed.length));
+          zstd.compress(plain.array(), start, plain.remaining(), packed, 0, packed.length));
     }
 
     @Override
     public CompressionCodecName getCodecName() {
-      return name;
+      return CompressionCodecName.ZSTD;
     }
 
     @Override
