@@ -52,6 +52,8 @@ import java.util.stream.IntStream;
  * <pre>
  * java -cp 'CHECKOUT/edge/cli/target/lib/*' ReplayCost.java EMPTY_DIR FORMAT_LEVEL ENTRY_BYTES TICKS
  * </pre>
+ *
+ * <p>With entries of 45 bytes and 6,350 ticks, the last 400 ticks lie in the open segment.
  */
 public final class ReplayCost implements Loop, LogStore.Listener {
   private static final int TOPICS = 12;
@@ -91,7 +93,7 @@ public final class ReplayCost implements Loop, LogStore.Listener {
       bench.disk.use(way);
       bench.replay(way + ", a third of the regions, first time", REGIONS / 3, 1);
       bench.replay(way + ", another third", REGIONS / 3, 1);
-      bench.replay(way + ", the open segment", REGIONS, ticks - ticks / 100);
+      bench.replay(way + ", the last 400 ticks", REGIONS, ticks - 400L);
       bench.disk.use(way);
       bench.dropCache();
       bench.replay(way + ", one region from a cold disk", 1, 1);

@@ -10,6 +10,7 @@ import io.skerry.sim.cluster.Shape;
 import io.skerry.sim.cluster.SimCluster;
 import io.skerry.sim.faults.Ailments;
 import io.skerry.sim.faults.Chaos;
+import io.skerry.sim.faults.DeepLog;
 import io.skerry.sim.faults.Disasters;
 import io.skerry.sim.faults.Doubles;
 import io.skerry.sim.faults.LatentDamage;
@@ -80,8 +81,14 @@ public final class Run {
     if (scenario.splits(seed)) {
       shape = shape.withSplits();
     }
+    if (scenario == Scenario.DEEP_LOG) {
+      shape = DeepLog.deepen(shape);
+    }
     LOG.info("{} on {}", scenario, shape);
-    cluster = new SimCluster(seed, shape, scenario.slows() ? Slowdowns.LOG : LogSettings.tiny());
+    cluster = new SimCluster(seed, shape, scenario.log());
+    if (scenario == Scenario.DEEP_LOG) {
+      cluster.setFlushAge(DeepLog.FLUSH_AGE);
+    }
     world = cluster.world();
     world.network().addFilter((from, to, message) -> oneLeader.allow(from, to, message));
     clients = new Clients(cluster);
@@ -129,6 +136,7 @@ public final class Run {
         case SLOW_LOG_LEADER -> promises.add(slowdowns().slowALogLeader());
         case SLOW_STORAGE_MACHINE -> promises.add(slowdowns().slowAStorageMachine());
         case NOBODY_IS_SLOW -> slowdowns().slowNobodyInParticular();
+        case DEEP_LOG -> deepLog();
         case LATENT_DAMAGE -> latentDamage();
         case RESTART_BESIDE_DEAD_LOG_NODE -> loseLogNodes(LogLosses::restartBesideTheDead);
         case TWO_LOG_NODES_LOST -> loseLogNodes(LogLosses::loseBoth);
@@ -362,6 +370,12 @@ public final class Run {
     world.hosts().forEach(cluster::start);
   }
 
+  private void deepLog() {
+    cluster.awaitReady(PATIENCE);
+    operator.awaitSettled(PATIENCE);
+    promises.add(DeepLog.failOver(cluster, clients));
+  }
+
   private void loseLogNodes(Function<LogLosses, Promise> script) {
     warmUp();
     promises.add(script.apply(new LogLosses(cluster)));
@@ -397,7 +411,8 @@ public final class Run {
     clients.awaitAnswers(PATIENCE);
     clients.readEveryRegion(PATIENCE);
     if (world.chance(0.3)) {
-      operator.awaitTrimmed(2 * LogSettings.tiny().topicBudgetBytes(), PATIENCE);
+      LogSettings log = scenario == Scenario.DEEP_LOG ? DeepLog.LOG : LogSettings.tiny();
+      operator.awaitTrimmed(2 * log.topicBudgetBytes(), PATIENCE);
       if (cluster.shape().splitDepth() > 0) {
         operator.awaitSharedFilesGone(PATIENCE.multipliedBy(2));
       }

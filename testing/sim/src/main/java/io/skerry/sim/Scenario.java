@@ -1,5 +1,9 @@
 package io.skerry.sim;
 
+import io.skerry.log.LogSettings;
+import io.skerry.sim.faults.DeepLog;
+import io.skerry.sim.faults.Slowdowns;
+
 /** What a run subjects the cluster to. */
 public enum Scenario {
   /** Overlapping faults of every kind. Only safety is required until they end. */
@@ -52,7 +56,9 @@ public enum Scenario {
   /** Corrected points expire, and retention is lengthened: no earlier value returns. */
   LENGTHENED_RETENTION,
   /** Every log disk goes back too little for the store to show it, so the writers must. */
-  BRIEF_ROLLBACK;
+  BRIEF_ROLLBACK,
+  /** Many regions fail over at once with a deep log on slow disks: no refusal, and 3 s at most. */
+  DEEP_LOG;
 
   /** Whether regions are split too, as in a third of the seeds of each scenario with many moves. */
   boolean splits(long seed) {
@@ -67,6 +73,10 @@ public enum Scenario {
   /** Whether messages are delayed or lost at random, so that any node may really be slow. */
   boolean chaotic() {
     return this == CHAOS || this == REMOVALS || this == VOTER_CHURN;
+  }
+
+  LogSettings log() {
+    return this == DEEP_LOG ? DeepLog.LOG : slows() ? Slowdowns.LOG : LogSettings.tiny();
   }
 
   boolean slows() {

@@ -125,6 +125,13 @@ final class RunTest {
   }
 
   @Test
+  void manyRegionsFailOverFromADeepLogWithNoRefusal() {
+    Tally tally = run(Scenario.DEEP_LOG, 6);
+    assertThat(tally.acknowledged()).isGreaterThan(3_000);
+    assertThat(tally.refused() + tally.inDoubt()).isZero();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     for (long seed = 0; seed < 10; seed++) {
       assertThat(Run.of(seed)).isEqualTo(Run.of(seed));

@@ -62,6 +62,10 @@ final class EntryReader {
     stillTicks = Math.min(stillTicks + 1, MOVING_TICKS + 1);
   }
 
+  boolean replaysWait() {
+    return !replays.isEmpty();
+  }
+
   boolean moving() {
     return stillTicks <= MOVING_TICKS;
   }

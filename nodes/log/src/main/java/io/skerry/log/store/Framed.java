@@ -16,6 +16,9 @@ final class Framed {
 
   private static final int WRITE_BYTES = 256 << 10;
 
+  /** The journal's syncs share the disk, and must not queue behind a whole segment's worth. */
+  private static final int SYNC_BYTES = 2 << 20;
+
   private Framed() {}
 
   static ByteWriter of(Slice encoded) {
@@ -33,10 +36,15 @@ final class Framed {
   static long write(Disk disk, String name, Slice encoded, List<Slice> body) throws IOException {
     ByteWriter out = of(encoded);
     long size = 0;
+    long syncedBytes = 0;
     try (DiskFile file = disk.open(name + UNFINISHED)) {
       for (Slice part : body) {
         if (out.size() >= WRITE_BYTES) {
           size += drain(out, file, size);
+        }
+        if (size - syncedBytes >= SYNC_BYTES) {
+          file.sync();
+          syncedBytes = size;
         }
         out.write(part);
       }

@@ -217,7 +217,7 @@ public final class LogStore {
     }
     reader.tick();
     trimmer.tick();
-    scrubber.tick();
+    scrubber.tick(reader.replaysWait());
     countUncommitted();
   }
 

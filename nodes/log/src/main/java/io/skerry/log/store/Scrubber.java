@@ -87,9 +87,10 @@ final class Scrubber {
         .toList();
   }
 
-  void tick() {
+  /** While replays wait for the disk, no later pass gains any allowance. */
+  void tick(boolean diskInDemand) {
     awaitingRepair.removeIf(region -> region.firstDamaged() == RegionIndex.NONE);
-    debtBytes = Math.max(0, debtBytes - BYTES_PER_TICK);
+    debtBytes = Math.max(0, debtBytes - (diskInDemand ? 0 : BYTES_PER_TICK));
     if (pass.isEmpty() && !checking && debtBytes == 0) {
       pass.addAll(catalog.files());
     }

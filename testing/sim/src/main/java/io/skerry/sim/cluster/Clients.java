@@ -31,6 +31,21 @@ public final class Clients {
     actLater();
   }
 
+  /**
+   * Sends a row to every region at a steady pace until it is stopped, as a shuffled sender does.
+   */
+  public void keepWritingEveryRegion(Duration gap) {
+    working = true;
+    writers.writeOneRowEach(everyRegion());
+    world.after(
+        gap,
+        () -> {
+          if (working) {
+            keepWritingEveryRegion(gap);
+          }
+        });
+  }
+
   /** Reads each region by itself, through a gateway drawn anew each time. */
   public void readEachRegion() {
     for (int region : everyRegion()) {

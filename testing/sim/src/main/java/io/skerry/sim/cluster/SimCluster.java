@@ -32,9 +32,9 @@ public final class SimCluster {
   private final Shape shape;
   private final History history;
   private final LogSettings logSettings;
-  private final StorageSettings storageSettings;
   private final ControllerSettings controllerSettings;
   private final GatewaySettings gatewaySettings;
+  private StorageSettings storageSettings;
   private final Map<String, Node> nodes = new HashMap<>();
   private final Map<String, Gateway> gateways = new HashMap<>();
 
@@ -71,6 +71,11 @@ public final class SimCluster {
     for (int i = 1; i <= count; i++) {
       world.addHost(role, prefix + i);
     }
+  }
+
+  /** Takes effect on the storage nodes that start from now on. */
+  public void setFlushAge(Duration age) {
+    storageSettings = storageSettings.withFlushAge(age);
   }
 
   public SimWorld world() {

@@ -43,6 +43,21 @@ final class Writers {
     cluster.anyGateway().ifPresent(gateway -> write(gateway, regions, onOutcome));
   }
 
+  void writeOneRowEach(int[] regions) {
+    cluster
+        .anyGateway()
+        .ifPresent(
+            gateway -> {
+              Write write = cluster.history().begin(gateway.host().id(), world.nowNanos());
+              StringBuilder lines = new StringBuilder();
+              for (int region : regions) {
+                Cell witness = addWitness(write, region, lines);
+                cluster.history().add(new Batch(write, region, witness, List.of()));
+              }
+              send(gateway, write, lines, _ -> {});
+            });
+  }
+
   private void write(SimCluster.Gateway gateway, int[] regions, Consumer<Write.Outcome> onOutcome) {
     Write write = cluster.history().begin(gateway.host().id(), world.nowNanos());
     StringBuilder lines = new StringBuilder();
@@ -79,10 +94,15 @@ final class Writers {
     gateway.host().post(() -> gateway.node().write(parsed.rows(), onResult::accept));
   }
 
-  private Batch addBatch(Write write, int region, StringBuilder lines) {
+  private Cell addWitness(Write write, int region, StringBuilder lines) {
     Cell witness =
         new Cell("m_w", world.pick(fleet.devices(region)), NOW_NANOS + write.id() * 1_000_000L);
     addLine(lines, "m", witness.device(), "w=" + write.id() + "i", witness.timestamp());
+    return witness;
+  }
+
+  private Batch addBatch(Write write, int region, StringBuilder lines) {
+    Cell witness = addWitness(write, region, lines);
     List<Cell> shared = new ArrayList<>();
     for (int rows = world.random().nextInt(1, 3); rows > 0; rows--) {
       int device = world.pick(fleet.devices(region));
