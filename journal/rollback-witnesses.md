@@ -24,6 +24,9 @@ lacks only the last checkpoint passes the store's test, and names files that its
 Proof that is only in memory would end with the first restart that an operator tries. So a leader that is contradicted
 writes it into the progress note, whose format is unchanged and which 0.4.0 obeys. That note has no place for a checkpoint's version.
 
+On real processes, three log directories and the note were put back by one acknowledged write. 0.4.0 served on and logged nothing.
+9ed9316 answered 503, named the region and entry, and showed both points once the right directories were back.
+
 ## What is left
 
 - If the writers have all restarted too, nobody knows. Closing that would put the store on the write path.
