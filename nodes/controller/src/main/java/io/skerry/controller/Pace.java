@@ -1,6 +1,6 @@
 package io.skerry.controller;
 
-/** The verdict of {@link SlowNodes} on one storage or log node. It is not recorded. */
+/** The verdict of {@code SlowNodes} on one storage or log node. It is not recorded. */
 final class Pace {
   /** A node stays aside until it has been well for this long, doubled at each relapse. */
   private static final long FIRST_REST_TICKS = 15 * Ticks.PER_SECOND;
@@ -30,12 +30,16 @@ final class Pace {
     restUntil = now + restTicks;
   }
 
-  /** Takes the node back if it has rested long enough, and says whether it did. */
-  boolean endRest(long now) {
-    boolean over = slow() && now >= restUntil;
-    if (over) {
-      evidence = "";
-    }
-    return over;
+  /** For how long it has not been found slow. */
+  long wellTicks(long now) {
+    return now - (restUntil - restTicks);
+  }
+
+  boolean rested(long now) {
+    return now >= restUntil;
+  }
+
+  void takeBack() {
+    evidence = "";
   }
 }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -73,12 +74,9 @@ final class SlowNodes {
 
   void everySecond() {
     votes.values().removeIf(vote -> around.ticks().since(vote.tick) > VOTE_TICKS);
-    for (Member node : judged().toList()) {
-      if (node.pace.endRest(around.ticks().now())) {
-        LOG.info("{} node {} is no longer slow", node.role().label(), node.id());
-        onChange.accept(node);
-      }
-    }
+    judged()
+        .filter(node -> node.pace.slow() && node.pace.rested(around.ticks().now()))
+        .forEach(this::takeBack);
     board.review();
     suspects.review(board);
     direct(true);
@@ -101,7 +99,7 @@ final class SlowNodes {
       }
     }
     boolean wasSlow = node.pace.slow();
-    if (2 * evidence.size() <= voters || !node.up() || (!wasSlow && !roomAside(node.role()))) {
+    if (2 * evidence.size() <= voters || !node.up() || (!wasSlow && !makeRoom(node.role()))) {
       // The other examiners may not have been looking.
       suspects.add(node);
       return;
@@ -124,11 +122,28 @@ final class SlowNodes {
     return outside.isEmpty() ? up : outside;
   }
 
-  private boolean roomAside(Role role) {
+  /** Says whether one more node may be set aside. One that only rests gives up its place. */
+  private boolean makeRoom(Role role) {
     List<Member> present =
         roster.withRole(role).stream().filter(node -> node.up() && !node.evacuating()).toList();
-    long aside = present.stream().filter(node -> node.pace.slow()).count();
-    return aside < Math.min(present.size() - 1, Math.ceilDiv(present.size(), ONE_IN));
+    List<Member> aside = present.stream().filter(node -> node.pace.slow()).toList();
+    int most = Math.min(present.size() - 1, Math.ceilDiv(present.size(), ONE_IN));
+    if (aside.size() < most) {
+      return true;
+    }
+    long now = around.ticks().now();
+    Optional<Member> resting =
+        aside.stream()
+            .filter(node -> node.pace.wellTicks(now) > 2 * Ticks.PER_SECOND)
+            .max(Comparator.comparingLong(node -> node.pace.wellTicks(now)));
+    resting.ifPresent(this::takeBack);
+    return resting.isPresent() && aside.size() == most;
+  }
+
+  private void takeBack(Member node) {
+    LOG.info("{} node {} is no longer slow", node.role().label(), node.id());
+    node.pace.takeBack();
+    onChange.accept(node);
   }
 
   /** Tells the examiners whom to time, if that has changed or it is time to repeat it. */

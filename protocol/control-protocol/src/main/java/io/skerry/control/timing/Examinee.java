@@ -69,6 +69,10 @@ final class Examinee {
     return nowNanos - answeredNanos < WINDOW_NANOS;
   }
 
+  boolean stillLate(long nowNanos) {
+    return !lateAnswers.isEmpty() && nowNanos - lateAnswers.getLast().atNanos < WINDOW_NANOS / 3;
+  }
+
   int lateCount() {
     return lateAnswers.size();
   }

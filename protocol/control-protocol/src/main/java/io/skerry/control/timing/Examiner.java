@@ -187,6 +187,7 @@ public final class Examiner {
     examinees.forEach(
         (node, examinee) -> {
           if (witnesses.size() >= MIN_WITNESSES
+              && examinee.stillLate(nowNanos)
               && examinee.lateCount() >= Math.round(LATE_COUNT * (1 + noise))
               && examinee.lateNanos() >= LATE_NANOS + usualLateNanos) {
             slow.add(new Finding(node, lateness(examinee, usualLateNanos)));

@@ -1,0 +1,143 @@
+package io.skerry.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.timing.TimingMessage;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimNetwork;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The rules for setting nodes aside. The simulator has the faults themselves, with real writes. */
+final class SlowNodesTest {
+  private static final Duration DELAY = Duration.ofMillis(300);
+
+  private final Set<String> delayed = new HashSet<>();
+  private ModelCluster cluster;
+
+  private void start(int nodes) {
+    cluster = ModelCluster.running(1, 4 * nodes, nodes, ControllerSettings.defaults());
+    cluster.start(cluster.world.addHost(Role.GATEWAY, "g2"));
+    cluster.start(cluster.world.addHost(Role.GATEWAY, "g3"));
+    write();
+    cluster.run(3_000);
+  }
+
+  /** Has the gateways record the waits that writes to every region's leader would meet. */
+  private void write() {
+    for (SimHost node : cluster.world.hosts(Role.STORAGE)) {
+      if (!cluster.storage.get(node.id()).orders.isEmpty()) {
+        long nanos = 20_000_000 + (delayed.contains(node.id()) ? DELAY.toNanos() : 0);
+        cluster
+            .gateways
+            .values()
+            .forEach(link -> link.waits().record(node.info().address(), 0, nanos));
+      }
+    }
+    cluster.world.after(Duration.ofMillis(200), this::write);
+  }
+
+  private void delay(int nodes) {
+    for (int i = 1; i <= nodes; i++) {
+      delayed.add("s" + i);
+      cluster.world.network().slow("s" + i, new SimNetwork.Drag(DELAY, 0, false));
+    }
+  }
+
+  private void heal() {
+    delayed.clear();
+    cluster.world.network().heal();
+  }
+
+  private List<AdminReply.NodeView> slow() {
+    return ((AdminReply.Nodes) cluster.call(new AdminRequest.ListNodes()))
+        .nodes().stream().filter(node -> node.state().equals("slow")).toList();
+  }
+
+  @Test
+  void aSlowNodeIsNamedEmptiedAndGivenNothing() {
+    start(3);
+    delay(1);
+    cluster.await("s1 to be empty", 4_000, () -> cluster.ledBy("s1").isEmpty());
+    assertThat(slow()).singleElement().asString().contains("id=s1", "pings late");
+    assertThat(cluster.call(new AdminRequest.ListProblems())).asString().contains("slow node s1");
+    assertThat(cluster.call(new AdminRequest.ListMoves())).asString().contains("reason=slow");
+    assertThat(cluster.call(new AdminRequest.Move(5, "s1"))).asString().contains("s1 is slow");
+    cluster.activeController().kill();
+    cluster.run(60_000);
+    cluster.world.host("s2").kill();
+    cluster.awaitServed(2_000);
+    assertThat(cluster.ledBy("s3")).hasSize(12);
+    assertThat(cluster.call(new AdminRequest.ListMoves())).asString().doesNotContain("to=s1");
+
+    cluster.world.host("s3").kill();
+    cluster.awaitServed(8_000);
+    assertThat(cluster.ledBy("s1")).as("a slow leader is better than none").hasSize(12);
+  }
+
+  @Test
+  void aNodeThatRelapsesRestsLongerEachTime() {
+    start(4);
+    long restMillis = 15_000;
+    for (int relapse = 0; relapse < 3; relapse++, restMillis *= 2) {
+      delay(1);
+      cluster.await("s1 to be empty", 6_000, () -> cluster.ledBy("s1").isEmpty());
+      heal();
+      long awayMillis = cluster.await("s1 to lead", 99_000, () -> !cluster.ledBy("s1").isEmpty());
+      assertThat(awayMillis).isBetween(restMillis, restMillis + 12_000);
+      cluster.run(5_000);
+    }
+  }
+
+  @Test
+  void aNodeThatOnlyRestsMakesWayForOneThatIsSlowNow() {
+    start(6);
+    delay(2);
+    cluster.run(5_000);
+    assertThat(slow()).hasSize(2);
+    heal();
+    cluster.run(2_000);
+    delayed.add("s3");
+    cluster.world.network().slow("s3", new SimNetwork.Drag(DELAY, 0, false));
+    cluster.await("s3 to be empty", 4_000, () -> cluster.ledBy("s3").isEmpty());
+    assertThat(slow()).extracting(AdminReply.NodeView::id).hasSize(2).contains("s3");
+  }
+
+  @Test
+  void atMostAThirdAreSetAside() {
+    start(30);
+    delay(13);
+    cluster.run(20_000);
+    assertThat(slow()).hasSize(10).allMatch(node -> delayed.contains(node.id()));
+  }
+
+  @Test
+  void aMachineOfTenAmongHundredsIsFoundAndCalmCostsNextToNothing() {
+    start(Integer.getInteger("skerry.nodes", 200));
+    int[] messages = {0};
+    cluster
+        .world
+        .network()
+        .addFilter(
+            (_, _, message) -> {
+              messages[0] += message instanceof TimingMessage ? 1 : 0;
+              return true;
+            });
+    cluster.run(10_000);
+    assertThat(messages[0]).as("in ten calm seconds").isLessThan(100);
+    delay(10);
+    cluster.run(5_000);
+    assertThat(IntStream.rangeClosed(1, 10)).allMatch(i -> cluster.ledBy("s" + i).isEmpty());
+    assertThat(slow()).hasSize(10);
+    messages[0] = 0;
+    cluster.run(10_000);
+    assertThat(messages[0]).as("in ten seconds with nodes aside").isLessThan(25_000);
+  }
+}
