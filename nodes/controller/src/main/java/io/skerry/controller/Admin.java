@@ -1,7 +1,10 @@
 package io.skerry.controller;
 
+import static io.skerry.controller.Refusals.conflict;
+import static io.skerry.controller.Refusals.unknown;
+import static io.skerry.controller.Refusals.unknownRegion;
+
 import io.skerry.base.cluster.ClusterSpec;
-import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.control.admin.AdminReply;
@@ -65,10 +68,6 @@ final class Admin {
     this.splitter = splitter;
     this.settings = settings;
     order = new ChangeOrder(around, this::start);
-  }
-
-  static AdminReply conflict(String cause) {
-    return new Failed(Failed.Kind.CONFLICT, cause);
   }
 
   void onCall(Address gateway, ControlMessage.Call call) {
@@ -326,21 +325,6 @@ final class Admin {
         answered.pollFirstEntry();
       }
     }
-  }
-
-  static AdminReply unknownRegion(RegionLayout layout, int region) {
-    int child = layout.firstChild(region);
-    String hint =
-        child != RegionLayout.UNSPLIT
-            ? "it was split into " + child + " and " + (child + 1)
-            : layout.splits().parents().isEmpty()
-                ? "regions run from 0 to " + (layout.cluster().regions() - 1)
-                : "/admin/regions lists them";
-    return unknown("there is no region " + region + "; " + hint);
-  }
-
-  private static AdminReply unknown(String cause) {
-    return new Failed(Failed.Kind.UNKNOWN, cause);
   }
 
   private static AdminReply busy(String what) {

@@ -1,5 +1,6 @@
 package io.skerry.controller;
 
+import io.skerry.controller.MoveQueue.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Where load and memory pull apart, neither is evened out by making the other the more uneven.
  */
 final class BalancePlan {
-  /** A planned move. */
-  record Step(Region region, Member from, Member to) {}
 
   /** A node is mended once it is within this share of the mean. */
   private static final double TOLERANCE = 0.03;

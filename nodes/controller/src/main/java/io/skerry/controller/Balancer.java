@@ -1,7 +1,7 @@
 package io.skerry.controller;
 
 import io.skerry.base.cluster.Role;
-import io.skerry.controller.BalancePlan.Step;
+import io.skerry.controller.MoveQueue.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -2,7 +2,7 @@ package io.skerry.controller;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
-import io.skerry.controller.BalancePlan.Step;
+import io.skerry.controller.MoveQueue.Step;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

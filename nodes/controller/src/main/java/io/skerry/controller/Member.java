@@ -109,7 +109,7 @@ final class Member {
   /** For how many seconds it has said that the log is silent, while every topic had a leader. */
   int secondsCutOff;
 
-  /** Whether the {@link RollCall} holds that the gateways cannot reach it. */
+  /** Whether the {@code RollCall} holds that the gateways cannot reach it. */
   boolean unreachable;
 
   /** How many rounds running have said otherwise than {@link #unreachable}. */

@@ -1,6 +1,5 @@
 package io.skerry.controller;
 
-import io.skerry.controller.BalancePlan.Step;
 import io.skerry.controller.state.Change;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -9,6 +8,9 @@ import java.util.Set;
 
 /** Moves that only even things out, and so go a few at a time. */
 final class MoveQueue {
+  /** A planned move. */
+  record Step(Region region, Member from, Member to) {}
+
   private static final int MAX_MOVES_PER_NODE = 2;
   private static final int MAX_MOVES = 64;
 

@@ -278,7 +278,7 @@ final class Moves {
       }
       reply = new AdminReply.Moved(region.epoch, pauseMicros, move.to.id());
     } else {
-      reply = Admin.conflict("the move of region " + region.id + " was aborted: " + cause);
+      reply = Refusals.conflict("the move of region " + region.id + " was aborted: " + cause);
     }
     move.waiters.forEach(waiter -> waiter.accept(reply));
     return reply;

@@ -2,6 +2,7 @@ package io.skerry.controller;
 
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.RegionReport;
+import io.skerry.controller.CrashRecord.Death;
 import io.skerry.controller.state.Change.Reason;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -40,32 +41,6 @@ final class Quarantine {
   private static final int RETRY_GROWTH = 6;
   private static final int REMEMBERED_DEATHS = 8;
 
-  private record Death(Member node, Member.Incarnation process, long at, boolean duringReplay) {
-    /** A process that comes back was only paused or cut off. */
-    boolean real() {
-      return !node.up() || !process.equals(node.process);
-    }
-  }
-
-  /** What is known against one region. */
-  static final class Case {
-    private final List<Death> deaths = new ArrayList<>();
-
-    /** Whether an earlier controller had it held, for deaths that this one does not know. */
-    private boolean inherited;
-
-    /** How many regions with a case its last leader had, itself included. */
-    private int company;
-
-    private @Nullable Member trialNode;
-    private long retryTicks;
-    private long retryAt;
-
-    private int trialLimit() {
-      return Math.max(1, company / 2);
-    }
-  }
-
   private final Surroundings around;
   private final Roster roster;
   private final RegionMap regions;
@@ -95,9 +70,9 @@ final class Quarantine {
     }
     int company = (int) open.stream().filter(region -> region.crashes != null).count();
     for (Region region : open) {
-      Case known = region.crashes == null ? new Case() : region.crashes;
+      CrashRecord known = region.crashes == null ? new CrashRecord() : region.crashes;
       region.crashes = known;
-      known.deaths.removeIf(death -> !death.real() || death.process.equals(process));
+      known.deaths.removeIf(death -> !death.real() || death.process().equals(process));
       if (known.deaths.size() == REMEMBERED_DEATHS) {
         known.deaths.removeFirst();
       }
@@ -117,7 +92,7 @@ final class Quarantine {
   void inherit(Member.Incarnation process) {
     List<RegionReport> held = process.reports.values().stream().filter(RegionReport::held).toList();
     for (RegionReport report : held) {
-      Case known = new Case();
+      CrashRecord known = new CrashRecord();
       known.inherited = true;
       known.company = held.size();
       regions.get(report.region()).crashes = known;
@@ -126,7 +101,7 @@ final class Quarantine {
 
   /** Decides whether a region that has changed is held. Call before its orders are derived. */
   void review(Region region) {
-    Case known = region.crashes;
+    CrashRecord known = region.crashes;
     boolean suspect = known != null && isSuspect(known);
     if (known != null
         && known.trialNode != null
@@ -177,7 +152,7 @@ final class Quarantine {
 
   /** What has killed a leader would kill a new follower too. One death alone is little evidence. */
   static boolean safeToFollow(Region region) {
-    Case known = region.crashes;
+    CrashRecord known = region.crashes;
     return known == null || (known.deaths.size() == 1 && !known.inherited && region.replayed());
   }
 
@@ -188,29 +163,29 @@ final class Quarantine {
 
   /** Why a region is held; empty if it is not. */
   static String cause(Region region) {
-    Case known = region.crashes;
+    CrashRecord known = region.crashes;
     if (known == null || !region.held) {
       return "";
     }
     String nodes =
-        known.deaths.stream().map(death -> death.node.id()).collect(Collectors.joining(", "));
+        known.deaths.stream().map(death -> death.node().id()).collect(Collectors.joining(", "));
     return "its leaders died one after another" + (nodes.isEmpty() ? "" : ": " + nodes);
   }
 
-  private boolean isSuspect(Case known) {
+  private boolean isSuspect(CrashRecord known) {
     List<Death> real = known.deaths.stream().filter(Death::real).toList();
     return known.inherited
         || real.size() >= DEATHS_UNTIL_SUSPECT
         || (real.size() == DEATHS_UNTIL_SUSPECT - 1
-            && real.getLast().duringReplay
+            && real.getLast().duringReplay()
             && mayBeCrash(real.getLast()));
   }
 
   /** A process that runs out of heap is often silent for some seconds before it ends. */
   private boolean mayBeCrash(Death death) {
-    return around.ticks().since(death.at) < CRASH_PATIENCE_TICKS
-        || around.liveness().connectionBroke(death.node.id())
-        || !death.process.equals(death.node.process);
+    return around.ticks().since(death.at()) < CRASH_PATIENCE_TICKS
+        || around.liveness().connectionBroke(death.node().id())
+        || !death.process().equals(death.node().process);
   }
 
   /** The trials on one node. Each shares it with at most half of its last company. */
@@ -218,11 +193,11 @@ final class Quarantine {
     int count;
     int limit = Integer.MAX_VALUE;
 
-    boolean admits(Case known) {
+    boolean admits(CrashRecord known) {
       return count < Math.min(limit, known.trialLimit());
     }
 
-    void add(Case known) {
+    void add(CrashRecord known) {
       count++;
       limit = Math.min(limit, known.trialLimit());
     }
@@ -232,7 +207,7 @@ final class Quarantine {
     Map<Member, Trials> trials = new LinkedHashMap<>();
     roster.usable(Role.STORAGE).forEach(node -> trials.put(node, new Trials()));
     for (Region region : suspects) {
-      Case known = region.crashes;
+      CrashRecord known = region.crashes;
       Trials running = known == null ? null : trials.get(known.trialNode);
       if (known != null && running != null) {
         running.add(known);
@@ -240,7 +215,7 @@ final class Quarantine {
     }
     for (Region region : suspects) {
       regions.touch(region);
-      Case known = region.crashes;
+      CrashRecord known = region.crashes;
       if (known == null
           || known.trialNode != null
           || known.retryAt > around.ticks().now()
@@ -262,14 +237,14 @@ final class Quarantine {
   /**
    * A node that the region has not killed before is risked only in a first trial, never the last.
    */
-  private static @Nullable Member trialNodeFor(Case known, Map<Member, Trials> trials) {
+  private static @Nullable Member trialNodeFor(CrashRecord known, Map<Member, Trials> trials) {
     long spared = trials.values().stream().filter(running -> running.count == 0).count();
     Member best = null;
     long bestCost = Long.MAX_VALUE;
     for (Map.Entry<Member, Trials> entry : trials.entrySet()) {
       Member node = entry.getKey();
       Trials running = entry.getValue();
-      boolean killedBefore = known.deaths.stream().anyMatch(death -> death.node.equals(node));
+      boolean killedBefore = known.deaths.stream().anyMatch(death -> death.node().equals(node));
       boolean mayRisk = known.retryTicks == 0 && spared > (running.count == 0 ? 1 : 0);
       long cost = ((long) running.count << 32) + node.leads.size();
       if (running.admits(known)

@@ -31,7 +31,7 @@ final class Region {
   @Nullable Member caretaker;
 
   /** The recent deaths of its leaders, until it has proved harmless. */
-  Quarantine.@Nullable Case crashes;
+  @Nullable CrashRecord crashes;
 
   /** Whether its leader must not replay it. */
   boolean held;

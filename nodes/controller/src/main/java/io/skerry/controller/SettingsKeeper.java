@@ -59,7 +59,7 @@ final class SettingsKeeper {
   private final Roster roster;
   private final Map<String, Long> versionOfNode = new HashMap<>();
 
-  /** Those that wait for the next write. {@link Admin} bounds the requests that wait. */
+  /** Those that wait for the next write. {@code Admin} bounds the requests that wait. */
   private final List<Update> updates = new ArrayList<>();
 
   private final List<Spreading> spreading = new ArrayList<>();

@@ -89,12 +89,12 @@ final class Splitter {
     if (layout.isRetired(region) && !layout.splits().calls().contains(callId)) {
       int child = layout.firstChild(region);
       onDone.accept(
-          Admin.conflict(
+          Refusals.conflict(
               "region %d is already split into %d and %d".formatted(region, child, child + 1)));
     } else if (layout.firstChild(region) != RegionLayout.UNSPLIT) {
       waiters.put(callId, new Waiter(region, onDone));
     } else if (!layout.isLive(region)) {
-      onDone.accept(Admin.unknownRegion(layout, region));
+      onDone.accept(Refusals.unknownRegion(layout, region));
     } else {
       Member leader = regions.get(region).holder;
       surveys.ask(
@@ -171,7 +171,7 @@ final class Splitter {
     SplitPolicy.judgeHeat(region, roster, regions.all().size(), around.ticks().now());
     String obstacle = begun ? "" : obstacle(region);
     if (!obstacle.isEmpty()) {
-      onDone.accept(Admin.conflict("region " + region.id + " cannot be split: " + obstacle));
+      onDone.accept(Refusals.conflict("region " + region.id + " cannot be split: " + obstacle));
       return;
     }
     begin(

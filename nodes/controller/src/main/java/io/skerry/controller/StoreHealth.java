@@ -1,6 +1,6 @@
 package io.skerry.controller;
 
-/** The verdict of {@link StoreChecks} on one storage node. It is not recorded. */
+/** The verdict of {@code StoreChecks} on one storage node. It is not recorded. */
 final class StoreHealth {
   /** Regions leave after this many rounds running in which the node failed and others did not. */
   private static final int ROUNDS_UNTIL_RELIEF = 2;
