@@ -28,7 +28,7 @@ public final class ForeignRows {
 
   /** The seed is that of the texts' hashes. */
   public ForeignRows(long seed) {
-    texts = new HashedRows(seed);
+    texts = new HashedRows(new Digests(seed));
   }
 
   /** Forgets everything, and lets go of the array. */

@@ -1,48 +1,46 @@
 package io.skerry.rows;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
-import com.dynatrace.hash4j.hashing.Hasher128;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
 
 /**
- * Rows that lie in a few arrays, with a wide hash of each key and schema, ready for {@link
- * Numbering}. Hashing them all first lets the cache misses of their look-ups overlap. Reusable.
+ * Rows that lie in a few arrays, with their {@link Digests} and the hashes of their schemas, ready
+ * for {@link Numbering}. Hashing them all first lets the cache misses of their look-ups overlap.
+ * Reusable.
  *
  * <p>A <i>text</i> is a key or a schema. Schemas come first, so row {@code r} has the text {@code
  * schemaCount + r}.
  */
 public final class HashedRows {
-  private static final int KEPT_TEXTS = 1 << 16;
+  private static final int KEPT_TEXTS = 1 << 18;
 
-  // For each text: its array among the sources, its offset, its length, and its row's schema.
+  // For each text: its array among the sources, and then for a schema its offset and length, and
+  // for a key its row's body and schema.
   private static final int SOURCE = 0;
   private static final int OFFSET = 1;
   private static final int LENGTH = 2;
-  private static final int SCHEMA = 3;
-  private static final int TEXT_INTS = 4;
+  private static final int BODY = OFFSET;
+  private static final int SCHEMA = LENGTH;
+  private static final int TEXT_INTS = 3;
 
-  private final Hasher128 hasher;
+  private final Digests hasher;
   private byte[][] sources = new byte[1][];
   private int sourceCount;
   int schemaCount;
   private int textCount;
-
   private int[] texts = new int[TEXT_INTS * 16];
 
-  /** For each text, the two halves of its hash. */
-  long[] hashes = new long[2 * 16];
+  /** For each text. A schema uses the two words of the hash alone. */
+  long[] digests = new long[Digests.WORDS * 16];
 
-  /** The seed must be secret, so that no sender can make two keys with one hash. */
-  public HashedRows(long seed) {
-    hasher = Hashing.xxh3_128(seed);
+  public HashedRows(Digests hasher) {
+    this.hasher = hasher;
   }
 
   /** The rows of a batch, for tests and tools. */
   public static HashedRows of(Slice batch) {
-    HashedRows hashed = new HashedRows(0);
+    HashedRows hashed = new HashedRows(new Digests(0));
     BatchReader rows = new BatchReader();
     for (rows.reset(batch); rows.next(); ) {
       if (rows.definesSchema()) {
@@ -61,15 +59,10 @@ public final class HashedRows {
     sourceCount = 0;
     schemaCount = 0;
     textCount = 0;
-    if (hashes.length > 2 * KEPT_TEXTS) {
+    if (texts.length > TEXT_INTS * KEPT_TEXTS) {
       texts = new int[TEXT_INTS * KEPT_TEXTS];
-      hashes = new long[2 * KEPT_TEXTS];
+      digests = new long[Digests.WORDS * KEPT_TEXTS];
     }
-  }
-
-  /** Forgets the rows alone. */
-  public void clearRows() {
-    textCount = schemaCount;
   }
 
   /** Makes an array the next source, counting from 0. */
@@ -86,20 +79,29 @@ public final class HashedRows {
     if (sourceCount == 0 || sources[sourceCount - 1] != array) {
       addSource(array);
     }
-    addText(sourceCount - 1, offset, length, 0);
+    int at = addText(sourceCount - 1, offset, length);
+    hasher.putText(array, offset, length, digests, at);
     schemaCount++;
   }
 
   /** Adds the row whose body is at an offset of the first source. */
   public void addRow(int schema, int body) {
-    addRow(schema, 0, body);
-  }
-
-  public void addRow(int schema, int source, int body) {
     if (Integer.compareUnsigned(schema, schemaCount) >= 0) {
       throw new MalformedException("schema " + schema + " is not defined");
     }
-    addText(source, Rows.keyOffset(body), Rows.keyLength(sources[source], body), schema);
+    int at = addText(0, body, schema);
+    hasher.putRow(sources[0], body, digests, at);
+  }
+
+  /** Adds a row whose digest has been made, and is the one of that index in {@code made}. */
+  public void addRow(int schema, int source, int body, long[] made, int index) {
+    int at = addText(source, body, schema);
+    long[] out = digests;
+    int from = index * Digests.WORDS;
+    out[at + Digests.LOW] = made[from + Digests.LOW];
+    out[at + Digests.HIGH] = made[from + Digests.HIGH];
+    out[at + Digests.NANOS] = made[from + Digests.NANOS];
+    out[at + Digests.VALUES] = made[from + Digests.VALUES];
   }
 
   public int count() {
@@ -108,46 +110,39 @@ public final class HashedRows {
 
   /** The array that holds a row. */
   public byte[] array(int row) {
-    return source(schemaCount + row);
+    return sources[texts[TEXT_INTS * (schemaCount + row) + SOURCE]];
   }
 
   /** Where a row's body starts in its array. */
   public int body(int row) {
-    return offset(schemaCount + row) - Rows.HEADER_BYTES;
+    return texts[TEXT_INTS * (schemaCount + row) + BODY];
   }
 
   public Slice key(int row) {
-    return new Slice(array(row), offset(schemaCount + row), length(schemaCount + row));
+    return new Slice(array(row), Rows.keyOffset(body(row)), Rows.keyLength(array(row), body(row)));
   }
 
-  byte[] source(int text) {
-    return sources[texts[TEXT_INTS * text + SOURCE]];
-  }
-
-  int offset(int text) {
-    return texts[TEXT_INTS * text + OFFSET];
-  }
-
-  int length(int text) {
-    return texts[TEXT_INTS * text + LENGTH];
+  Slice text(int text) {
+    int at = TEXT_INTS * text;
+    return text >= schemaCount
+        ? key(text - schemaCount)
+        : new Slice(sources[texts[at + SOURCE]], texts[at + OFFSET], texts[at + LENGTH]);
   }
 
   int schemaOf(int keyText) {
     return texts[TEXT_INTS * keyText + SCHEMA];
   }
 
-  private void addText(int source, int offset, int length, int schema) {
+  /** Returns where the text's digest goes. */
+  private int addText(int source, int second, int third) {
     int text = textCount++;
-    if (2 * text == hashes.length) {
+    if (TEXT_INTS * text == texts.length) {
       texts = Arrays.copyOf(texts, 2 * TEXT_INTS * text);
-      hashes = Arrays.copyOf(hashes, 4 * text);
+      digests = Arrays.copyOf(digests, 2 * Digests.WORDS * text);
     }
     texts[TEXT_INTS * text + SOURCE] = source;
-    texts[TEXT_INTS * text + OFFSET] = offset;
-    texts[TEXT_INTS * text + LENGTH] = length;
-    texts[TEXT_INTS * text + SCHEMA] = schema;
-    HashValue128 hash = hasher.hashBytesTo128Bits(sources[source], offset, length);
-    hashes[2 * text] = hash.getLeastSignificantBits();
-    hashes[2 * text + 1] = hash.getMostSignificantBits();
+    texts[TEXT_INTS * text + OFFSET] = second;
+    texts[TEXT_INTS * text + LENGTH] = third;
+    return Digests.WORDS * text;
   }
 }

@@ -3,14 +3,15 @@ package io.skerry.rows;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
 
 /**
  * The writer's side of {@link NumberedRows}: gives each key and schema of a region the next number
  * when it first appears. It knows a text by 104 bits of its hash, and keeps none of its bytes.
  */
 public final class Numbering {
-  private static final int NUMBER_BITS = 24;
-  private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
+
+  private static final long NUMBER_MASK = ~Digests.HASH_MASK;
 
   /** Leaves room for the texts of the largest part, which has under 2^22 rows. */
   private static final int FULL_COUNT = 1 << 22;
@@ -54,8 +55,8 @@ public final class Numbering {
     long sum = 0;
     int mask = slots.length - 2;
     for (int text = rows.schemaCount + from; text < rows.schemaCount + to; text++) {
-      sum += slots[(int) rows.hashes[2 * text] & mask];
-      sum += slots[(int) rows.hashes[2 * rows.schemaOf(text)] & mask];
+      sum += slots[(int) rows.digests[Digests.WORDS * text] & mask];
+      sum += slots[(int) rows.digests[Digests.WORDS * rows.schemaOf(text)] & mask];
     }
     return sum;
   }
@@ -66,29 +67,36 @@ public final class Numbering {
     long lastNanos = 0;
     for (int row = from; row < to; row++) {
       int key = rows.schemaCount + row;
-      byte[] source = rows.source(key);
-      int body = rows.body(row);
-      int valuesLength = Rows.valuesLength(source, body);
-      byte[] array = out.reserve(MAX_HEAD_BYTES + valuesLength + Bytes.SHORT_COPY);
+      int digest = Digests.WORDS * key;
+      long high = rows.digests[digest + Digests.HIGH];
+      boolean held = Digests.valueBytes(high) <= Digests.HELD_VALUE_BYTES;
+      int valuesLength =
+          held ? Digests.valueBytes(high) : Rows.valuesLength(rows.array(row), rows.body(row));
+      byte[] array = out.reserve(MAX_HEAD_BYTES + valuesLength + Digests.HELD_VALUE_BYTES);
       int at = Bytes.putVarLong(array, out.size(), number(rows, rows.schemaOf(key), definitions));
       at = Bytes.putVarLong(array, at, number(rows, key, definitions));
-
-      long nanos = Rows.timestamp(source, body);
+      long nanos = rows.digests[digest + Digests.NANOS];
       long step = Bytes.zigzag(nanos - lastNanos);
       int stepBytes = (Long.SIZE + 7 - Long.numberOfLeadingZeros(step)) >>> 3;
       at = Bytes.putVarLong(array, at, valuesLength << NumberedRows.STEP_BITS | stepBytes);
       Bytes.putLong(array, at, step);
       at += stepBytes;
       lastNanos = nanos;
-
-      out.setSize(
-          Bytes.copyWithSlack(source, Rows.valuesOffset(source, body), array, at, valuesLength));
+      if (held) {
+        array[at] = (byte) high;
+        Bytes.putLong(array, at + 1, rows.digests[digest + Digests.VALUES]);
+      } else {
+        byte[] source = rows.array(row);
+        System.arraycopy(
+            source, Rows.valuesOffset(source, rows.body(row)), array, at, valuesLength);
+      }
+      out.setSize(at + valuesLength);
     }
   }
 
   int number(HashedRows rows, int text, ByteWriter definitions) {
-    long low = rows.hashes[2 * text];
-    long high = rows.hashes[2 * text + 1] & ~NUMBER_MASK;
+    long low = rows.digests[Digests.WORDS * text + Digests.LOW];
+    long high = rows.digests[Digests.WORDS * text + Digests.HIGH] & Digests.HASH_MASK;
     int mask = slots.length - 2;
     int at = (int) low & mask;
     for (; slots[at + 1] != 0; at = (at + 2) & mask) {
@@ -98,15 +106,14 @@ public final class Numbering {
     }
     slots[at] = low;
     slots[at + 1] = high | ++count;
-    define(rows, text, definitions);
+    define(rows.text(text), definitions);
     return count - 1;
   }
 
-  private void define(HashedRows rows, int text, ByteWriter definitions) {
+  private void define(Slice text, ByteWriter definitions) {
     Invariant.check(count < NUMBER_MASK, "a full numbering takes no more rows");
-    definitions.writeVarInt(rows.length(text));
-    definitions.write(rows.source(text), rows.offset(text), rows.length(text));
-    definedBytes += rows.length(text);
+    definitions.writeSized(text);
+    definedBytes += text.length();
     if (3L * count > slots.length) {
       grow();
     }

@@ -20,13 +20,24 @@ public final class Partitioner {
   private final int regions;
   private final List<String> partitionBy;
   private final byte[][] names;
+  private final Digests digests;
 
   public Partitioner(ClusterSpec cluster) {
     this(cluster.regions(), cluster.partitionBy());
   }
 
+  /** For a gateway, whose parsers make the digests that it numbers keys by. */
+  public Partitioner(ClusterSpec cluster, Digests digests) {
+    this(cluster.regions(), cluster.partitionBy(), digests);
+  }
+
   /** With no labels named, the whole key is hashed. */
   public Partitioner(int regions, List<String> partitionBy) {
+    this(regions, partitionBy, new Digests(0));
+  }
+
+  private Partitioner(int regions, List<String> partitionBy, Digests digests) {
+    this.digests = digests;
     this.regions = regions;
     this.partitionBy = List.copyOf(partitionBy);
     names =
@@ -40,6 +51,10 @@ public final class Partitioner {
 
   public List<String> partitionBy() {
     return partitionBy;
+  }
+
+  public Digests digests() {
+    return digests;
   }
 
   public int regions() {

@@ -13,6 +13,7 @@ import java.util.Arrays;
  * @param partitions for each row, its {@link Partitioner#partitionOf partition}
  * @param schemaIndexes for each row, its schema's place in {@code schemas}
  * @param schemas which may list one twice
+ * @param digests the rows' {@link Digests} if they are {@link #mostlyKeys}, and otherwise none
  */
 public record RoutedRows(
     byte[] bodies,
@@ -20,12 +21,23 @@ public record RoutedRows(
     int[] partitions,
     int[] schemaIndexes,
     Schema[] schemas,
-    int points) {
+    int points,
+    long[] digests) {
+  private static final long[] NO_DIGESTS = {};
+
+  /** With less than this for each point, rows have many values to a key. */
+  private static final int MIN_BYTES_PER_POINT_OF_KEYS = 24;
+
   /** A row's entries in the three arrays. */
   private static final int HEAP_PER_ROW = 3 * Integer.BYTES;
 
   /** A schema's objects and its place in the list. */
   private static final int HEAP_PER_SCHEMA = 80;
+
+  /** Whether rows of this size are worth sending with numbers in place of their keys. */
+  public static boolean mostlyKeys(long bytes, long points) {
+    return bytes >= points * MIN_BYTES_PER_POINT_OF_KEYS;
+  }
 
   /** The rows of a batch, whatever their regions. */
   public static RoutedRows of(Slice batch, Partitioner partitioner) {
@@ -44,7 +56,7 @@ public record RoutedRows(
    * The heap that they keep alive. With a new measurement in each line it is ten times the text.
    */
   public long heapBytes() {
-    long bytes = bodies.length + (long) HEAP_PER_ROW * count();
+    long bytes = bodies.length + (long) HEAP_PER_ROW * count() + (long) Long.BYTES * digests.length;
     for (Schema schema : schemas) {
       bytes += HEAP_PER_SCHEMA + schema.bytes().length();
     }
@@ -78,7 +90,8 @@ public record RoutedRows(
         Arrays.stream(rows).map(row -> partitions[row]).toArray(),
         Arrays.stream(rows).map(row -> schemaIndexes[row]).toArray(),
         schemas,
-        points);
+        points,
+        NO_DIGESTS);
   }
 
   /** Collects rows that a parser writes in place. It can be used again after {@link #reset}. */
@@ -163,7 +176,8 @@ public record RoutedRows(
 
     /** The {@link RoutedRows#heapBytes} of the rows so far. */
     public long heapBytes() {
-      return bodies.size() + (long) HEAP_PER_ROW * count + schemaHeapBytes;
+      int digestBytes = mostlyKeys(bodies.size(), points) ? Digests.WORDS * Long.BYTES : 0;
+      return bodies.size() + (long) (HEAP_PER_ROW + digestBytes) * count + schemaHeapBytes;
     }
 
     /** Must be followed by {@link #reset} before the next use. */
@@ -174,7 +188,10 @@ public record RoutedRows(
           Arrays.copyOf(partitions, count),
           Arrays.copyOf(schemaIndexes, count),
           Arrays.copyOf(schemas, schemaCount),
-          points);
+          points,
+          mostlyKeys(bodies.size(), points)
+              ? partitioner.digests().of(bodies.array(), offsets, count)
+              : NO_DIGESTS);
     }
 
     public void reset() {

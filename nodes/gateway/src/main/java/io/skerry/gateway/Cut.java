@@ -1,6 +1,9 @@
 package io.skerry.gateway;
 
 import io.skerry.control.RegionTree;
+import io.skerry.rows.Digests;
+import io.skerry.rows.HashedRows;
+import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,13 +21,14 @@ import org.jspecify.annotations.Nullable;
  * bytes of its own: a part is encoded from its writes at each sending.
  */
 final class Cut {
-  // A row is its write's place in this cut, its body's offset there, and its schema's place.
+  // A row is its write's place in this cut, its index there, and its schema's place.
   static final int WRITE = 0;
-  static final int BODY = 1;
+  static final int INDEX = 1;
   static final int SCHEMA = 2;
   static final int ROW_INTS = 3;
 
   private static final int CLOSED = 0;
+  private static final int CACHE_LINE_BYTES = 64;
 
   final long number;
   final long nanos;
@@ -102,31 +106,55 @@ final class Cut {
     return write(row).rows.bodies();
   }
 
-  /** The place of that array among those of {@link #forEachArray}. */
-  int source(int row) {
-    return rows[row * ROW_INTS + WRITE];
-  }
-
-  /** Only until a write has ended. */
-  void forEachArray(Consumer<byte[]> action) {
-    for (Write write : writes) {
-      action.accept(Objects.requireNonNull(write).rows.bodies());
-    }
-  }
-
-  /** The size of the rows for each point that they hold. Only until a write has ended. */
-  long bytesPerPoint() {
+  /** Whether its rows are {@link RoutedRows#mostlyKeys}. Only until a write has ended. */
+  boolean mostlyKeys() {
     long rowBytes = 0;
-    long points = 1;
+    long points = 0;
     for (Write write : writes) {
       rowBytes += Objects.requireNonNull(write).rows.bodies().length;
       points += write.rows.points();
     }
-    return rowBytes / points;
+    return RoutedRows.mostlyKeys(rowBytes, points);
+  }
+
+  /** Adds its schemas and rows in order, to rows that are empty. Only until a write has ended. */
+  void addTo(HashedRows out, Digests hasher) {
+    long[][] digests = new long[writes.length][];
+    int[][] offsets = new int[writes.length][];
+    for (int write = 0; write < writes.length; write++) {
+      RoutedRows own = Objects.requireNonNull(writes[write]).rows;
+      out.addSource(own.bodies());
+      offsets[write] = own.offsets();
+      digests[write] =
+          own.digests().length > 0
+              ? own.digests()
+              : hasher.of(own.bodies(), own.offsets(), own.count());
+    }
+    for (Schema schema : schemas) {
+      out.addSchema(schema.bytes().array(), schema.bytes().offset(), schema.bytes().length());
+    }
+    // Other cores wrote the digests. With no branch in this loop, many are fetched at once.
+    for (int at = 0; at < rows.length; at += ROW_INTS) {
+      int write = rows[at + WRITE];
+      int index = rows[at + INDEX];
+      out.addRow(rows[at + SCHEMA], write, offsets[write][index], digests[write], index);
+    }
+  }
+
+  /** Other cores wrote the rows. Fetching them in order is quicker than as frames need them. */
+  int warm() {
+    int sum = 0;
+    for (Write write : writes) {
+      byte[] bodies = Objects.requireNonNull(write).rows.bodies();
+      for (int at = 0; at < bodies.length; at += CACHE_LINE_BYTES) {
+        sum += bodies[at];
+      }
+    }
+    return sum;
   }
 
   int body(int row) {
-    return rows[row * ROW_INTS + BODY];
+    return write(row).rows.offsets()[indexInWrite(row)];
   }
 
   int schema(int row) {
@@ -196,7 +224,7 @@ final class Cut {
           write.keepOnly(
               Arrays.stream(open).mapToInt(row -> (int) (row >>> Integer.SIZE)).toArray());
       for (int index = 0; index < open.length; index++) {
-        rows[(int) open[index] * ROW_INTS + BODY] = write.rows.offsets()[index];
+        rows[(int) open[index] * ROW_INTS + INDEX] = index;
       }
     }
     return freedBytes;
@@ -229,7 +257,7 @@ final class Cut {
   }
 
   private int indexInWrite(int row) {
-    return Arrays.binarySearch(write(row).rows.offsets(), body(row));
+    return rows[row * ROW_INTS + INDEX];
   }
 
   private Write write(int row) {

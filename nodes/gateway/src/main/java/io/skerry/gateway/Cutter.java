@@ -14,8 +14,6 @@ final class Cutter {
   /** Once a part is this large, later writes go in the next cut. A write is never split. */
   private static final int FULL_PART_BYTES = 1 << 20;
 
-  private static final int CACHE_LINE_BYTES = 64;
-
   private final RegionTree tree;
 
   /** The regions that the cut in hand touches. The two arrays are zero for all others. */
@@ -25,10 +23,6 @@ final class Cutter {
   private int[] bytesOfRegion = {};
   private final Map<Schema, Integer> schemaPlaces = new LinkedHashMap<>();
   private long lastNumber;
-
-  /** Keeps the reads that warm the cache from being dropped. */
-  @SuppressWarnings("UnusedVariable")
-  private int warmed;
 
   Cutter(RegionTree tree) {
     this.tree = tree;
@@ -82,7 +76,6 @@ final class Cutter {
     int[] sorted = new int[firstRows[parts] * Cut.ROW_INTS];
     for (int write = 0; write < writes.length; write++) {
       place(write, writes[write].rows, sorted);
-      warm(writes[write].rows.bodies());
     }
 
     Schema[] schemas = schemaPlaces.keySet().toArray(new Schema[0]);
@@ -95,17 +88,6 @@ final class Cutter {
     return new Cut(++lastNumber, nowNanos, writes, schemas, sorted, regions, firstRows, bytes);
   }
 
-  /**
-   * Another core wrote the rows. Fetching them in order is far quicker than as frames need them.
-   */
-  private void warm(byte[] bodies) {
-    int sum = 0;
-    for (int at = 0; at < bodies.length; at += CACHE_LINE_BYTES) {
-      sum += bodies[at];
-    }
-    warmed += sum;
-  }
-
   private void place(int write, RoutedRows rows, int[] sorted) {
     int[] schemas = new int[rows.schemas().length];
     for (int index = 0; index < schemas.length; index++) {
@@ -115,7 +97,7 @@ final class Cutter {
     for (int row = 0; row < rows.count(); row++) {
       int at = Cut.ROW_INTS * rowsOfRegion[tree.regionOf(rows.partitions()[row])]++;
       sorted[at + Cut.WRITE] = write;
-      sorted[at + Cut.BODY] = rows.offsets()[row];
+      sorted[at + Cut.INDEX] = row;
       sorted[at + Cut.SCHEMA] = schemas[rows.schemaIndexes()[row]];
     }
   }

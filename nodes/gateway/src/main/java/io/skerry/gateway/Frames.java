@@ -23,9 +23,6 @@ final class Frames {
 
   private static final int END = -1;
 
-  /** Rows that take less than this for each point have many values to a key, and go as they are. */
-  private static final int MIN_BYTES_PER_POINT_TO_NUMBER = 24;
-
   private final Loop loop;
   private final Network.Channel<WriteMessage> channel;
   private final GatewayIdentity identity;
@@ -51,6 +48,10 @@ final class Frames {
   private long[] schemaFrames = {};
   private int[] schemaNumbers = {};
   private long frames;
+
+  /** Keeps the reads that warm the cache from being dropped. */
+  @SuppressWarnings("UnusedVariable")
+  private int warmed;
 
   Frames(
       NodeContext context,
@@ -94,9 +95,11 @@ final class Frames {
 
   /** Sends the parts that were added, of a cut that has just been made. */
   void send(Cut cut, TickTimer.Timing timing) {
-    boolean numbered = cut.bytesPerPoint() >= MIN_BYTES_PER_POINT_TO_NUMBER;
+    boolean numbered = cut.mostlyKeys();
     if (numbered) {
       numbers.begin(cut);
+    } else {
+      warmed += cut.warm();
     }
     flush(cut, timing, numbered);
     numbers.end();

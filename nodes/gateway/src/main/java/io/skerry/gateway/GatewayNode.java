@@ -10,6 +10,7 @@ import io.skerry.control.GatewayLink;
 import io.skerry.control.RouteTable;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.logclient.Receipts;
+import io.skerry.rows.Digests;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.write.WriteMessage;
@@ -72,11 +73,11 @@ public final class GatewayNode implements Node {
     this.context = context;
     this.settings = settings;
     loop = context.loop();
-    partitioner = new Partitioner(context.cluster());
+    partitioner = new Partitioner(context.cluster(), new Digests(loop.random().nextLong()));
     link = new GatewayLink(context, this::identified);
     destinations = new Destinations();
     cutter = new Cutter(routes().tree());
-    numbers = new KeyNumbers(loop, settings.memoryBytes());
+    numbers = new KeyNumbers(loop, partitioner.digests(), settings.memoryBytes());
     resize();
     meters = new WriteMeters(context.metrics());
     admission =

@@ -2,9 +2,9 @@ package io.skerry.gateway;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
+import io.skerry.rows.Digests;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Numbering;
-import io.skerry.rows.Schema;
 import io.skerry.write.NumberedFrameWriter;
 import io.skerry.write.WriteMessage;
 import java.util.Arrays;
@@ -23,6 +23,7 @@ final class KeyNumbers {
 
   private final Loop loop;
   private final long limitBytes;
+  private final Digests hasher;
   private final HashedRows rows;
   private final NumberedFrameWriter frame = new NumberedFrameWriter();
 
@@ -31,9 +32,8 @@ final class KeyNumbers {
   private long[] firstCuts = {};
   private long[] aloneUntilNanos = {};
 
-  // For each part of the frame in hand. One more row ends the last.
+  /** For each part of the frame in hand. */
   private Numbering[] ofParts = {};
-  private int[] firstRows = {0};
 
   private long heapBytes;
   private int nextToForget;
@@ -42,10 +42,11 @@ final class KeyNumbers {
   @SuppressWarnings("UnusedVariable")
   private long warmed;
 
-  KeyNumbers(Loop loop, long limitBytes) {
+  KeyNumbers(Loop loop, Digests hasher, long limitBytes) {
+    this.hasher = hasher;
     this.loop = loop;
     this.limitBytes = limitBytes;
-    rows = new HashedRows(loop.random().nextLong());
+    rows = new HashedRows(hasher);
   }
 
   void resize(int regions) {
@@ -77,11 +78,7 @@ final class KeyNumbers {
 
   /** Takes the new cut whose frames follow. */
   void begin(Cut cut) {
-    rows.clear();
-    cut.forEachArray(rows::addSource);
-    for (Schema schema : cut.schemas) {
-      rows.addSchema(schema.bytes().array(), schema.bytes().offset(), schema.bytes().length());
-    }
+    cut.addTo(rows, hasher);
   }
 
   /** Lets go of the cut, and of as many numberings as the limit calls for. */
@@ -95,20 +92,26 @@ final class KeyNumbers {
 
   /** Packs some of the cut's parts, each with its gap. The result is valid until the next call. */
   Slice pack(Cut cut, int[] parts, long[] gaps, int count) {
-    hash(cut, parts, count);
+    if (count > ofParts.length) {
+      ofParts = new Numbering[2 * count];
+    }
+    for (int index = 0; index < count; index++) {
+      ofParts[index] = numberingOf(cut.region(parts[index]), cut.number);
+    }
+    // Each loop follows one more pointer for every part, so that their cache misses overlap.
     long sum = 0;
     for (int index = 0; index < count; index++) {
       sum += ofParts[index].touch();
     }
     for (int index = 0; index < count; index++) {
-      sum += ofParts[index].warm(rows, firstRows[index], firstRows[index + 1]);
+      sum += ofParts[index].warm(rows, cut.firstRow(parts[index]), cut.endRow(parts[index]));
     }
     warmed = sum;
     frame.reset();
     for (int index = 0; index < count; index++) {
       int region = cut.region(parts[index]);
-      int from = firstRows[index];
-      int to = firstRows[index + 1];
+      int from = cut.firstRow(parts[index]);
+      int to = cut.endRow(parts[index]);
       Numbering numbering = ofParts[index];
       int age = (int) (cut.number - firstCuts[region]);
       frame.beginPart(region, gaps[index], to - from, cut.bytes(parts[index]), age);
@@ -120,22 +123,6 @@ final class KeyNumbers {
       }
     }
     return frame.parts();
-  }
-
-  private void hash(Cut cut, int[] parts, int count) {
-    if (count > ofParts.length) {
-      ofParts = new Numbering[2 * count];
-      firstRows = new int[2 * count + 1];
-    }
-    rows.clearRows();
-    for (int index = 0; index < count; index++) {
-      int part = parts[index];
-      ofParts[index] = numberingOf(cut.region(part), cut.number);
-      for (int row = cut.firstRow(part); row < cut.endRow(part); row++) {
-        rows.addRow(cut.schema(row), cut.source(row), cut.body(row));
-      }
-      firstRows[index + 1] = rows.count();
-    }
   }
 
   private Numbering numberingOf(int region, long cut) {

@@ -1,6 +1,7 @@
 package io.skerry.write;
 
 import io.skerry.base.Invariant;
+import io.skerry.rows.Digests;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Rows;
 
@@ -10,7 +11,7 @@ public final class FrameReader extends FrameParts {
 
   /** The seed is that of the rows' hashes. */
   public FrameReader(long seed) {
-    rows = new HashedRows(seed);
+    rows = new HashedRows(new Digests(seed));
   }
 
   /** Throws {@link MalformedException} if the framing is broken. */

@@ -20,6 +20,7 @@ import io.skerry.lsm.LsmSettings;
 import io.skerry.lsm.Merge;
 import io.skerry.lsm.WriteBuffer;
 import io.skerry.rows.Definitions;
+import io.skerry.rows.Digests;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Numbering;
 import io.skerry.rows.Partitioner;
@@ -206,7 +207,7 @@ public final class LsmBenchmark implements Callable<Integer> {
     texts.write(Slice.of(rows.bodies()));
     Arrays.stream(rows.schemas()).forEach(schema -> texts.write(schema.bytes()));
     for (int id = 0; id < regions.size(); id++) {
-      HashedRows hashed = new HashedRows(1);
+      HashedRows hashed = new HashedRows(new Digests(1));
       int offset = rows.bodies().length;
       for (Schema schema : rows.schemas()) {
         hashed.addSchema(texts.array(), offset, schema.bytes().length());
