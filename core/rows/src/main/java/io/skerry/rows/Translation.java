@@ -19,7 +19,7 @@ public final class Translation {
   private static final int MAX_NUMBERS_BYTES = 2 * 5;
 
   private final long id;
-  private int[] numbers = {};
+  private int[] numbers = new int[4];
   private int count;
 
   /** The id tells the other's numbering from its earlier and later ones. */
@@ -49,9 +49,12 @@ public final class Translation {
   /** As {@link Numbering#warm}. */
   public int warm(ForeignRows rows, int from, int to) {
     int sum = 0;
+    int last = numbers.length - 1;
     for (int at = from * ROW_INTS; at < to * ROW_INTS; at += ROW_INTS) {
-      int key = rows.rows[at + KEY];
-      sum += key < numbers.length ? numbers[key] : 0;
+      // A text that the part itself defines has no place yet.
+      sum +=
+          numbers[Math.min(last, rows.rows[at + KEY])]
+              + numbers[Math.min(last, rows.rows[at + SCHEMA])];
     }
     return sum;
   }

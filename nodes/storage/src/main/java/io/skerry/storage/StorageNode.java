@@ -41,7 +41,7 @@ import java.util.TreeMap;
 /** A storage node's whole logic: it puts the parts together and keeps their few timers. */
 public final class StorageNode implements Node {
   private static final Duration BUSY_TICK = Duration.ofMillis(100);
-  private static final Duration CALM_TICK = Duration.ofMillis(400);
+  private static final Duration CALM_TICK = Duration.ofMillis(800);
   private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
   /** Each region is checked for expired files, and swept, once in so many deletion delays. */
@@ -183,10 +183,7 @@ public final class StorageNode implements Node {
     if (ready && !workers.writes().gateways().anyActive()) {
       return IDLE_TICK;
     }
-    boolean calm =
-        ready
-            && !workers.writes().gateways().restricted()
-            && services.memory().used() < services.memory().flushLevel() / 2;
+    boolean calm = ready && !workers.writes().gateways().restricted() && governor.calm();
     return calm ? CALM_TICK : BUSY_TICK;
   }
 

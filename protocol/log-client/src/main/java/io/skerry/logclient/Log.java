@@ -111,6 +111,9 @@ public interface Log {
      */
     long append(Slice entry, @Nullable Recipient recipient, long part);
 
+    /** Pulls what an append needs into the processor's cache. The caller must keep the result. */
+    int touch();
+
     /** Has the listener hear without delay of all that has been appended. */
     void hurry();
 

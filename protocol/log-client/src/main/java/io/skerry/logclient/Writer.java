@@ -56,6 +56,11 @@ final class Writer implements Log.RegionWriter {
     return nextSequence++;
   }
 
+  @Override
+  public int touch() {
+    return link.topic();
+  }
+
   /** Takes back an entry whose batch has been spilled. */
   void appendAgain(long sequence, Slice entry) {
     if (listener != null) {

@@ -64,6 +64,7 @@ public final class Gateways {
 
     void distrustReceipts() {
       distrustsReceipts = true;
+      anyDistrusts = true;
       distrustedNanos = heardNanos;
     }
 
@@ -111,6 +112,9 @@ public final class Gateways {
   private int active;
   private int periods;
 
+  /** False only if no session distrusts receipts. */
+  private boolean anyDistrusts;
+
   public Gateways(NodeContext context, MemoryBudget memory, Network.Channel<WriteMessage> channel) {
     this.context = context;
     this.memory = memory;
@@ -133,7 +137,7 @@ public final class Gateways {
 
   /** Acknowledges a committed part, unless the log's receipt does that. */
   void onCommitted(int region, PartEntry part, boolean receiptSent) {
-    Session session = bySlot.get(part.slot());
+    Session session = receiptSent && !anyDistrusts ? null : bySlot.get(part.slot());
     if (session != null
         && session.generation == part.generation()
         && (!receiptSent || session.distrustsReceipts)) {
@@ -188,7 +192,9 @@ public final class Gateways {
     bySlot.values().removeIf(session -> now - session.heardNanos > FORGET_NANOS);
     active = 0;
     periods = 0;
+    anyDistrusts = false;
     for (Session session : bySlot.values()) {
+      anyDistrusts |= session.distrustsReceipts;
       if (now - session.heardNanos < ACTIVE_NANOS) {
         active++;
         periods = Math.max(periods, session.periods);

@@ -140,7 +140,9 @@ public final class Intake {
       for (int part = 0; part < frame.parts(); part++) {
         Intake intake = byPart[part];
         if (intake != null) {
-          sum += intake.numbers.warm(step, frame, part, slot) + intake.writer.epoch();
+          sum +=
+              intake.numbers.warm(step, frame, part, slot)
+                  + (step == 0 ? intake.writer.epoch() : intake.writer.touch());
         }
       }
     }

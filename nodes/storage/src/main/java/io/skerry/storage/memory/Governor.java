@@ -34,6 +34,7 @@ public final class Governor {
   private final HotRegions hotRegions;
   private long followerBytes;
   private long askedNanos;
+  private boolean calm;
 
   public Governor(Services services, Workers workers, Regions regions) {
     this.services = services;
@@ -43,6 +44,14 @@ public final class Governor {
     flushes = new FlushPolicy(services, workers.files().flusher());
     hotRegions = new HotRegions(services);
     askedNanos = services.loop().nowNanos();
+  }
+
+  /**
+   * Whether the last review found nothing waiting for memory. Buffers rest at the flush level, and
+   * their growth brings on a review by itself.
+   */
+  public boolean calm() {
+    return calm;
   }
 
   public void review() {
@@ -60,6 +69,10 @@ public final class Governor {
       }
     }
     memory.setDeferredBytes(deferredBytes);
+    calm =
+        deferredBytes == 0
+            && followerBytes < memory.followerAskLevel()
+            && memory.used() < memory.slowLevel();
     evictFollowersForLeaders();
     flushes.review(leaders, followerBytes);
     askLeadersToFlush();
@@ -110,14 +123,14 @@ public final class Governor {
    * that is nearly level, or all its new writes would pile up behind the last few entries.
    */
   private void rationReplay() {
-    boolean calm = memory.used() < memory.slowLevel();
+    boolean roomy = memory.used() < memory.slowLevel();
     boolean followersFit = followerBytes < memory.followerStopLevel();
     long smallBytes = memory.limit() / (4L * Math.max(2, regions.all().size()));
     for (Region region : regions.all()) {
       region.allowReplay(
           region.role() instanceof Role.Following
               ? followersFit && memory.used() < memory.creditLevel()
-              : calm || region.data().bytes() < smallBytes || mayFinishReplay(region));
+              : roomy || region.data().bytes() < smallBytes || mayFinishReplay(region));
     }
   }
 
