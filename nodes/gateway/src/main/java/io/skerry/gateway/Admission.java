@@ -76,10 +76,9 @@ final class Admission {
   List<Write> admit(long nowNanos, boolean open) {
     List<Write> admitted = new ArrayList<>();
     List<Write> late = new ArrayList<>();
-    long deadlineNanos = settings.admissionDeadline().toNanos();
     waiting.removeIf(
         write -> {
-          if (nowNanos - write.arrivedNanos >= deadlineNanos || write.listener.hasLeft()) {
+          if (isLate(write, nowNanos) || write.listener.hasLeft()) {
             late.add(write);
           } else if (open && fits(write)) {
             hold(write, nowNanos);
@@ -110,6 +109,18 @@ final class Admission {
   /** Frees memory of admitted writes. */
   void release(long bytes) {
     admittedBytes -= bytes;
+  }
+
+  /**
+   * Waiting rides out a burst. A flood does not pass, so its senders are told sooner to back off,
+   * and fewer of their requests come in together when a flush makes room.
+   */
+  private boolean isLate(Write write, long nowNanos) {
+    RegionLimit limit =
+        write.heavy && write.blocker != Write.NO_REGION ? limitOf(write.blocker) : null;
+    long deadlineNanos = settings.admissionDeadline().toNanos();
+    boolean floods = limit != null && limit.isFlooded(nowNanos);
+    return nowNanos - write.arrivedNanos >= (floods ? deadlineNanos / 2 : deadlineNanos);
   }
 
   private boolean fits(Write write) {

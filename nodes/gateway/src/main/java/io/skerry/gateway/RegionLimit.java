@@ -3,6 +3,7 @@ package io.skerry.gateway;
 import io.skerry.write.Room;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,13 @@ final class RegionLimit {
     boolean heavy;
   }
 
+  /** A region that has had a limit for this long is flooded, and not just taking a burst. */
+  private static final long FLOOD_NANOS = 10_000_000_000L;
+
   private final Room.Limit limit;
+
+  /** When it, or the earliest limit that it goes on from, first counted a request. */
+  private OptionalLong sinceNanos;
 
   /** Least recently used first. */
   private final LinkedHashMap<FlowKey, Flow> flows;
@@ -63,6 +70,7 @@ final class RegionLimit {
    */
   RegionLimit(Room.Limit limit, @Nullable RegionLimit earlier) {
     this.limit = limit;
+    sinceNanos = earlier == null ? OptionalLong.empty() : earlier.sinceNanos;
     boolean afresh =
         earlier != null
             && !earlier.closed()
@@ -76,6 +84,10 @@ final class RegionLimit {
 
   boolean closed() {
     return limit.closed();
+  }
+
+  boolean isFlooded(long nowNanos) {
+    return nowNanos - sinceNanos.orElse(nowNanos) >= FLOOD_NANOS;
   }
 
   long heavyBytesPerSecond() {
@@ -100,6 +112,9 @@ final class RegionLimit {
 
   /** Counts an admitted request. */
   void charge(Share share, long nowNanos) {
+    if (sinceNanos.isEmpty()) {
+      sinceNanos = OptionalLong.of(nowNanos);
+    }
     Flow whole = flow(share.flow(WHOLE_REGION));
     share.bytesByPartition.forEach(
         (partition, bytes) -> {

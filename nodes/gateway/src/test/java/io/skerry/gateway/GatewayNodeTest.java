@@ -147,6 +147,19 @@ class GatewayNodeTest {
     assertThat(rig.await(held)).isInstanceOf(Stored.class);
   }
 
+  @Test
+  void aBurstsSenderWaitsInFullAndAFloodsIsRefusedSooner() {
+    announceRoom(1 << 20, new Room.Limit(0, Room.Closure.NONE, 1_000, 500, 0));
+    becomeHeavy();
+    Sent early = rig.write(0);
+    rig.world.runFor(ofSeconds(10));
+    Sent later = rig.write(0);
+
+    assertThat(List.of(rig.await(early), rig.await(later))).hasOnlyElementsOfType(Refused.class);
+    assertThat(early.took).isGreaterThanOrEqualTo(ofSeconds(4));
+    assertThat(later.took).isBetween(ofSeconds(2), ofSeconds(3));
+  }
+
   private void becomeHeavy() {
     for (int batch = 0; batch < 2; batch++) {
       assertThat(rig.await(rig.writeMany(0, 50))).isInstanceOf(Stored.class);
