@@ -2,38 +2,44 @@ package io.skerry.lsm;
 
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.lsm.scan.Source;
-import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Policy;
-import java.util.ArrayList;
+import io.skerry.series.retention.Selector;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Tells whether a file or buffer still holds expired points, so that its index may list series of
  * which nothing is left. It looks each rule's series up, so a file that has been purged costs a
- * look-up for each rule, and not a pass over its series.
+ * look-up for each rule, and not a pass over its series. A rule that matches nothing in a file is
+ * tried on it only once.
  */
 final class ExpiredSeries {
-  private final Cutoffs cutoffs;
+  /** Rules come and go while a file stays open. */
+  private static final int UNMATCHED_MAX = 256;
 
-  /** For each period, its series and the times that it has expired. */
-  private final List<Selection> expiring = new ArrayList<>();
+  private static final Selector EVERY_SERIES = new Selector(List.of());
+
+  private final Cutoffs cutoffs;
+  private final Map<Selector, Selection> compiled = new HashMap<>();
 
   ExpiredSeries(Cutoffs cutoffs) {
     this.cutoffs = cutoffs;
   }
 
   boolean anyIn(Source source, ScanGuard guard) {
-    if (expiring.isEmpty()) {
-      cutoffs.policies().forEach(this::add);
-    }
-    for (Selection selection : expiring) {
-      SeriesCursor series = MergingCursor.open(List.of(source), selection, guard);
-      while (series.next()) {
-        if (cutoffs.of(series.key()) > selection.maxNanos()) {
+    Set<Selector> unmatched = source.unmatched();
+    for (Policy policy : cutoffs.policies()) {
+      if (anyIn(source, EVERY_SERIES, policy.periodMillis(), unmatched, guard)) {
+        return true;
+      }
+      for (Policy.Rule rule : policy.rules()) {
+        if (anyIn(source, rule.selector(), rule.periodMillis(), unmatched, guard)) {
           return true;
         }
       }
@@ -41,15 +47,31 @@ final class ExpiredSeries {
     return false;
   }
 
-  private void add(Policy policy) {
-    add(List.of(), policy.periodMillis());
-    policy.rules().forEach(rule -> add(rule.selector().compile().matchers(), rule.periodMillis()));
-  }
-
-  private void add(List<Matcher> matchers, long periodMillis) {
+  private boolean anyIn(
+      Source source,
+      Selector selector,
+      long periodMillis,
+      Set<Selector> unmatched,
+      ScanGuard guard) {
     long cutoff = cutoffs.nanosFor(periodMillis);
-    if (cutoff != Cutoffs.NEVER) {
-      expiring.add(new Selection(matchers, Long.MIN_VALUE, cutoff - 1, Selection.Need.LABELS));
+    if (cutoff == Cutoffs.NEVER || unmatched.contains(selector)) {
+      return false;
     }
+    Selection all = compiled.computeIfAbsent(selector, Selector::compile);
+    if (source.scan(all, guard).isEmpty()) {
+      if (unmatched.size() >= UNMATCHED_MAX) {
+        unmatched.clear();
+      }
+      unmatched.add(selector);
+      return false;
+    }
+    var expired = new Selection(all.matchers(), Long.MIN_VALUE, cutoff - 1, Selection.Need.LABELS);
+    SeriesCursor series = MergingCursor.open(List.of(source), expired, guard);
+    while (series.next()) {
+      if (cutoffs.of(series.key()) >= cutoff) {
+        return true;
+      }
+    }
+    return false;
   }
 }

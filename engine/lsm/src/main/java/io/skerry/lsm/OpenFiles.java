@@ -15,8 +15,10 @@ import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
+import io.skerry.series.retention.Selector;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
@@ -61,6 +63,12 @@ final class OpenFiles {
           guard.reserveCached(opened.index.heapBytes());
         }
         return scan;
+      }
+
+      @Override
+      public Set<Selector> unmatched() {
+        OpenFile cached = cached(open.get(file.name()));
+        return cached == null ? Source.super.unmatched() : cached.unmatched;
       }
 
       @Override
@@ -178,6 +186,7 @@ final class OpenFiles {
   }
 
   private final class OpenFile {
+    final Set<Selector> unmatched = ConcurrentHashMap.newKeySet();
     private final FileInfo info;
     private final FileIndex index;
     private final AtomicReferenceArray<Slot<Slice>> pages;

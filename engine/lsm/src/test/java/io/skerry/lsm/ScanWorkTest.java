@@ -11,6 +11,7 @@ import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
 import java.util.List;
@@ -94,6 +95,24 @@ class ScanWorkTest {
     keys = 0;
 
     assertThat(values(region, "__name__")).containsExactly("kwh");
+    assertThat(keys).isZero();
+  }
+
+  @Test
+  void aRuleThatMatchesNothingInAFileIsTriedOnItOnce() {
+    Policy policy = Policy.KEEP_ALL;
+    for (int rule = 0; rule < 64; rule++) {
+      var matcher = new Matcher(Matcher.Type.REGEX, "device", ".*x" + rule);
+      policy = policy.withRule(Selector.of(List.of(matcher)), 1_000);
+    }
+    var erasures = new Erasures(new Cutoffs(List.of(policy), 5_000), Tombstones.NONE);
+    SeriesSnapshot region =
+        store.view(List.of(file), List.of(), Long.MIN_VALUE, erasures, () -> {});
+    count(region, Matcher.metric("rare"));
+    values(region, "__name__");
+    keys = 0;
+
+    assertThat(values(region, "__name__")).containsExactly("kwh", "rare");
     assertThat(keys).isZero();
   }
 

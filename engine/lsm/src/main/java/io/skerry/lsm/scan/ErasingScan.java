@@ -10,7 +10,6 @@ import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Erasure;
 import io.skerry.series.retention.TimeRanges;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,9 @@ final class ErasingScan implements SourceScan {
   /** Matching up one key, which is the scan's unit of work, costs as much as this many steps. */
   private static final int STEPS_PER_KEY = 8;
 
+  private static final byte ORDINARY = 1;
+  private static final byte SINGLED_OUT = 2;
+
   private final SourceScan scan;
   private final ScanGuard guard;
   private final TimeRanges ordinary;
@@ -33,10 +35,8 @@ final class ErasingScan implements SourceScan {
   /** By handle, for those pieces of the current metric that are gone only in part. */
   private final Map<Long, TimeRanges> partlyGone = new HashMap<>();
 
-  /** Of the batch's keys: those that were judged, for any metric, and those that are ordinary. */
-  private final BitSet judged = new BitSet();
-
-  private final BitSet ordinaryKeys = new BitSet();
+  /** For each key of the batch: 0 until it is judged, which is done for all metrics at once. */
+  private byte[] verdicts = {};
 
   private int batchStart;
   private boolean ordinaryMetric;
@@ -71,8 +71,7 @@ final class ErasingScan implements SourceScan {
   public void startBatch(int from, int to) {
     scan.startBatch(from, to);
     batchStart = from;
-    judged.clear();
-    ordinaryKeys.clear();
+    verdicts = new byte[to - from];
     long work = (long) (to - from) * erasure.stepsPerKey() / STEPS_PER_KEY;
     guard.admitKeys(Math.clamp(work, 0, Integer.MAX_VALUE));
   }
@@ -94,8 +93,14 @@ final class ErasingScan implements SourceScan {
     // A listing of labels reads no points, but must not name a series whose points were deleted.
     boolean mustLook = selection.need() == Selection.Need.LABELS && erasure.deleted() != null;
     List<Piece> doubtful = new ArrayList<>();
+    boolean ordinaryIsWhole =
+        ordinaryMetric && !ordinary.overlaps(selection.minNanos(), selection.maxNanos());
     scan.listPieces(
         (keyNumber, handle, maxNanos) -> {
+          if (ordinaryIsWhole && isOrdinary(keyNumber)) {
+            sink.accept(keyNumber, handle, maxNanos);
+            return;
+          }
           TimeRanges gone = goneOf(keyNumber);
           long last = Math.min(maxNanos, selection.maxNanos());
           if (!gone.overlaps(selection.minNanos(), last)) {
@@ -118,14 +123,11 @@ final class ErasingScan implements SourceScan {
 
   private boolean isOrdinary(int keyNumber) {
     int place = keyNumber - batchStart;
-    if (!judged.get(place)) {
-      judged.set(place);
+    if (verdicts[place] == 0) {
       scan.key(keyNumber, metric, key);
-      if (!erasure.singlesOutKey(key)) {
-        ordinaryKeys.set(place);
-      }
+      verdicts[place] = erasure.singlesOutKey(key) ? SINGLED_OUT : ORDINARY;
     }
-    return ordinaryKeys.get(place);
+    return verdicts[place] == ORDINARY;
   }
 
   private TimeRanges goneOf(int keyNumber) {
