@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
@@ -186,6 +188,17 @@ class BackupTest {
     assertThat(mended).isEqualTo(2);
     restore(backups);
     assertThat(restoredManifest(0).files()).isEqualTo(rig.manifest(0).files());
+  }
+
+  @Test
+  void theFirstBackupAfterThoseOfTheLastReleaseReadsEveryCopy() throws IOException {
+    Catalog made = new Backup(new Copier(source, backups, Workforce.SERIAL)).run(0);
+    Catalog old = new Catalog(1, 0, made.cluster(), ClusterSettings.NONE, made.manifests(), 1);
+    backups.put(
+        "backup/catalogs/1", StoredFormat.of("skerry-backup", 1, Catalog.class).encode(old));
+    flipABit(newestFile(0));
+    flipABit(newestFile(1));
+    assertThat(backUp(source).filesMended()).isEqualTo(2);
   }
 
   @Test

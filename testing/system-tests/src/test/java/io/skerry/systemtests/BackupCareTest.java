@@ -67,6 +67,10 @@ class BackupCareTest {
       String mistaken = export(url, "mistaken");
       skerry("backup", url, "--to=" + dir.resolve("backups"));
       skerry("delete", url, "--yes", "--match={customer=\"erased\"}");
+      for (int region : cluster.regionsLedBy(cluster.node("s1"))) {
+        // A purge that an operator asks for must not wait for these to lapse.
+        cluster.client().post("/admin/store/hold?key=cluster/holds/" + region + "-1-1");
+      }
       skerry("delete", url, "--yes", "--purge");
       skerry("delete", url, "--yes", "--match={customer=\"mistaken\"}");
 

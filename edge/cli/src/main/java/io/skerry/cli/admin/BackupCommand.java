@@ -123,7 +123,7 @@ public final class BackupCommand extends AdminCommand {
     return new Result(
         summary,
         damaged
-            ? "backup %d would not restore:%n  %s%nthe next backup copies again what the cluster still has"
+            ? "backup %d would not restore:%n  %s%ndelete the damaged files, and the next backup copies again those that the cluster still has"
                 .formatted(chosen, String.join("\n  ", verdict.problems()))
             : String.format(
                 Locale.ROOT,

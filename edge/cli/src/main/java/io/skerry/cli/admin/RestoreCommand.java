@@ -18,6 +18,7 @@ import io.skerry.storage.backup.LaterErasures;
 import io.skerry.storage.backup.Progress;
 import io.skerry.storage.backup.Restore;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -232,7 +233,10 @@ public final class RestoreCommand extends AdminCommand {
         System.err.printf(
             "erasures after %s are not applied, since the cluster's own store cannot be read (%s)."
                 + " If it has moved or has a successor, restore with --erasures-from%n",
-            name(latest.get()), lost.getMessage());
+            name(latest.get()),
+            lost instanceof NoSuchFileException gone
+                ? gone.getFile() + " does not exist"
+                : lost.getMessage());
       }
     }
     erasures.undo(Set.copyOf(undone));

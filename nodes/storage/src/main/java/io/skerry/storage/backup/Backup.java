@@ -74,11 +74,15 @@ public final class Backup {
       List<Long> numbers = Catalog.numbers(target);
       long last = numbers.isEmpty() ? 0 : numbers.getLast();
       Map<Integer, ManifestKey> before = new HashMap<>();
-      Catalog.loadIfSound(target, last)
-          .ifPresent(catalog -> catalog.manifests().forEach(key -> before.put(key.region(), key)));
+      Optional<Catalog> previous = Catalog.loadIfSound(target, last);
+      previous.ifPresent(
+          catalog -> catalog.manifests().forEach(key -> before.put(key.region(), key)));
+      // 0.4.0 noted no source, and kept copies without a look, so all of its copies are read once.
+      boolean checked =
+          previous.filter(catalog -> catalog.settings().has(Catalog.SOURCE)).isPresent();
       long deletedThrough =
           SettingsStore.load(copier.source()).get(Deletes.SETTING).appliedThrough();
-      long sinceMillis = Catalog.storedMillis(target, last);
+      long sinceMillis = checked ? Catalog.storedMillis(target, last) : Long.MIN_VALUE;
       List<ManifestKey> manifests =
           copier.forNewestManifests(
               cluster,
