@@ -8,8 +8,9 @@ import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a parser has made of a request so far: its rows and its rejections. */
@@ -34,7 +35,7 @@ final class Output {
   private final List<String> causes = new ArrayList<>();
 
   /** Those of the request's schemas that needed them, which are costly to spell out. */
-  private final IdentityHashMap<Schema, List<String>> namesOf = new IdentityHashMap<>();
+  private final Map<Schema, List<String>> namesOf = new HashMap<>();
 
   private int rejected;
   private boolean hasUntimedLines;
