@@ -1,8 +1,6 @@
 package io.skerry.base.codec;
 
 import io.skerry.base.bytes.MalformedException;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -10,27 +8,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Takes records of one class apart and puts them together. */
 public final class RecordShape {
-  private final Method[] accessors;
-  private final Constructor<?> constructor;
+  private final Class<?> type;
+
+  /** Made on first use, since a process meets few of the kinds of message. A race makes two. */
+  private @Nullable RecordAccess access;
 
   public RecordShape(Class<?> type) {
     if (!type.isRecord()) {
       throw new IllegalArgumentException("no codec for " + type);
     }
-    RecordComponent[] components = type.getRecordComponents();
-    accessors = Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
-    try {
-      constructor =
-          type.getDeclaredConstructor(
-              Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError("a record has its canonical constructor", e);
-    }
-    Method.setAccessible(accessors, true);
-    constructor.setAccessible(true);
+    this.type = type;
   }
 
   /** The records of a sealed interface, at any depth, by {@link Tag}. */
@@ -58,23 +49,28 @@ public final class RecordShape {
   }
 
   public List<Type> componentTypes() {
-    return Arrays.stream(accessors).map(Method::getGenericReturnType).toList();
+    return Arrays.stream(type.getRecordComponents()).map(RecordComponent::getGenericType).toList();
   }
 
-  public Object component(Object record, int index) {
-    try {
-      return accessors[index].invoke(record);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("cannot read " + record.getClass(), e);
-    }
+  public Object[] components(Object record) {
+    return access().components(record);
   }
 
   /** Throws {@link MalformedException} if the record's constructor refuses the components. */
   public Object construct(Object[] components) {
     try {
-      return constructor.newInstance(components);
-    } catch (ReflectiveOperationException e) {
-      throw new MalformedException("not a valid " + constructor.getName(), e);
+      return access().construct(components);
+    } catch (RuntimeException e) {
+      throw new MalformedException("not a valid " + type.getName(), e);
     }
+  }
+
+  private RecordAccess access() {
+    RecordAccess known = access;
+    if (known == null) {
+      known = RecordAccess.of(type);
+      access = known;
+    }
+    return known;
   }
 }

@@ -107,8 +107,9 @@ final class Parts {
     Part[] parts = shape.componentTypes().stream().map(Parts::forType).toArray(Part[]::new);
     return new Part(
         (value, out) -> {
+          Object[] components = shape.components(value);
           for (int i = 0; i < parts.length; i++) {
-            parts[i].write(shape.component(value, i), out);
+            parts[i].write(components[i], out);
           }
         },
         in -> {

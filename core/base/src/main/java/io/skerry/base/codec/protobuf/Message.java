@@ -9,17 +9,19 @@ import java.util.function.Function;
 
 /** Fields numbered from 1. Those that a later release added are skipped. */
 final class Message implements Value {
-  /** Gets one component of a value. */
-  interface Getter {
-    Object get(Object value, int index);
-  }
+  // Most fields are one of these. Coding them in place saves three calls that may go anywhere.
+  private static final byte OTHER = 0;
+  private static final byte BOOLEAN = 1;
+  private static final byte INT = 2;
+  private static final byte LONG = 3;
 
   private final String name;
-  private final Getter getter;
+  private final Function<Object, Object[]> getter;
   private final Function<Object[], Object> constructor;
   private Field[] fields = {};
+  private byte[] kinds = {};
 
-  Message(String name, Getter getter, Function<Object[], Object> constructor) {
+  Message(String name, Function<Object, Object[]> getter, Function<Object[], Object> constructor) {
     this.name = name;
     this.getter = getter;
     this.constructor = constructor;
@@ -28,6 +30,16 @@ final class Message implements Value {
   /** Apart from the constructor, since a field may hold this message again. */
   Message withFields(List<Field> all) {
     fields = all.toArray(Field[]::new);
+    kinds = new byte[fields.length];
+    for (int i = 0; i < fields.length; i++) {
+      kinds[i] =
+          switch (fields[i] instanceof Field.Single(Value value) ? value.zero() : null) {
+            case Boolean _ -> BOOLEAN;
+            case Integer _ -> INT;
+            case Long _ -> LONG;
+            case null, default -> OTHER;
+          };
+    }
     return this;
   }
 
@@ -39,8 +51,21 @@ final class Message implements Value {
   @Override
   public void write(int number, Object value, CodedOutputStream out) throws IOException {
     out.writeTag(number, WireFormat.WIRETYPE_START_GROUP);
-    for (int i = 0; i < fields.length; i++) {
-      fields[i].write(i + 1, getter.get(value, i), out);
+    Object[] components = getter.apply(value);
+    for (int i = 0; i < kinds.length; i++) {
+      if (kinds[i] == OTHER) {
+        fields[i].write(i + 1, components[i], out);
+        continue;
+      }
+      long plain =
+          switch (kinds[i]) {
+            case BOOLEAN -> (Boolean) components[i] ? 1 : 0;
+            case INT -> Integer.toUnsignedLong((Integer) components[i]);
+            default -> (Long) components[i];
+          };
+      if (plain != 0) {
+        out.writeUInt64(i + 1, plain);
+      }
     }
     out.writeTag(number, WireFormat.WIRETYPE_END_GROUP);
   }
@@ -54,6 +79,10 @@ final class Message implements Value {
         in.stream().skipField(tag);
         continue;
       }
+      if (kinds[index] != OTHER && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_VARINT) {
+        components[index] = box(kinds[index], in.stream().readRawVarint64());
+        continue;
+      }
       Field field = fields[index];
       Value value = field.value();
       if (WireFormat.getTagWireType(tag) != value.wireType()) {
@@ -62,6 +91,10 @@ final class Message implements Value {
       components[index] = field.add(components[index], value.read(index + 1, in));
     }
     for (int i = 0; i < components.length; i++) {
+      if (kinds[i] != OTHER) {
+        components[i] = components[i] == null ? box(kinds[i], 0) : components[i];
+        continue;
+      }
       Object component = fields[i].finish(components[i]);
       if (component == null) {
         throw new MalformedException(name + " lacks field " + (i + 1));
@@ -69,6 +102,14 @@ final class Message implements Value {
       components[i] = component;
     }
     return constructor.apply(components);
+  }
+
+  private static Object box(byte kind, long plain) {
+    return switch (kind) {
+      case BOOLEAN -> plain != 0;
+      case INT -> (int) plain;
+      default -> plain;
+    };
   }
 
   /** Whether the tag ends the message in this field. Throws if the message ends any other way. */

@@ -29,7 +29,7 @@ final class Values {
       return oneOf;
     }
     RecordShape shape = new RecordShape(type);
-    Message message = new Message(type.getSimpleName(), shape::component, shape::construct);
+    Message message = new Message(type.getSimpleName(), shape::components, shape::construct);
     KNOWN.put(type, message);
     return message.withFields(shape.componentTypes().stream().map(Values::field).toList());
   }
@@ -45,21 +45,21 @@ final class Values {
       return new Field.Maybe(element(arguments[0]));
     } else if (generic.getRawType().equals(Map.class)) {
       return new Field.Entries(
-          new Message("an entry", Values::keyOrValue, parts -> Map.entry(parts[0], parts[1]))
+          new Message("an entry", Values::keyAndValue, parts -> Map.entry(parts[0], parts[1]))
               .withFields(List.of(field(arguments[0]), field(arguments[1]))));
     }
     throw new IllegalArgumentException("no codec for " + type);
   }
 
-  private static Object keyOrValue(Object entry, int index) {
-    return index == 0 ? ((Map.Entry<?, ?>) entry).getKey() : ((Map.Entry<?, ?>) entry).getValue();
+  private static Object[] keyAndValue(Object entry) {
+    return new Object[] {((Map.Entry<?, ?>) entry).getKey(), ((Map.Entry<?, ?>) entry).getValue()};
   }
 
   /** The wire has no list of lists, so an inner collection is field 1 of a message of its own. */
   private static Value element(Type type) {
     return type instanceof Class<?> plain
         ? of(plain)
-        : new Message(type.getTypeName(), (value, _) -> value, parts -> parts[0])
+        : new Message(type.getTypeName(), value -> new Object[] {value}, parts -> parts[0])
             .withFields(List.of(field(type)));
   }
 }
