@@ -10,6 +10,7 @@ import io.skerry.sim.cluster.Shape;
 import io.skerry.sim.cluster.SimCluster;
 import io.skerry.sim.faults.Ailments;
 import io.skerry.sim.faults.Chaos;
+import io.skerry.sim.faults.CrossedChores;
 import io.skerry.sim.faults.DeepLog;
 import io.skerry.sim.faults.Disasters;
 import io.skerry.sim.faults.Doubles;
@@ -53,6 +54,7 @@ public final class Run {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
   private static final Duration FREEZE = Duration.ofSeconds(15);
 
+  private final long seed;
   private final Scenario scenario;
   private final SimCluster cluster;
   private final SimWorld world;
@@ -64,6 +66,7 @@ public final class Run {
   private final List<Promise> promises = new ArrayList<>(List.of(new WritesEndInTime()));
 
   private Run(long seed, Scenario scenario) {
+    this.seed = seed;
     this.scenario = scenario;
     Shape shape = Shape.draw(new SplittableRandom(~seed));
     if (scenario != Scenario.CHAOS
@@ -77,6 +80,9 @@ public final class Run {
     }
     if (scenario.slows()) {
       shape = shape.withSeveralMachines(new SplittableRandom(seed));
+    }
+    if (scenario == Scenario.CROSSED_CHORES) {
+      shape = shape.withGateways(2);
     }
     if (scenario.splits(seed)) {
       shape = shape.withSplits();
@@ -98,9 +104,7 @@ public final class Run {
       verdicts.watch();
     }
     remover =
-        scenario == Scenario.REMOVALS || scenario == Scenario.DELETE_MID_SPLIT
-            ? Optional.of(new Remover(cluster, operator))
-            : Optional.empty();
+        scenario.removesPoints() ? Optional.of(new Remover(cluster, operator)) : Optional.empty();
   }
 
   /** Throws an {@link AssertionError} that names the seed if a promise is broken. */
@@ -124,6 +128,7 @@ public final class Run {
         case DEATH_MID_SPLIT -> deathMidSplit();
         case DELETE_MID_SPLIT -> deleteMidSplit();
         case LENGTHENED_RETENTION -> lengthenedRetention();
+        case CROSSED_CHORES -> crossChores();
         case STORE_OUTAGE -> storeOutage();
         case CUT_FROM_GATEWAYS -> cutFromGateways();
         case TWIN_LOG_NODE -> twinLogNode();
@@ -213,9 +218,19 @@ public final class Run {
     chaos.heal();
   }
 
+  private void crossChores() throws IOException {
+    warmUp();
+    new CrossedChores(cluster, operator, remover.orElseThrow(), newDisasters())
+        .run(Scenario.pairOfChores(seed));
+  }
+
   private Disasters disasters() {
     warmUp();
     operator.startMoving();
+    return newDisasters();
+  }
+
+  private Disasters newDisasters() {
     return new Disasters(
         cluster,
         clients,
@@ -223,6 +238,7 @@ public final class Run {
         flushedNanos -> {
           checkHistory(Promise.SAFETY);
           cluster.history().loseTheLog(flushedNanos);
+          remover.ifPresent(it -> it.loseTheLog(flushedNanos));
           // The log that goes on may give the same numbers again.
           oneLeader = new OneLeaderAtATime();
         });

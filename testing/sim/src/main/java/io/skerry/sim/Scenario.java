@@ -1,6 +1,7 @@
 package io.skerry.sim;
 
 import io.skerry.log.LogSettings;
+import io.skerry.sim.faults.CrossedChores;
 import io.skerry.sim.faults.DeepLog;
 import io.skerry.sim.faults.Slowdowns;
 
@@ -51,6 +52,8 @@ public enum Scenario {
   LATE_FRAMES,
   /** Any node dies at a random step of a split: writes pause for 10 s at most. */
   DEATH_MID_SPLIT,
+  /** One chore begins in a window of another, while calls are paused, repeated and undone. */
+  CROSSED_CHORES,
   /** Uploads crawl while regions split, so deletes come between a seal and the children's data. */
   DELETE_MID_SPLIT,
   /** Corrected points expire, and retention is lengthened: no earlier value returns. */
@@ -63,7 +66,7 @@ public enum Scenario {
   /** Whether regions are split too, as in a third of the seeds of each scenario with many moves. */
   boolean splits(long seed) {
     return switch (this) {
-      case DEATH_MID_SPLIT, DELETE_MID_SPLIT -> true;
+      case DEATH_MID_SPLIT, DELETE_MID_SPLIT, CROSSED_CHORES -> true;
       case CHAOS, MOVES, REMOVALS, ROLLED_BACK_LOG, BRIEF_ROLLBACK, RESTORE, VOTER_CHURN ->
           Math.floorMod(seed / (2L * values().length), 3) == 2;
       default -> false;
@@ -83,8 +86,23 @@ public enum Scenario {
     return this == SLOW_LOG_LEADER || this == SLOW_STORAGE_MACHINE || this == NOBODY_IS_SLOW;
   }
 
-  /** Odd seeds are chaos, and even ones take the scenarios in turn. */
+  boolean removesPoints() {
+    return this == REMOVALS || this == DELETE_MID_SPLIT || this == CROSSED_CHORES;
+  }
+
+  /**
+   * Even seeds take the scenarios in turn. One odd seed in four crosses chores, and the rest are
+   * chaos.
+   */
   static Scenario of(long seed) {
-    return seed % 2 != 0 ? CHAOS : values()[Math.floorMod(seed / 2, values().length)];
+    if (seed % 2 == 0) {
+      return values()[Math.floorMod(seed / 2, values().length)];
+    }
+    return Math.floorMod(seed, 8) == 7 ? CROSSED_CHORES : CHAOS;
+  }
+
+  /** The seeds that cross chores take the pairs in turn. */
+  static int pairOfChores(long seed) {
+    return Math.floorMod(seed / 8, CrossedChores.PAIRS);
   }
 }

@@ -27,10 +27,8 @@ public final class Simulate {
   private Simulate() {}
 
   public static void main(String[] arguments) {
-    if (arguments.length == 0
-        || arguments.length > 3
-        || (arguments.length == 3 && !arguments[2].equals("splits"))) {
-      System.err.println("usage: simulate SEED [COUNT [splits]]");
+    if (arguments.length == 0 || arguments.length > 3) {
+      System.err.println("usage: simulate SEED [COUNT [splits | SCENARIO]]");
       System.exit(2);
     }
     long first = Long.parseLong(arguments[0]);
@@ -40,11 +38,16 @@ public final class Simulate {
     }
     Simulate simulate = new Simulate();
     LongStream.range(first, first + Long.parseLong(arguments[1]))
-        .filter(seed -> arguments.length == 2 || Scenario.of(seed).splits(seed))
+        .filter(seed -> arguments.length == 2 || isOfKind(seed, arguments[2]))
         .parallel()
         .forEach(simulate::attempt);
     simulate.report();
     System.exit(simulate.failures.isEmpty() ? 0 : 1);
+  }
+
+  private static boolean isOfKind(long seed, String kind) {
+    Scenario scenario = Scenario.of(seed);
+    return kind.equals("splits") ? scenario.splits(seed) : scenario == Scenario.valueOf(kind);
   }
 
   private void attempt(long seed) {

@@ -2,9 +2,12 @@ package io.skerry.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.sim.faults.CrossedChores;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The quick, fixed set of seeds. {@code sim/simulate} runs more. */
 final class RunTest {
@@ -53,6 +56,24 @@ final class RunTest {
   @Test
   void noCorrectedValueReturnsWhenRetentionIsLengthened() {
     assertThat(run(Scenario.LENGTHENED_RETENTION, 30).reads()).isPositive();
+  }
+
+  @Test
+  void everyChoreMayBeginInTheWindowsOfEveryOther() {
+    Tally tally =
+        LongStream.range(0, CrossedChores.PAIRS)
+            .parallel()
+            .mapToObj(pair -> Run.of(8 * pair + 7, Scenario.CROSSED_CHORES))
+            .reduce(Tally.ZERO, Tally::plus);
+    assertThat(tally.splits()).isGreaterThan(20);
+    assertThat(tally.moves()).isGreaterThan(20);
+  }
+
+  /** So that a new scenario cannot be left out. */
+  @ParameterizedTest
+  @EnumSource
+  void everyScenarioRuns(Scenario scenario) {
+    assertThat(Run.of(1_000, scenario).acknowledged()).isPositive();
   }
 
   @Test

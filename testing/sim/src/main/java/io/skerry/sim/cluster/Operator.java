@@ -36,8 +36,13 @@ public final class Operator {
     world = cluster.world();
   }
 
-  public void startMoving() {
+  /** Lets others work in the operator's name, until {@link #stop}. */
+  public void start() {
     working = true;
+  }
+
+  public void startMoving() {
+    start();
     repeat(400, this::moveAnyRegion);
     repeat(8_000, () -> call(new AdminRequest.FlushAll(), _ -> {}));
     if (cluster.shape().splitDepth() > 0) {
@@ -121,7 +126,7 @@ public final class Operator {
     return replyType.cast(await(request, Duration.ofSeconds(5), replyType::isInstance));
   }
 
-  private void moveAnyRegion() {
+  public void moveAnyRegion() {
     int region =
         cluster.shape().splitDepth() == 0
             ? world.random().nextInt(cluster.shape().regions())
@@ -177,7 +182,7 @@ public final class Operator {
         reply -> moves += reply instanceof AdminReply.Moved ? 1 : 0);
   }
 
-  void call(AdminRequest request, Consumer<AdminReply> onReply) {
+  public void call(AdminRequest request, Consumer<AdminReply> onReply) {
     cluster
         .anyGateway()
         .ifPresent(

@@ -1,5 +1,6 @@
 package io.skerry.sim.cluster;
 
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -22,8 +23,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -48,10 +52,16 @@ public final class Remover {
   private final Writers writers;
   private final Readers readers;
   private final List<Removal> removals = new ArrayList<>();
+  private final Map<Removal, Deletion> deletions = new HashMap<>();
   private final List<Removal> shortenings = new ArrayList<>();
 
   /** If not, the grace period is so short that expired points leave the files during the run. */
   private final boolean recoverable;
+
+  private Optional<Long> answeredPeriod = Optional.empty();
+  private boolean changingPeriod;
+  private long restoredNanos;
+  private List<Deletes.Delete> restoredDeletes = List.of();
 
   /** Gives the cluster its retention, as {@code init} would. */
   public Remover(SimCluster cluster, Operator operator) {
@@ -75,16 +85,92 @@ public final class Remover {
 
   /** Works for as long as the operator does. */
   public void start() {
-    operator.repeat(200, this::write);
-    operator.repeat(600, () -> readers.read(everyRegion(), true, _ -> {}));
+    startWriting();
     operator.repeat(3_000, () -> operator.call(anyChange(), _ -> {}));
-    operator.repeat(1_500, this::delete);
+    operator.repeat(1_500, this::deleteOnce);
     operator.repeat(6_000, () -> operator.call(new AdminRequest.Purge(), _ -> {}));
     operator.repeat(5_000, this::jumpClocks);
   }
 
+  /** Only writes and reads the points at stake, for as long as the operator works. */
+  public void startWriting() {
+    operator.repeat(200, this::write);
+    operator.repeat(600, () -> readers.read(everyRegion(), true, _ -> {}));
+  }
+
+  /**
+   * Repeats a delete until it is answered. No copy of it may take a point that is written later.
+   */
+  public void deleteInsisting(ImpatientCaller caller) {
+    delete((request, onDone) -> caller.insist(request, request, _ -> onDone.run()));
+  }
+
+  /**
+   * Sets the period, unless that is under way. A call that is given up is repeated or undone, and
+   * from then on the stored period must be that of the call which succeeded.
+   */
+  public void changePeriodInsisting(ImpatientCaller caller) {
+    if (changingPeriod) {
+      return;
+    }
+    changingPeriod = true;
+    checkPeriod();
+    answeredPeriod = Optional.empty();
+    caller.insist(
+        world.chance(0.7) ? shorten() : lengthen(),
+        world.chance(0.3) ? shorten() : lengthen(),
+        request -> {
+          changingPeriod = false;
+          answeredPeriod = ((AdminRequest.ChangeRetention) request).change().periodMillis();
+        });
+  }
+
+  /** Fails if the period has changed since a change of it was answered. */
+  public void checkPeriod() {
+    try {
+      long stored =
+          SettingsStore.load(world.store()).get(Retention.SETTING).policy().periodMillis();
+      if (answeredPeriod.orElse(stored) != stored) {
+        throw world.failure("AnsweredChangesStay: a change that was given up has set the period");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Excuses the writes that a gateway holds. */
+  public void disturb(String gateway) {
+    history.disturb(gateway);
+  }
+
+  /**
+   * The coming restore need keep only the removals that were answered before some moment, and the
+   * deletes that the settings of its source list.
+   */
+  public void beforeRestore(long copiedNanos, ClusterSettings source) {
+    checkPeriod();
+    answeredPeriod = Optional.empty();
+    restoredNanos = copiedNanos;
+    restoredDeletes = source.get(Deletes.SETTING).list();
+  }
+
+  /** As {@link History#loseTheLog}. */
+  public void loseTheLog(long flushedNanos) {
+    history.loseTheLog(flushedNanos);
+    removals.stream()
+        .filter(
+            removal -> restoredDeletes.stream().noneMatch(delete -> carriesOut(delete, removal)))
+        .forEach(removal -> removal.loseUnlessDoneBy(restoredNanos));
+  }
+
+  private boolean carriesOut(Deletes.Delete delete, Removal removal) {
+    long startedNanos = delete.startedAtMillis() * 1_000_000 - Writers.NOW_NANOS;
+    return delete.deletion().equals(deletions.get(removal)) && startedNanos >= removal.sentNanos();
+  }
+
   /** In a calm cluster: shortening hides all that it covers, and lengthening brings it back. */
   public void finish(Duration limit) {
+    checkPeriod();
     change(shorten(), limit);
     change(addRule(), limit);
     List<Removal> inForce =
@@ -138,8 +224,20 @@ public final class Remover {
             });
   }
 
+  private void deleteOnce() {
+    delete(
+        (request, onDone) ->
+            operator.call(
+                request,
+                reply -> {
+                  if (reply instanceof AdminReply.Done) {
+                    onDone.run();
+                  }
+                }));
+  }
+
   /** Some of the series, at some of the times that have been written or soon will be. */
-  private void delete() {
+  private void delete(BiConsumer<AdminRequest, Runnable> send) {
     int region = world.random().nextInt(cluster.shape().ranges());
     int device = world.pick(fleet.devices(region));
     boolean oneDevice = world.chance(0.6);
@@ -161,18 +259,16 @@ public final class Remover {
                     && cell.timestamp() <= to,
             world.nowNanos());
     removals.add(removal);
-    operator.call(
+    Deletion deletion = new Deletion(List.of(Selector.of(matchers)), from, to);
+    deletions.put(removal, deletion);
+    send.accept(
         new AdminRequest.Delete(
-            new Deletion(List.of(Selector.of(matchers)), from, to),
+            deletion,
             oneDevice && world.chance(0.5)
                 ? new Deletes.Reach(
                     List.of(cluster.shape().regionOf(region)), cluster.shape().regions())
                 : Deletes.Reach.EVERYWHERE),
-        reply -> {
-          if (reply instanceof AdminReply.Done) {
-            removal.done(world.nowNanos());
-          }
-        });
+        () -> removal.done(world.nowNanos()));
   }
 
   private long anyTime() {

@@ -56,6 +56,11 @@ public record Shape(
         splitDepth);
   }
 
+  public Shape withGateways(int nodes) {
+    return new Shape(
+        log, storage, nodes, controllers, regions, topics, followers, writeBufferBytes, splitDepth);
+  }
+
   public Shape withWriteBufferBytes(long bytes) {
     return new Shape(
         log, storage, gateways, controllers, regions, topics, followers, bytes, splitDepth);

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -189,15 +190,20 @@ public final class Disasters {
     }
     // The restored objects take the old ones' place, where no process of the old cluster may live.
     twins.forEach(SimHost::losePower);
+    loseAllAndRestore(fromBackup ? Optional.of(backups) : Optional.empty(), flushedNanos);
+  }
+
+  /** Restores from the backups, or with none from the cluster's own store. */
+  void loseAllAndRestore(Optional<SimStore> backups, long flushedNanos) throws IOException {
     stopEverything();
     onLoss.accept(flushedNanos);
-    ObjectStore source = fromBackup ? backups : world.store().copy();
+    ObjectStore source = backups.orElseGet(world.store()::copy);
     SimStore restored = emptyStore();
     try {
       restore(source, restored, false);
     } catch (DataLossException uncommitted) {
       // A manifest that failed to upload may land after its files were deleted.
-      if (fromBackup) {
+      if (backups.isPresent()) {
         throw uncommitted;
       }
       restore(source, restored, true);
@@ -270,12 +276,12 @@ public final class Disasters {
         .run(world.cluster().id(), world.cluster().founders());
   }
 
-  private SimStore emptyStore() {
+  SimStore emptyStore() {
     return new SimWorld(0, world.cluster()).store();
   }
 
   /** Returns a moment, after a new write to each region, up to which all is flushed. */
-  private long flushEveryRegion() {
+  long flushEveryRegion() {
     cluster.awaitReady(PATIENCE);
     clients.writeEveryRegion(PATIENCE);
     long startNanos = world.nowNanos();

@@ -9,11 +9,16 @@ public final class Removal {
   private final long sentNanos;
   private long doneNanos = Write.NEVER;
   private long undoneNanos = Write.NEVER;
+  private boolean lost;
 
   public Removal(String name, Predicate<Cell> covers, long sentNanos) {
     this.name = name;
     this.covers = covers;
     this.sentNanos = sentNanos;
+  }
+
+  public long sentNanos() {
+    return sentNanos;
   }
 
   /** From now on the earlier writes must not show, and later ones must. */
@@ -26,6 +31,11 @@ public final class Removal {
     undoneNanos = Math.min(undoneNanos, nowNanos);
   }
 
+  /** A restore may have undone it in any region, unless it was done by this moment. */
+  public void loseUnlessDoneBy(long nanos) {
+    lost |= doneNanos != Write.NEVER && doneNanos >= nanos;
+  }
+
   public boolean mayHide(Batch batch, Read read) {
     return covers.test(batch.witness())
         && batch.write().sentNanos() <= doneNanos
@@ -34,7 +44,8 @@ public final class Removal {
   }
 
   public boolean mustHide(Batch batch, Read read) {
-    return covers.test(batch.witness())
+    return !lost
+        && covers.test(batch.witness())
         && batch.write().acknowledgedNanos() < sentNanos
         && read.sentNanos() > doneNanos
         && read.answeredNanos() < undoneNanos;
