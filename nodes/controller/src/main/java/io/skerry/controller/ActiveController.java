@@ -134,6 +134,7 @@ final class ActiveController implements ControllerNode.Duty {
       case Heartbeat heartbeat -> onHeartbeat(heartbeat);
       case ControlMessage.Reports reports -> onReports(reports);
       case ControlMessage.DeleteProgress progress -> deletes.onProgress(progress);
+      case ControlMessage.Wiped answer -> deletes.onWiped(answer);
       case ControlMessage.Call call -> {
         if (call.request() instanceof AdminRequest.FlushAll) {
           // After splits, topic 0 may hold nothing else whose flush would expose a rollback.

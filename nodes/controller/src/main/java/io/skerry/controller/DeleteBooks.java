@@ -5,6 +5,7 @@ import io.skerry.control.admin.AdminRequest;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Retention;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,10 +14,10 @@ import java.util.function.UnaryOperator;
 
 /** One change to the three settings that must agree: the deletes, their backlog and the audit. */
 final class DeleteBooks {
-  private final ClusterSettings stored;
   private final String salt;
   private final List<AuditLine> audit;
   private final Set<Long> calls = new HashSet<>();
+  private ClusterSettings stored;
   private Deletes deletes;
   private DeleteBacklog backlog;
 
@@ -46,6 +47,7 @@ final class DeleteBooks {
 
   /** An operator's purge of every delete so far. */
   void purge(String asker, long wallMillis) {
+    forgetRemovedRules();
     if (deletes.lastId() > 0) {
       deletes = deletes.purging(true);
       audit.add(AuditLine.ofPurge(deletes.lastId(), wallMillis, asker));
@@ -53,7 +55,11 @@ final class DeleteBooks {
   }
 
   void advance(UnaryOperator<Deletes> progress) {
+    long purgedBefore = deletes.purgedThrough();
     deletes = progress.apply(deletes);
+    if (deletes.purgedThrough() > purgedBefore) {
+      forgetRemovedRules();
+    }
   }
 
   ClusterSettings close() {
@@ -61,6 +67,12 @@ final class DeleteBooks {
         .with(Deletes.SETTING, deletes)
         .with(DeleteBacklog.SETTING, backlog.following(deletes))
         .with(AuditLog.RECENT, new AuditLog.Page(audit));
+  }
+
+  private void forgetRemovedRules() {
+    if (stored.has(Retention.SETTING)) {
+      stored = stored.with(Retention.SETTING, stored.get(Retention.SETTING).withoutRemovedRules());
+    }
   }
 
   private void count(Deletes.Delete delete, String asker) {

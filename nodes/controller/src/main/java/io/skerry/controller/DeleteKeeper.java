@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -40,7 +41,7 @@ final class DeleteKeeper {
   /** Surveys come each tick for this long after a request, and then once a second. */
   private static final int EAGER_TICKS = 2 * Ticks.PER_SECOND;
 
-  private record Waiter(long id, boolean forPurge, Consumer<AdminReply> onDone) {}
+  private record Waiter(long id, boolean forPurge, long askedAt, Consumer<AdminReply> onDone) {}
 
   private record Asked(
       long callId, AdminRequest.Delete request, String asker, Consumer<AdminReply> onDone) {}
@@ -50,6 +51,7 @@ final class DeleteKeeper {
   private final RegionMap regions;
   private final SettingsKeeper settings;
   private final AuditWriter audit;
+  private final TraceKeeper traces;
   private final Metrics.Gauge unpurgedGauge;
 
   /** The deletes that will share the next change of the settings, in their order. */
@@ -76,6 +78,7 @@ final class DeleteKeeper {
     this.regions = regions;
     this.settings = settings;
     audit = new AuditWriter(around, settings);
+    traces = new TraceKeeper(around, roster, settings);
 
     unpurgedGauge =
         around
@@ -105,7 +108,8 @@ final class DeleteKeeper {
         books -> books.purge(asker, wallMillis),
         reply -> {
           if (reply instanceof AdminReply.Done) {
-            await(callId, new Waiter(current().purgeThrough(), true, onDone));
+            traces.lookAgain();
+            await(callId, new Waiter(current().purgeThrough(), true, around.ticks().now(), onDone));
           } else {
             onDone.accept(reply);
           }
@@ -129,7 +133,13 @@ final class DeleteKeeper {
                         : behind(
                             delete.id() <= now.appliedThrough() ? purged : applied, delete.id()))
             .toList(),
-        PURGE_DELAY.toMillis());
+        PURGE_DELAY.toMillis(),
+        traces.lingering(),
+        traces.goneThrough());
+  }
+
+  void onWiped(ControlMessage.Wiped answer) {
+    traces.onWiped(answer);
   }
 
   void onProgress(ControlMessage.DeleteProgress progress) {
@@ -144,6 +154,7 @@ final class DeleteKeeper {
     Deletes now = current();
     Ticks ticks = around.ticks();
     audit.tick();
+    traces.tick();
     if (!waiters.isEmpty()) {
       answerWaiters(now);
     }
@@ -200,7 +211,7 @@ final class DeleteKeeper {
       } else {
         int selectors = each.request.deletion().selectors().size();
         LOG.warn("delete {} by {} is recorded, with {} selectors", id, each.asker, selectors);
-        await(each.callId, new Waiter(id, false, each.onDone));
+        await(each.callId, new Waiter(id, false, around.ticks().now(), each.onDone));
       }
     }
   }
@@ -213,13 +224,24 @@ final class DeleteKeeper {
   private void answerWaiters(Deletes now) {
     for (Map.Entry<Long, Waiter> entry : new ArrayList<>(waiters.entrySet())) {
       Waiter waiter = entry.getValue();
-      if (waiter.forPurge
-          ? waiter.id <= now.purgedThrough() && !audit.behind()
-          : waiter.id <= now.appliedThrough()) {
-        waiters.remove(entry.getKey());
-        waiter.onDone.accept(new AdminReply.Done());
-      }
+      outcome(waiter, now)
+          .ifPresent(
+              reply -> {
+                waiters.remove(entry.getKey());
+                waiter.onDone.accept(reply);
+              });
     }
+  }
+
+  private Optional<AdminReply> outcome(Waiter waiter, Deletes now) {
+    if (!waiter.forPurge) {
+      return waiter.id <= now.appliedThrough()
+          ? Optional.of(new AdminReply.Done())
+          : Optional.empty();
+    }
+    return waiter.id <= now.purgedThrough() && !audit.behind()
+        ? traces.outcome(waiter.id, waiter.askedAt)
+        : Optional.empty();
   }
 
   private void survey() {

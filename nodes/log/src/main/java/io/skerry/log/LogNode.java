@@ -8,6 +8,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.control.LogLink;
+import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.TopicStatus;
 import io.skerry.log.raft.Batches;
 import io.skerry.log.raft.Clients;
@@ -59,6 +60,7 @@ public final class LogNode implements Node {
     batches = new Batches(context.cluster(), clients, replicas::of);
     link = new LogLink(context, new Orders());
     link.watchSettings(directory::adopt);
+    link.onWipe(this::wipe);
     gauges = new TopicGauges(context.metrics());
     context.loop().every(Duration.ofMillis(Replica.TICK_MILLIS), this::tick);
     directory.refresh();
@@ -166,6 +168,13 @@ public final class LogNode implements Node {
       onHandedOver.forEach(context.loop()::post);
       onHandedOver.clear();
     }
+  }
+
+  /** A replica that is behind may yet be sent the entries, so no wipe begins until it is level. */
+  private long wipe(ControlMessage.Wipe order) {
+    return host == null
+        ? 0
+        : host.store().wiper().proceed(ready() ? order.throughId() : 0, order.hasten());
   }
 
   private boolean exists(int topic) {

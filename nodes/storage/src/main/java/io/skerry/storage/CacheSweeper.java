@@ -5,6 +5,7 @@ import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
 import io.skerry.storage.services.Services;
+import java.util.HashSet;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,8 @@ final class CacheSweeper {
   private final Services services;
   private final Regions regions;
   private final Snapshots snapshots;
+  private long wipedThrough;
+  private boolean wiping;
 
   CacheSweeper(Services services, Regions regions, Snapshots snapshots) {
     this.services = services;
@@ -31,11 +34,51 @@ final class CacheSweeper {
     services.loop().after(services.settings().deletionDelay(), this::sweep);
   }
 
-  private void sweep() {
-    Set<String> wanted = snapshots.filesInUse();
-    for (Region region : regions.all()) {
-      region.data().manifest().files().forEach(file -> wanted.add(file.name()));
+  /**
+   * Drops the unlisted files at once, as soon as every region here has the manifest of a purge.
+   * Returns the latest delete that the cache is known to hold nothing of.
+   */
+  long wipe(long throughId) {
+    if (!wiping
+        && throughId > wipedThrough
+        && regions.all().stream().allMatch(region -> isPurged(region, throughId))) {
+      wiping = true;
+      Set<String> wanted = listedFiles();
+      services
+          .loop()
+          .offload(
+              Loop.Pool.IO,
+              () -> {
+                // A file goes once two sweeps have not wanted it.
+                services.files().sweepCache(wanted);
+                services.files().sweepCache(wanted);
+                return throughId;
+              },
+              done -> {
+                wiping = false;
+                wipedThrough = done;
+              },
+              _ -> wiping = false);
     }
+    return wipedThrough;
+  }
+
+  private static boolean isPurged(Region region, long throughId) {
+    return !region.awaitsManifest()
+        && region.data().manifest().tombstones().through(throughId).isEmpty();
+  }
+
+  private Set<String> listedFiles() {
+    Set<String> names = new HashSet<>();
+    for (Region region : regions.all()) {
+      region.data().manifest().files().forEach(file -> names.add(file.name()));
+    }
+    return names;
+  }
+
+  private void sweep() {
+    Set<String> wanted = listedFiles();
+    wanted.addAll(snapshots.filesInUse());
     services
         .loop()
         .offload(

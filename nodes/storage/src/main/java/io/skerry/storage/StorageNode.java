@@ -98,7 +98,10 @@ public final class StorageNode implements Node {
                 new Flusher(services), new Compactor(services), new Janitor(services, snapshots)));
     deleter = new Deleter(services, workers, regions);
     link.onDeleteSurvey(deleter::survey);
-    new CacheSweeper(services, regions, snapshots).start();
+    CacheSweeper sweeper = new CacheSweeper(services, regions, snapshots);
+    sweeper.start();
+    // Until a node has its regions, a wipe would empty the cache that they are about to need.
+    link.onWipe(wipe -> sweeper.wipe(ready ? wipe.throughId() : 0));
     governor = new Governor(services, workers, regions);
     reads = new Reads(services, regions, snapshots);
     new ReadService(context, reads, settings.reads());

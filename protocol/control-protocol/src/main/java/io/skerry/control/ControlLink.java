@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,7 @@ public abstract class ControlLink {
   private final List<Runnable> onReleased = new ArrayList<>();
   private final List<Consumer<ClusterSettings>> settingsWatchers = new ArrayList<>();
   private volatile ClusterSettings settings = ClusterSettings.NONE;
+  private ToLongFunction<ControlMessage.Wipe> wiper = _ -> 0;
   private boolean settingsLoaded;
   private Session session = Session.NONE;
   private @Nullable Address active;
@@ -117,6 +119,13 @@ public abstract class ControlLink {
   /** Calls back on the loop with each newer version of the settings. */
   public final void watchSettings(Consumer<ClusterSettings> watcher) {
     settingsWatchers.add(watcher);
+  }
+
+  /**
+   * Has a function take each {@link ControlMessage.Wipe} a step on, and say how far the node is.
+   */
+  public final void onWipe(ToLongFunction<ControlMessage.Wipe> step) {
+    wiper = step;
   }
 
   /** Takes in stored settings, unless it has newer ones. */
@@ -189,6 +198,9 @@ public abstract class ControlLink {
         }
       }
       case ControlMessage.Settings(ClusterSettings stored) -> adopt(stored);
+      case ControlMessage.Wipe wipe ->
+          channel.send(
+              from, new ControlMessage.Wiped(context.self().id(), wiper.applyAsLong(wipe)));
       case Ack ack when ack.session().equals(session) -> onAck(ack);
       case Update update when update.session().equals(session) -> {
         if (update.delta().follows(received)) {

@@ -167,6 +167,11 @@ public final class StoreMonitor {
     }
 
     @Override
+    public Optional<OldVersions> oldVersions(List<String> prefixes) throws IOException {
+      return store.oldVersions(prefixes);
+    }
+
+    @Override
     public void deleteAll(List<String> keys) throws IOException {
       store.deleteAll(keys);
     }

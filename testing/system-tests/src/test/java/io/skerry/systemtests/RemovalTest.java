@@ -13,15 +13,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Retention and deletes as an operator uses them, on one small cluster. */
 class RemovalTest {
@@ -125,13 +128,25 @@ class RemovalTest {
   private void aPurgeLeavesNoTrace() throws Exception {
     write(line("m,site=" + CUSTOMER + " v=1", 2));
     cluster.client().post("/admin/flush");
-    assertThat(objectsThatName(CUSTOMER)).anyMatch(name -> name.endsWith(".data"));
+    skerry("retention", "60d", "--match", "{site=\"" + CUSTOMER + "\"}", "--yes");
+    skerry("retention", "--remove", "--match", "{site=\"" + CUSTOMER + "\"}", "--yes");
+    assertThat(objectsThatName(CUSTOMER))
+        .anyMatch(name -> name.endsWith(".data"))
+        .anyMatch(name -> name.contains("journal-"))
+        .anyMatch(name -> name.contains("cache-"))
+        .anyMatch(name -> name.contains("settings"));
     assertThat(skerry("delete", "--yes", "--match", "{site=\"" + CUSTOMER + "\"}"))
         .contains("purge starts by");
     assertThat(cluster.client().get("/api/v1/label/site/values").toString())
         .doesNotContain(CUSTOMER);
     assertThat(skerry("delete", "--purge")).contains("purged from the store");
     assertThat(objectsThatName(CUSTOMER)).isEmpty();
+    JsonNode audit = cluster.client().get("/admin/deletes/audit");
+    assertThat(audit.get(0).path("action").asString()).isEqualTo("purge");
+    assertThat(audit.get(1).path("asked_by").asString()).isEqualTo("anonymous at 127.0.0.1");
+    byte[] salted = (audit.get(1).path("salt").asString() + ":" + CUSTOMER).getBytes(ISO_8859_1);
+    String digest = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(salted));
+    assertThat(audit.get(1).path("match").toString()).contains(digest.substring(0, 32));
     assertThat(ages("m_v{site=\"a\"}")).containsExactly(20L, 9L);
     assertThat(ages("{site=\"b\"}")).containsExactly(3L, 1L);
   }
@@ -170,10 +185,12 @@ class RemovalTest {
 
   private List<String> objectsThatName(String text) throws IOException {
     List<String> names = new ArrayList<>();
-    try (Stream<Path> store = Files.walk(cluster.dataDir().resolve("store"))) {
+    try (Stream<Path> store = Files.walk(cluster.dataDir())) {
       for (Path object : store.filter(Files::isRegularFile).toList()) {
         try {
-          if (Files.readString(object, ISO_8859_1).contains(text)) {
+          // A process's own output names the rules that were set.
+          if (!object.toString().endsWith(".log")
+              && Files.readString(object, ISO_8859_1).contains(text)) {
             names.add(object.toString());
           }
         } catch (NoSuchFileException _) {

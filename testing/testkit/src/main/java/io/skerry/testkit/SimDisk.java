@@ -5,6 +5,7 @@ import io.skerry.base.env.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,6 +95,17 @@ public final class SimDisk {
 
   public List<String> fileNames() {
     return List.copyOf(files.keySet());
+  }
+
+  public List<String> filesThatHold(String text) {
+    return files.entrySet().stream()
+        .filter(file -> textOf(file.getValue()).contains(text))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static String textOf(SimFile file) {
+    return new String(file.content(), 0, file.size(), StandardCharsets.ISO_8859_1);
   }
 
   public Image image() {

@@ -14,7 +14,7 @@ import java.util.function.UnaryOperator;
  * writer can create, and the highest counts. Calls block.
  */
 public final class SettingsStore {
-  private static final String PREFIX = "cluster/settings/";
+  public static final String PREFIX = "cluster/settings/";
   private static final int ATTEMPTS = 8;
   private static final StoredFormat<ClusterSettings> FORMAT =
       StoredFormat.of("skerry-settings", 1, ClusterSettings.class);
@@ -45,6 +45,7 @@ public final class SettingsStore {
       ClusterSettings current = load(store);
       ClusterSettings changed = change.apply(current);
       if (changed.values().equals(current.values())) {
+        deleteReplaced(store, versions(store));
         return current;
       }
       ClusterSettings next = new ClusterSettings(current.version() + 1, changed.values());
@@ -53,14 +54,19 @@ public final class SettingsStore {
         // A slow writer can create a version that others have already replaced and deleted.
         List<String> keys = versions(store);
         if (!keys.isEmpty() && keys.getLast().equals(key)) {
-          for (String replaced : keys.subList(0, keys.size() - 1)) {
-            store.delete(replaced);
-          }
+          deleteReplaced(store, keys);
           return next;
         }
       }
     }
     throw new IOException("others keep changing the cluster's settings");
+  }
+
+  /** They may hold the selectors of a delete that has been purged. */
+  private static void deleteReplaced(ObjectStore store, List<String> keys) throws IOException {
+    for (String replaced : keys.subList(0, Math.max(0, keys.size() - 1))) {
+      store.delete(replaced);
+    }
   }
 
   private static List<String> versions(ObjectStore store) throws IOException {

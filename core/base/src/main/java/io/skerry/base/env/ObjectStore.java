@@ -22,6 +22,15 @@ public interface ObjectStore {
    */
   record Listed(String key, long bytes, long modifiedMillis) {}
 
+  /** When, by the store's own clock, the first and the last of some old versions were deleted. */
+  record OldVersions(long firstDeletedMillis, long lastDeletedMillis) {
+    public OldVersions with(OldVersions others) {
+      return new OldVersions(
+          Math.min(firstDeletedMillis, others.firstDeletedMillis),
+          Math.max(lastDeletedMillis, others.lastDeletedMillis));
+    }
+  }
+
   void put(String key, Slice content) throws IOException;
 
   /** Stores the object unless the key exists, and says whether it did. */
@@ -42,6 +51,11 @@ public interface ObjectStore {
       get(key).ifPresent(content -> objects.add(new Listed(key, content.length, 0)));
     }
     return objects;
+  }
+
+  /** What a versioned store keeps of the deleted objects under some prefixes; empty if nothing. */
+  default Optional<OldVersions> oldVersions(List<String> prefixes) throws IOException {
+    return Optional.empty();
   }
 
   /** Deletes an object if it exists. */

@@ -39,6 +39,22 @@ public record Policy(long periodMillis, List<Rule> rules) {
         periodMillis, rules.stream().filter(rule -> !rule.selector.equals(selector)).toList());
   }
 
+  /** A policy that has only selectors of {@code other}, and keeps each series at least as long. */
+  Policy withSelectorsOf(Policy other) {
+    long longest =
+        rules.stream()
+            .filter(rule -> other.periodOf(rule.selector).isEmpty())
+            .mapToLong(Rule::periodMillis)
+            .max()
+            .orElse(0);
+    return new Policy(
+        Math.max(periodMillis, longest),
+        rules.stream()
+            .filter(rule -> other.periodOf(rule.selector).isPresent())
+            .map(rule -> new Rule(rule.selector, Math.max(rule.periodMillis, longest)))
+            .toList());
+  }
+
   /** The period of the rule with exactly this selector. */
   public OptionalLong periodOf(Selector selector) {
     return rules.stream()

@@ -77,6 +77,15 @@ public record Retention(
     return new Retention(next, graceMillis, clock, List.copyOf(all));
   }
 
+  /** Forgets the selectors of removed rules. Files then keep more until the grace has passed. */
+  public Retention withoutRemovedRules() {
+    List<Replaced> blurred =
+        replaced.stream()
+            .map(old -> new Replaced(old.policy.withSelectorsOf(policy), old.untilRanMillis))
+            .toList();
+    return new Retention(policy, graceMillis, clock, blurred);
+  }
+
   public Retention withGrace(long millis) {
     return new Retention(policy, millis, clock, replaced);
   }

@@ -38,6 +38,7 @@ record DeleteApi(
    * @param state {@code applying}, {@code hidden}, {@code purging} or {@code purged}
    * @param regionsLeft those that have yet to apply it or, once all have, to purge it
    * @param purgeBy when its purge starts at the latest, while it waits for that
+   * @param waitingFor where it may still lie, once it is purged from every region
    */
   record View(
       long id,
@@ -47,7 +48,8 @@ record DeleteApi(
       @Nullable String end,
       String requestedAt,
       @Nullable String purgeBy,
-      int regionsLeft) {}
+      int regionsLeft,
+      @Nullable String waitingFor) {}
 
   void prometheus(HttpExchange exchange) {
     List<ReadTask.Filter> filters = selection(exchange);
@@ -151,13 +153,17 @@ record DeleteApi(
     Deletion deletion = delete.deletion();
     Instant requested = Instant.ofEpochMilli(delete.startedAtMillis());
     boolean waits = delete.id() > all.purgeThrough();
+    boolean lingers =
+        !listing.lingering().isEmpty()
+            && delete.id() > listing.lingeringAfter()
+            && delete.id() <= all.purgedThrough();
     String state;
     if (delete.id() > all.appliedThrough()) {
       state = "applying";
     } else if (delete.id() > all.purgedThrough()) {
       state = waits ? "hidden" : "purging";
     } else {
-      state = "purged";
+      state = lingers ? "purging" : "purged";
     }
     return new View(
         delete.id(),
@@ -167,7 +173,8 @@ record DeleteApi(
         time(deletion.maxNanos()),
         requested.toString(),
         waits ? requested.plusMillis(listing.purgeDelayMillis()).toString() : null,
-        listing.regionsLeft().get(index));
+        listing.regionsLeft().get(index),
+        lingers ? listing.lingering() : null);
   }
 
   static @Nullable String time(long nanos) {

@@ -122,7 +122,10 @@ public final class DeleteCommand extends AdminCommand {
   }
 
   private static String describe(JsonNode delete) {
-    String left = ", with " + delete.path("regions_left").asInt() + " regions left";
+    String left =
+        delete.hasNonNull("waiting_for")
+            ? ", and waiting for " + delete.path("waiting_for").asString()
+            : ", with " + delete.path("regions_left").asInt() + " regions left";
     String state = delete.path("state").asString();
     return "delete %s of %s: %s"
         .formatted(

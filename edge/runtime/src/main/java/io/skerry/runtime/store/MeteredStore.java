@@ -135,6 +135,11 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
+  public Optional<OldVersions> oldVersions(List<String> prefixes) throws IOException {
+    return lists.measure(() -> store.oldVersions(prefixes));
+  }
+
+  @Override
   public void delete(String key) throws IOException {
     deletes.measure(
         () -> {

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
@@ -69,6 +70,7 @@ public final class S3Store implements ObjectStore {
 
   private final S3Bucket bucket;
   private final S3Calls calls;
+  private final S3Versions versions;
   private final String bucketName;
   private final String root;
   private final Duration baseDeadline;
@@ -83,6 +85,7 @@ public final class S3Store implements ObjectStore {
     this.baseDeadline = baseDeadline;
     bucket = call("", () -> new S3Bucket(parts[0], service, credentials));
     calls = new S3Calls(bucket);
+    versions = new S3Versions(bucket, (expected, request) -> expect(expected, send(request)));
   }
 
   /**
@@ -217,6 +220,17 @@ public final class S3Store implements ObjectStore {
   }
 
   @Override
+  public Optional<OldVersions> oldVersions(List<String> prefixes) throws IOException {
+    List<OldVersions> found = new ArrayList<>();
+    if (call("", versions::mayExist)) {
+      for (String prefix : prefixes) {
+        call(prefix, () -> versions.under(root + prefix)).ifPresent(found::add);
+      }
+    }
+    return found.stream().reduce(OldVersions::with);
+  }
+
+  @Override
   public void delete(String key) throws IOException {
     call(key, () -> send(request(SdkHttpMethod.DELETE, key)));
   }
@@ -284,7 +298,9 @@ public final class S3Store implements ObjectStore {
     request
         .putHeader("Content-MD5", Base64.getEncoder().encodeToString(md5.getChecksumBytes()))
         .putHeader("Content-Length", Integer.toString(content.length()));
-    return calls.send(request.build(), content, deadline(content.length()));
+    S3Calls.Reply reply = calls.send(request.build(), content, deadline(content.length()));
+    versions.onUploaded(reply);
+    return reply;
   }
 
   private Duration deadline(int bytes) {

@@ -154,6 +154,45 @@ class S3FaultsTest {
   }
 
   @Test
+  void anOldVersionWasDeletedWhenItsMarkerWasMadeOnWhateverPage() throws IOException {
+    String entry =
+        "<%1$s><Key>a/%2$s</Key><IsLatest>%3$b</IsLatest><LastModified>1970-01-01T00:00:0%4$dZ</LastModified></%1$s>";
+    List<String> answers =
+        List.of(
+            "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>",
+            "<ListVersionsResult><IsTruncated>true</IsTruncated><NextKeyMarker>a/2</NextKeyMarker>"
+                + entry.formatted("Version", "1", false, 1)
+                + entry.formatted("DeleteMarker", "1", true, 5)
+                + entry.formatted("DeleteMarker", "2", true, 7)
+                + "</ListVersionsResult>",
+            "<ListVersionsResult>"
+                + entry.formatted("Version", "2", false, 2)
+                + entry.formatted("Version", "3", true, 9)
+                + "</ListVersionsResult>");
+    AtomicInteger seen = new AtomicInteger();
+    try (MockAws s3 = new MockAws(_ -> new Reply(200, answers.get(seen.getAndIncrement())))) {
+      assertThat(open(s3).oldVersions(List.of("a/")))
+          .contains(new ObjectStore.OldVersions(5_000, 7_000));
+    }
+  }
+
+  @Test
+  void onlyABucketThatHasShownVersionsNeedsThePermissionToListThem() throws IOException {
+    Reply versioned = new Reply(200, "", Map.of("x-amz-version-id", "1"));
+    try (MockAws s3 =
+        new MockAws(
+            request ->
+                request.method().equals("PUT") ? versioned : Reply.error(403, "AccessDenied"))) {
+      ObjectStore store = open(s3);
+      assertThat(store.oldVersions(List.of("a/"))).isEmpty();
+      store.put("a/key", ABC);
+      assertThatIOException()
+          .isThrownBy(() -> store.oldVersions(List.of("a/")))
+          .withMessageContaining("AccessDenied");
+    }
+  }
+
+  @Test
   void aDeletionFailsIfOneOfItsKeysIsRefused() throws IOException {
     String result =
         "<DeleteResult><Error><Key>a/two</Key><Code>AccessDenied</Code></Error></DeleteResult>";

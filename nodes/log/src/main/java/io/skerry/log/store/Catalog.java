@@ -33,6 +33,10 @@ final class Catalog {
 
   private long generation;
   private long serial;
+
+  /** Segments up to this generation are deleted when they are dead, and not kept as spares. */
+  private long unusableThrough;
+
   private int ticksSinceSegment;
 
   /** A start would load this generation's index file, and replay its segment and all later ones. */
@@ -141,6 +145,33 @@ final class Catalog {
     return entries == 0 ? OptionalLong.empty() : OptionalLong.of(bytes / entries);
   }
 
+  void reuseNoneThrough(long last) {
+    unusableThrough = last;
+    dropUnusableSpares();
+  }
+
+  private void dropUnusableSpares() {
+    spares.stream().filter(spare -> !reusable(spare)).forEach(files::add);
+    spares.removeIf(spare -> !reusable(spare));
+  }
+
+  /** Files up to the last generation may be added until the next one's image is durable. */
+  boolean holdsAnyThrough(long last) {
+    return imageGeneration <= last || files.getFirst().generation <= last;
+  }
+
+  /** Whether a segment up to this generation would be dead under a newer image. */
+  boolean onlyImageKeepsAnyThrough(long last) {
+    return imageGeneration == generation
+        && files.stream()
+            .anyMatch(
+                file ->
+                    file.generation <= last
+                        && file.extents.isEmpty()
+                        && file.readers == 0
+                        && !dead(file));
+  }
+
   long retainedBytes(int topic) {
     return files.stream().mapToLong(file -> file.bytesOf(topic)).sum();
   }
@@ -184,6 +215,7 @@ final class Catalog {
           deleted -> {
             deleted.forEach(files::remove);
             spares.addAll(kept);
+            dropUnusableSpares();
             space.measure();
           });
     } else if (floorBytes > floorBytesReserved) {
@@ -227,6 +259,7 @@ final class Catalog {
 
   private boolean reusable(StoredFile file) {
     return file.kind == StoredFile.Kind.JOURNAL
+        && file.generation > unusableThrough
         && file.size >= settings.segmentBytes()
         && file.size < 5L * settings.segmentBytes() / 4;
   }

@@ -48,6 +48,10 @@ final class Trimmer {
     return horizon;
   }
 
+  void makeOverdue(long generation) {
+    horizon = Math.max(horizon, generation);
+  }
+
   void tick() {
     for (StoredFile file : catalog.files()) {
       file.overdueTicks += overdue(file) ? 1 : 0;

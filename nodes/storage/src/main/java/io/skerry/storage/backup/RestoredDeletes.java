@@ -5,6 +5,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
+import io.skerry.series.retention.Traces;
 import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
 import java.util.Collection;
@@ -49,7 +50,9 @@ final class RestoredDeletes {
     }
     return late.isEmpty() && deletes.list().isEmpty()
         ? settings
-        : settings.with(Deletes.SETTING, deletes.restored(others, oldestStored));
+        : settings
+            .with(Deletes.SETTING, deletes.restored(others, oldestStored))
+            .with(Traces.SETTING, Traces.NONE);
   }
 
   /**

@@ -69,9 +69,17 @@ public sealed interface AdminReply {
    * The recent deletes.
    *
    * @param regionsLeft for each, how many regions have yet to finish its current stage
+   * @param lingering where some that are purged from the store's objects may still lie; empty if
+   *     nowhere
+   * @param lingeringAfter the latest that {@code lingering} does not apply to
    */
   @Tag(32)
-  record DeleteList(Deletes deletes, List<Integer> regionsLeft, long purgeDelayMillis)
+  record DeleteList(
+      Deletes deletes,
+      List<Integer> regionsLeft,
+      long purgeDelayMillis,
+      String lingering,
+      long lingeringAfter)
       implements AdminReply {}
 
   /**

@@ -192,6 +192,19 @@ public sealed interface ControlMessage {
   record DeleteProgress(String node, List<RegionProgress> regions, long appliedByFollowers)
       implements ToController {}
 
+  /**
+   * Asks a log or storage node to rid its own disk of the deletes up to an id, which are purged
+   * from the store.
+   *
+   * @param hasten whether regions may be made to flush for it
+   */
+  @Tag(35)
+  record Wipe(long throughId, boolean hasten) implements ToNode {}
+
+  /** The answer to a {@link Wipe}: how far the node is, whether or not that is far enough. */
+  @Tag(36)
+  record Wiped(String node, long throughId) implements ToController {}
+
   /** The latest deletes that one region has committed, and has purged from the store. */
   record RegionProgress(int region, long appliedThrough, long purgedThrough) {}
 }

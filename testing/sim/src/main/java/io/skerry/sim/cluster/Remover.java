@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -43,6 +44,8 @@ public final class Remover {
   private static final List<Duration> AGES =
       List.of(Duration.ZERO, Duration.ofDays(2), Duration.ofDays(7));
   private static final Selector RULE = Selector.of(List.of(Matcher.metric("r_a")));
+
+  private static final String CUSTOMER = "0x7Qz9Lw4";
 
   private final SimCluster cluster;
   private final SimWorld world;
@@ -189,7 +192,50 @@ public final class Remover {
     }
     readAll(limit);
     // If a purge missed a point, the last read shows it, as the tombstones are gone by then.
+    eraseACustomer(limit);
+  }
+
+  /**
+   * After its purge, no object and no disk may hold a label that was written to several regions.
+   */
+  private void eraseACustomer(Duration limit) {
+    StringBuilder lines = new StringBuilder();
+    for (int device = 0; device < 4; device++) {
+      Writers.addLine(lines, "erased,a=" + CUSTOMER, device, "v=1", Writers.NOW_NANOS);
+    }
+    AtomicReference<Write.Outcome> outcome = new AtomicReference<>();
+    SimCluster.Gateway gateway = cluster.anyGateway().orElseThrow();
+    writers.send(
+        gateway, history.begin(gateway.host().id(), world.nowNanos()), lines, outcome::set);
+    world.await("a write", limit, () -> outcome.get() != null);
+    Selector customer = Selector.of(List.of(Matcher.equal("a", CUSTOMER)));
+    change(
+        request(
+            new RetentionChange(
+                Optional.of(customer),
+                Optional.of(2 * LONG_PERIOD.toMillis()),
+                false,
+                Optional.empty(),
+                false)),
+        limit);
+    change(
+        request(
+            new RetentionChange(
+                Optional.of(customer), Optional.empty(), true, Optional.empty(), false)),
+        limit);
+    write();
+    operator.await(
+        new AdminRequest.Delete(
+            new Deletion(List.of(customer), Long.MIN_VALUE, Long.MAX_VALUE),
+            Deletes.Reach.EVERYWHERE),
+        limit,
+        reply -> reply instanceof AdminReply.Done);
+    write();
     operator.await(new AdminRequest.Purge(), limit, reply -> reply instanceof AdminReply.Done);
+    List<String> traces = cluster.placesThatHold(CUSTOMER);
+    if (outcome.get() == Write.Outcome.ACKNOWLEDGED && !traces.isEmpty()) {
+      throw world.failure("PurgesLeaveNoTrace: a purged label is in " + traces);
+    }
   }
 
   public void readAll(Duration limit) {

@@ -1,5 +1,7 @@
 package io.skerry.sim.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
@@ -17,6 +19,7 @@ import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +153,20 @@ public final class SimCluster {
     return host.running() && !host.paused()
         ? Optional.ofNullable(gateways.get(host.id()))
         : Optional.empty();
+  }
+
+  /** The objects, and the files on any host's disk, in which a text occurs. */
+  List<String> placesThatHold(String text) {
+    List<String> places = new ArrayList<>();
+    for (String key : world.store().list("")) {
+      if (new String(world.store().get(key).orElseThrow(), ISO_8859_1).contains(text)) {
+        places.add(key);
+      }
+    }
+    for (SimHost host : world.hosts()) {
+      host.disk().filesThatHold(text).forEach(file -> places.add(host.id() + "/" + file));
+    }
+    return places;
   }
 
   /** A counter, summed over all hosts. */
