@@ -60,7 +60,7 @@ class AlertRulesTest {
         LocalCluster.start(dir, "--storage 4 --regions " + Scale.pick(16, 200))) {
       writeReadings(cluster, System.currentTimeMillis() - 60_000);
       Future<Void> writer = Background.call(() -> keepWriting(cluster));
-      var mover = new Mover(cluster.client(), new Tally(), 1);
+      var mover = new Mover(cluster.client(), new Tally(), 1, false);
       List<String> command =
           List.of(
               "vmalert",

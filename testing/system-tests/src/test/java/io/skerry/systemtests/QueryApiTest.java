@@ -145,7 +145,7 @@ class QueryApiTest {
     String query =
         "query?time=" + (T0 + 600) + "&query=" + escape("sum(sum_over_time(meter_kw[1h]))");
     String expected = "" + 10L * METERS * METERS / 2;
-    var mover = new Mover(cluster.client(), new Tally(), 1);
+    var mover = new Mover(cluster.client(), new Tally(), 1, false);
     try (var _ = new Pacer(20, _ -> mover.moveOne())) {
       for (int round = 0; round < Scale.pick(300, 20_000); round++) {
         assertThat(data(query).at("/result/0/value/1").asString()).isEqualTo(expected);

@@ -52,7 +52,7 @@ class RandomQueriesTest {
   @Test
   void pushedDownAnswersEqualPlainOnes() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, "--storage 3 --regions 12")) {
-      var mover = new Mover(cluster.client(), new Tally(), 1);
+      var mover = new Mover(cluster.client(), new Tally(), 1, false);
       int nonEmpty = 0;
       try (var _ = new Pacer(20, _ -> mover.moveOne())) {
         for (int round = 0; round < ROUNDS; round++) {

@@ -62,7 +62,7 @@ class RealClientsTest {
 
   @BeforeEach
   void startMoves() {
-    mover = new Mover(cluster.client(), new Tally(), 1);
+    mover = new Mover(cluster.client(), new Tally(), 1, false);
     moves = new Pacer(5, _ -> mover.moveOne());
   }
 

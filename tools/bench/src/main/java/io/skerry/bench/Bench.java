@@ -126,7 +126,7 @@ public final class Bench {
       throws IOException, InterruptedException {
     tally = new Tally();
     Trace trace = options.trace == null ? null : tally.trace(options.trace);
-    Mover mover = new Mover(client, tally, options.seed + options.shard);
+    Mover mover = new Mover(client, tally, options.seed + options.shard, options.chosenTargets);
     Querier querier = new Querier(client, grid);
     files.takeCounts();
     meter.reset();

@@ -129,6 +129,11 @@ final class BenchOptions {
   double movesPerSecond;
 
   @Option(
+      names = "--chosen-targets",
+      description = "Let the controller choose where each region moves.")
+  boolean chosenTargets;
+
+  @Option(
       names = "--queries-per-second",
       description = "Send site-level alert queries at this rate.")
   double queriesPerSecond;

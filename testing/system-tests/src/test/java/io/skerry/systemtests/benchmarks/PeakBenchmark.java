@@ -65,7 +65,7 @@ class PeakBenchmark {
       throws Exception {
     Future<Report> writing = Background.call(bench::write);
     Thread.sleep(Duration.ofSeconds(1));
-    Mover mover = new Mover(cluster.client(), bench.tally(), moves);
+    Mover mover = new Mover(cluster.client(), bench.tally(), moves, false);
     try (var _ = new Pacer(movesPerSecond, _ -> mover.moveOne())) {
       Thread.sleep(Duration.ofSeconds(moves / movesPerSecond));
     }

@@ -19,7 +19,10 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Moves random regions through the admin API, each to the other node that leads the fewest. */
+/**
+ * Moves random regions through the admin API, each to the other node that leads the fewest, or to
+ * the one that the controller chooses.
+ */
 public final class Mover {
   private static final Duration PLACEMENT_LIFETIME = Duration.ofSeconds(5);
 
@@ -41,6 +44,7 @@ public final class Mover {
   private final StoreClient client;
   private final Tally writes;
   private final Random random;
+  private final boolean controllerChooses;
   private final Histogram pauses = Percentiles.newHistogram();
   private final Histogram worstWaits = Percentiles.newHistogram();
   private final Map<String, String> leaders = new TreeMap<>();
@@ -50,7 +54,8 @@ public final class Mover {
   private long failed;
   private String firstFailure = "";
 
-  public Mover(StoreClient client, Tally writes, long seed) {
+  public Mover(StoreClient client, Tally writes, long seed, boolean controllerChooses) {
+    this.controllerChooses = controllerChooses;
     this.client = client;
     this.writes = writes;
     this.random = new Random(seed);
@@ -63,7 +68,8 @@ public final class Mover {
     try {
       move = choose();
       if (move != null) {
-        JsonNode done = client.post("/admin/regions/" + move.region + "/move?to=" + move.target);
+        String to = controllerChooses ? "" : "?to=" + move.target;
+        JsonNode done = client.post("/admin/regions/" + move.region + "/move" + to);
         pauses.recordValue((long) (done.path("pause_ms").asDouble(0) * 1000));
         LockSupport.parkNanos(AFTERMATH.toNanos());
         worstWaits.recordValue(worstWait.get());
