@@ -184,6 +184,9 @@ public final class LogNode implements Node {
   private void onClientMessage(Address from, LogMessage message) {
     if (message instanceof LogMessage.Batch batch) {
       batches.onBatch(from, batch);
+      if (host != null) {
+        host.store().onBatch();
+      }
     } else if (message instanceof LogMessage.Hurry) {
       clients.hurry(from);
     } else if (message instanceof LogMessage.Appends appends) {

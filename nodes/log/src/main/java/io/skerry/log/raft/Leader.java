@@ -160,6 +160,7 @@ final class Leader implements Phase {
 
   /** Sends the entries that have been gathered. */
   void onRelease() {
+    requests.proposeBatched();
     released = log.lastIndex();
     for (Progress follower : followers.values()) {
       follower.sendEntries(this);

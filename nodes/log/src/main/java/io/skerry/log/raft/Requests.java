@@ -106,11 +106,9 @@ final class Requests implements TopicLog.Listener {
     }
   }
 
-  /** Takes this topic's share of a batch, to be logged with the others of this turn. */
+  /** Takes this topic's share of a batch, to be logged with the others at the next release. */
   void onStretch(Stretch stretch, byte[] source, int offset) {
-    if (batched.bytes() == 0) {
-      host.context().loop().atTurnEnd(this::proposeBatched);
-    }
+
     batched.gather(stretch, source, offset);
     if (batched.bytes() >= host.settings().pageBytes() / 16) {
       proposeBatched();
@@ -118,7 +116,7 @@ final class Requests implements TopicLog.Listener {
   }
 
   /** Whatever needs care is left to single appends. */
-  private void proposeBatched() {
+  void proposeBatched() {
     if (batched.bytes() == 0) {
       return;
     }

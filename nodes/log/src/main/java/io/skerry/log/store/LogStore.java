@@ -47,6 +47,9 @@ public final class LogStore {
   private long uncommittedBytes;
   private long journalledBytes;
   private long ticks;
+  private int appenders;
+  private int batchesSinceRelease;
+  private boolean releasing;
   private boolean entriesSmall = true;
 
   /** Begins a new segment, so that nothing is ever written behind a torn end. */
@@ -213,6 +216,7 @@ public final class LogStore {
 
   /** To be called ten times a second, with the number of nodes that have appended lately. */
   public void tick(int appenders) {
+    this.appenders = appenders;
     releases.expectCrowd(appenders > CROWD);
     if (ticks++ % TICKS_PER_SPACE_CHECK == 0) {
       space.measure();
@@ -251,8 +255,16 @@ public final class LogStore {
     return journal.pendingBytes();
   }
 
+  /** A client's batch has come. Leaders log their shares at the release, once the rest have too. */
+  public void onBatch() {
+    releases.request(++batchesSinceRelease < appenders);
+  }
+
   private void release() {
+    batchesSinceRelease = 0;
+    releasing = true;
     listener.onRelease();
+    releasing = false;
     countUncommitted();
     requestSync();
   }
@@ -313,10 +325,10 @@ public final class LogStore {
       long bytes = journal.pendingBytes() - before;
       space.spend(bytes);
       journalledBytes += bytes;
-      if (proposal) {
-        releases.request(true);
-      } else {
+      if (!proposal) {
         requestSync();
+      } else if (!releasing) {
+        releases.request(true);
       }
       return journal.nextBatch();
     }
