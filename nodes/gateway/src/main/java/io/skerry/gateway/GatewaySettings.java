@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param memoryBytes for parsed writes: half for those admitted, half for those that wait
  * @param smallWriteBytes writes up to this size may use the room that is kept from larger ones
- * @param coalesce how long a busy gateway gathers writes; up to five times this when they reach
+ * @param coalesce how long a busy gateway gathers writes; up to four times this when they reach
  *     many nodes and regions
  * @param admissionDeadline a write that has waited this long is refused
  * @param resendAfter the first wait for a region that says nothing; it doubles up to four times

@@ -28,16 +28,18 @@ final class TickTimer {
   /** For this many periods after two writes overlapped, more are expected to. */
   private static final int BUSY_PERIODS = 10;
 
-  /** The period grows by the base period past each of these counts of nodes. */
+  /** The period is two and three base periods past these counts of nodes. */
   private static final int MANY_NODES = 24;
 
   private static final int VERY_MANY_NODES = 72;
 
-  /** It grows again past each of these counts of parts, since a longer tick has few more. */
+  /**
+   * Likewise past these counts of parts, since a longer tick has few more. Past both it is four.
+   */
   private static final int MANY_PARTS = 1_500;
 
   private static final int VERY_MANY_PARTS = 6_000;
-  private static final int MAX_PERIODS = 5;
+  private static final int MAX_PERIODS = 4;
 
   /** The count of parts is smoothed over about this many ticks. */
   private static final int SMOOTHING_TICKS = 16;
@@ -127,10 +129,9 @@ final class TickTimer {
     }
     parts += (partsSent - parts) / SMOOTHING_TICKS;
     manyNodes = nodesReached > MANY_NODES;
-    wantedPeriods =
-        1
-            + (nodesReached > VERY_MANY_NODES ? 2 : manyNodes ? 1 : 0)
-            + (parts > VERY_MANY_PARTS ? 2 : parts > MANY_PARTS ? 1 : 0);
+    int forNodes = nodesReached > VERY_MANY_NODES ? 3 : manyNodes ? 2 : 1;
+    int forParts = parts > VERY_MANY_PARTS ? 3 : parts > MANY_PARTS ? 2 : 1;
+    wantedPeriods = forNodes == 3 && forParts == 3 ? MAX_PERIODS : Math.max(forNodes, forParts);
     int periods = wantedPeriods == 1 ? 1 : Math.max(wantedPeriods, sharedPeriods);
     periodNanos = basePeriodNanos * periods;
     leadNanos = manyNodes ? Math.clamp(leadNanos, 0, periodNanos / 3) : 0;

@@ -25,7 +25,8 @@ class TickTimerTest {
     "5, 3, 24, 200",
     "1, 40, 40, 100",
     "5, 150, 500, 67",
-    "5, 150, 1000000, 41"
+    "5, 3, 1000000, 67",
+    "5, 150, 1000000, 51"
   })
   void ticksThinOutWithOverlapAndFanOut(int openWrites, int nodes, int parts, int expectedTicks) {
     SimHost host = world.addHost(Role.GATEWAY, "g1");
