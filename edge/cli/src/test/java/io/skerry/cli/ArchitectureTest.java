@@ -122,6 +122,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void theControllersPackagesAreLayered() {
+    slices().matching("io.skerry.controller.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
   void onlyTheRuntimeSeesNettyOrS3() {
     noClasses()
         .that()

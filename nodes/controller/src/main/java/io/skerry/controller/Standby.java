@@ -2,6 +2,8 @@ package io.skerry.controller;
 
 import io.skerry.base.env.Address;
 import io.skerry.control.wire.ControlMessage;
+import io.skerry.controller.process.Liveness;
+import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.state.ControlState;
 import io.skerry.controller.state.StateFollower;
 import io.skerry.logclient.Log;

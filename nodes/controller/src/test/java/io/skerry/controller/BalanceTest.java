@@ -3,6 +3,7 @@ package io.skerry.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.SimHost;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;

@@ -10,6 +10,8 @@ import io.skerry.control.Requester;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage;
+import io.skerry.controller.process.ControllerSettings;
+import io.skerry.controller.settings.SettingsClaim;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;

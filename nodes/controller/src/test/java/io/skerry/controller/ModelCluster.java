@@ -6,6 +6,7 @@ import io.skerry.control.GatewayLink;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.FakeLog;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;

@@ -7,6 +7,7 @@ import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminReply.Failed;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.admin.AdminRequest.Move;
+import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.SimHost;
 import java.time.Duration;
 import java.util.List;

@@ -6,6 +6,7 @@ import io.skerry.control.admin.AdminReply.NodeView;
 import io.skerry.control.admin.AdminReply.RegionView;
 import io.skerry.control.admin.AdminReply.TopicView;
 import io.skerry.control.admin.Problem;
+import io.skerry.controller.admin.Problems;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

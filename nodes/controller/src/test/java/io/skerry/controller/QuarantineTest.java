@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply.RegionView;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.controller.process.ControllerSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

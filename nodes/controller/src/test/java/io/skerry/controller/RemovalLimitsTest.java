@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.controller.process.ControllerSettings;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.RollCallMessage;
+import io.skerry.controller.process.ControllerSettings;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

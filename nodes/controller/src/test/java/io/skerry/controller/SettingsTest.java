@@ -9,6 +9,7 @@ import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.controller.process.ControllerSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.SimStore;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -6,6 +6,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.timing.TimingMessage;
+import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import java.time.Duration;

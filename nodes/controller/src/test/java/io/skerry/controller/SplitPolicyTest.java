@@ -6,6 +6,8 @@ import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.cluster.Splits;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.controller.process.ControllerSettings;
+import io.skerry.controller.splits.SplitPolicy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

@@ -11,6 +11,7 @@ import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.admin.Problem;
 import io.skerry.control.wire.TopicStatus;
+import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.OnOff;
 import io.skerry.cli.options.TimeSpan;
 import io.skerry.controller.ControllerNode;
-import io.skerry.controller.ControllerSettings;
+import io.skerry.controller.process.ControllerSettings;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.security.Tokens;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
 import io.skerry.controller.ControllerNode;
-import io.skerry.controller.ControllerSettings;
+import io.skerry.controller.process.ControllerSettings;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.GatewaySettings;
 import io.skerry.log.LogNode;

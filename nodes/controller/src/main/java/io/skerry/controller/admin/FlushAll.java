@@ -1,0 +1,149 @@
+package io.skerry.controller.admin;
+
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.RegionMap;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
+import io.skerry.logclient.Log;
+import io.skerry.logclient.RegionState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * One operator's flush. It notes where each region's log ends and waits for the checkpoints to get
+ * there, so it holds whoever leads a region meanwhile, and takes no storage node's word for it.
+ */
+final class FlushAll {
+  private static final int MAX_OUTSTANDING = 256;
+
+  private final Surroundings around;
+  private final RegionMap regions;
+  private final Runnable onDone;
+
+  /** For each region that is not known to be flushed, the sequence to reach; -1 until asked. */
+  private final Map<Integer, Long> targets = new TreeMap<>();
+
+  private final Map<Integer, Log.Call> outstanding = new TreeMap<>();
+  private final Deque<Integer> toAsk = new ArrayDeque<>();
+  private Log.Call confirmation = () -> {};
+  private boolean confirmed;
+  private boolean requested;
+
+  FlushAll(Surroundings around, RegionMap regions, Runnable onDone) {
+    this.around = around;
+    this.regions = regions;
+    this.onDone = onDone;
+    regions.all().forEach(region -> targets.put(region.id, -1L));
+    confirm();
+  }
+
+  private void confirm() {
+    confirmation.cancel();
+    // A confirmation finds each topic's true leader, so that no deposed one reports an early end.
+    confirmation =
+        around
+            .log()
+            .confirm(
+                targets.keySet().stream().mapToInt(Integer::intValue).toArray(),
+                _ -> {
+                  confirmed = true;
+                  tick();
+                });
+  }
+
+  void tick() {
+    // A region is retired only once it is wholly flushed, and its topic may then be gone.
+    List<Integer> retired =
+        around.ticks().every(Ticks.PER_SECOND)
+            ? targets.keySet().stream().filter(id -> regions.get(id).retired).toList()
+            : List.of();
+    if (!retired.isEmpty()) {
+      replace(retired);
+    }
+    if (confirmed && toAsk.isEmpty() && (!requested || around.ticks().every(2))) {
+      targets.keySet().stream().filter(id -> !outstanding.containsKey(id)).forEach(toAsk::add);
+      ask();
+    }
+    if (around.ticks().every(Ticks.PER_SECOND)) {
+      requestFlushes();
+    }
+  }
+
+  /** Some of the regions that are not flushed yet. */
+  List<Integer> laggards() {
+    return targets.keySet().stream().limit(10).toList();
+  }
+
+  void cancel() {
+    confirmation.cancel();
+    outstanding.values().forEach(Log.Call::cancel);
+  }
+
+  /**
+   * Their children take their place, since they may have had acknowledged writes before this
+   * controller knew of them.
+   */
+  private void replace(List<Integer> retired) {
+    for (int id : retired) {
+      targets.remove(id);
+      regions.layout().leavesUnder(id).forEach(leaf -> targets.putIfAbsent(leaf, -1L));
+    }
+    cancel();
+    outstanding.clear();
+    toAsk.clear();
+    confirmed = false;
+    confirm();
+  }
+
+  private void ask() {
+    while (!toAsk.isEmpty() && outstanding.size() < MAX_OUTSTANDING) {
+      int id = toAsk.remove();
+      outstanding.put(id, around.log().describe(id, state -> onState(id, state)));
+    }
+  }
+
+  private void onState(int id, RegionState state) {
+    outstanding.remove(id);
+    long known = targets.getOrDefault(id, -1L);
+    long target = known >= 0 ? known : state.nextSequence() - 1;
+    if (state.checkpoint().sequence() >= target) {
+      targets.remove(id);
+    } else {
+      targets.put(id, target);
+    }
+    ask();
+    if (targets.isEmpty()) {
+      onDone.run();
+    } else if (!requested && outstanding.isEmpty()) {
+      requested = true;
+      requestFlushes();
+    }
+  }
+
+  private void requestFlushes() {
+    Map<Member, Map<Integer, Long>> byLeader = new LinkedHashMap<>();
+    targets.forEach(
+        (id, target) -> {
+          Member holder = regions.get(id).holder;
+          if (holder != null && holder.up() && target >= 0) {
+            byLeader.computeIfAbsent(holder, _ -> new TreeMap<>()).put(id, target);
+          }
+        });
+    byLeader.forEach(
+        (leader, wanted) ->
+            around
+                .link()
+                .send(
+                    leader.address(),
+                    new ControlMessage.Flush(
+                        Objects.requireNonNull(leader.process).session,
+                        wanted.keySet().stream().mapToInt(Integer::intValue).toArray(),
+                        wanted.values().stream().mapToLong(Long::longValue).toArray())));
+  }
+}

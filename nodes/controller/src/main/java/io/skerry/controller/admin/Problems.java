@@ -1,0 +1,284 @@
+package io.skerry.controller.admin;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.control.admin.AdminReply.NodeView;
+import io.skerry.control.admin.AdminReply.RegionView;
+import io.skerry.control.admin.AdminReply.TopicView;
+import io.skerry.control.admin.Problem;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Turns the cluster's state into what is blocked, why, and what to do. Each cause is told once: a
+ * region whose topic has no quorum is not reported again, and neither is the dead node behind that.
+ */
+public final class Problems {
+  private static final int MAX_NAMES = 8;
+
+  /** A buffer this full makes writes wait. */
+  private static final double FULL_SHARE = 0.9;
+
+  private final Map<String, NodeView> nodes = new TreeMap<>();
+  private final List<TopicView> topics;
+
+  public Problems(List<NodeView> nodes, List<TopicView> topics) {
+    nodes.forEach(node -> this.nodes.put(node.id(), node));
+    this.topics = topics;
+  }
+
+  /** Whether a region holds over half of its node's buffer. */
+  static boolean hot(long regionBytes, long bufferLimit) {
+    return bufferLimit > 0 && 2 * regionBytes > bufferLimit;
+  }
+
+  /** Every problem, the blocking ones first. */
+  public List<Problem> all(List<RegionView> regions) {
+    List<Problem> found = new ArrayList<>(ofBlockedTopics());
+    addRegions(regions, found);
+    addSickNodes(found);
+    addSlowNodes(found);
+    addFullBuffers(regions, found);
+    addThinTopics(found);
+    addDownNodes(found);
+    found.sort(Comparator.comparing(problem -> !problem.blocking()));
+    return found;
+  }
+
+  /** One problem for each set of missing log nodes. */
+  List<Problem> ofBlockedTopics() {
+    return topics.stream()
+        .filter(TopicView::blocked)
+        .collect(groupingBy(topic -> names(downAmong(topic.replicas())), TreeMap::new, toList()))
+        .values()
+        .stream()
+        .map(this::ofBlocked)
+        .toList();
+  }
+
+  private Problem ofBlocked(List<TopicView> group) {
+    TopicView first = group.getFirst();
+    List<String> down = downAmong(first.replicas());
+    String subject = named("log topic", group.stream().map(TopicView::id).toList());
+    String what =
+        (group.size() == topics.size()
+                ? "All writes and reads"
+                : "Writes and reads of the regions in " + subject)
+            + " are blocked"
+            + (first.id() == 0 ? ", and no region can move or fail over." : ".");
+    String said = first.waiting().isEmpty() ? "" : " The replicas say: " + first.waiting() + ".";
+    if (down.isEmpty()) {
+      return new Problem(
+          true,
+          what,
+          "No replica serves " + subject + "." + said,
+          "An election takes a few seconds. If this lasts, see to what the replicas say, and check"
+              + " the network between the log nodes.");
+    }
+    return new Problem(
+        true,
+        what,
+        "The log has lost its quorum: %s down.%s"
+            .formatted(
+                named("log node", down) + (down.size() == 1 ? " is" : " are"),
+                down.size() == 1 ? said : ""),
+        "Start %s again, and writes resume by themselves. If the disks are lost, follow \"Lost quorum\" in the runbook."
+            .formatted(names(down)));
+  }
+
+  private void addRegions(List<RegionView> regions, List<Problem> found) {
+    List<Integer> leaderless =
+        select(
+            regions,
+            region -> List.of("unassigned", "opening").contains(region.state()),
+            RegionView::id);
+    if (!leaderless.isEmpty()) {
+      boolean anyUp =
+          nodes.values().stream()
+              .anyMatch(node -> node.role().equals("storage") && node.state().equals("up"));
+      found.add(
+          new Problem(
+              true,
+              "Writes and reads of " + named("region", leaderless) + " wait for a leader.",
+              anyUp
+                  ? "No storage node has finished opening them."
+                  : "No storage node is up and well.",
+              anyUp
+                  ? "A failover takes a few seconds. If this lasts, check the object store and the"
+                      + " leaders' logs."
+                  : "Start or undrain a storage node, or mend the object store."));
+    }
+    List<RegionView> held =
+        select(regions, region -> region.state().equals("held"), region -> region);
+    if (!held.isEmpty()) {
+      found.add(
+          new Problem(
+              true,
+              "Reads of "
+                  + named("region", held.stream().map(RegionView::id).toList())
+                  + " fail. Writes are only logged.",
+              "Region %d is held, since %s."
+                  .formatted(held.getFirst().id(), held.getFirst().reason()),
+              "It is tried again by itself. If it stays held, see why in the logs of those nodes,"
+                  + " and give them more heap."));
+    }
+  }
+
+  private void addSickNodes(List<Problem> found) {
+    List<NodeView> sick = select(nodes.values(), node -> node.state().equals("sick"), node -> node);
+    if (!sick.isEmpty()) {
+      found.add(
+          new Problem(
+              false,
+              "The object store is failing for "
+                  + named("node", sick.stream().map(NodeView::id).toList())
+                  + ".",
+              "%s says: %s. Nothing is flushed there, so writes stop once the buffer is full."
+                  .formatted(sick.getFirst().id(), sick.getFirst().reason()),
+              "Mend the store, or the nodes' network or credentials. Regions move by themselves to"
+                  + " any node that is well."));
+    }
+  }
+
+  private void addSlowNodes(List<Problem> found) {
+    List<NodeView> slow = select(nodes.values(), node -> node.state().equals("slow"), node -> node);
+    if (slow.isEmpty()) {
+      return;
+    }
+    List<String> leading = select(slow, node -> node.leads() > 0, NodeView::id);
+    found.add(
+        new Problem(
+            false,
+            "The cluster has set aside slow "
+                + named("node", slow.stream().map(NodeView::id).toList())
+                + (leading.isEmpty() ? "." : ", but writes still wait for " + names(leading) + "."),
+            "%s is slow: %s.".formatted(slow.getFirst().id(), slow.getFirst().reason()),
+            "Check the machine's network, disk and CPU limits. A node gets work again once it has"
+                + " kept up for a while. Drain it if that keeps failing."));
+  }
+
+  private void addFullBuffers(List<RegionView> regions, List<Problem> found) {
+    Map<String, RegionView> hotByNode = new HashMap<>();
+    List<Integer> hot = new ArrayList<>();
+    for (RegionView region : regions) {
+      NodeView leader = nodes.get(region.leader());
+      if (leader != null
+          && !region.state().equals("blocked")
+          && hot(region.bufferBytes(), leader.bufferLimit())) {
+        hotByNode.put(leader.id(), region);
+        hot.add(region.id());
+      }
+    }
+    if (!hot.isEmpty()) {
+      found.add(
+          new Problem(
+              false,
+              "Writes to hot " + named("region", hot) + " may be slowed or refused.",
+              "One region holds over half of the write buffer on "
+                  + names(hotByNode.keySet().stream().sorted().toList())
+                  + ".",
+              "Move it to a quieter node, slow its senders, or raise --write-buffer."));
+    }
+    List<String> full =
+        select(
+            nodes.values(),
+            node ->
+                node.bufferBytes() > FULL_SHARE * node.bufferLimit()
+                    && !hotByNode.containsKey(node.id()),
+            NodeView::id);
+    if (!full.isEmpty()) {
+      found.add(
+          new Problem(
+              true,
+              "Writes to " + named("storage node", full) + " wait or are refused.",
+              "The write buffer is full, since flushes do not keep up.",
+              "Check the object store. If it is well, add storage nodes."));
+    }
+  }
+
+  private void addThinTopics(List<Problem> found) {
+    List<TopicView> thin =
+        select(
+            topics,
+            topic ->
+                !topic.blocked()
+                    && !topic.leader().isEmpty()
+                    && topic.inSync().size() < ClusterSpec.REPLICAS,
+            topic -> topic);
+    if (!thin.isEmpty()) {
+      List<String> lagging =
+          thin.stream()
+              .flatMap(
+                  topic -> topic.replicas().stream().filter(id -> !topic.inSync().contains(id)))
+              .distinct()
+              .sorted()
+              .toList();
+      List<String> down = downAmong(lagging);
+      found.add(
+          new Problem(
+              false,
+              "One more failure could stop writes to "
+                  + named("log topic", thin.stream().map(TopicView::id).toList())
+                  + ".",
+              "Fewer than three replicas are in sync"
+                  + (lagging.isEmpty() ? "." : ", for want of " + names(lagging) + "."),
+              down.isEmpty()
+                  ? "Wait for the replicas to catch up before you restart another log node."
+                  : "Start " + names(down) + " again, or add a log node."));
+    }
+  }
+
+  private void addDownNodes(List<Problem> found) {
+    List<String> replicas =
+        topics.stream().flatMap(topic -> topic.replicas().stream()).distinct().toList();
+    List<String> down =
+        select(
+            nodes.values(),
+            node -> node.state().equals("down") && !replicas.contains(node.id()),
+            NodeView::id);
+    if (!down.isEmpty()) {
+      found.add(
+          new Problem(
+              false,
+              "The cluster runs without " + named("node", down) + ".",
+              "The controller cannot hear from, or the cluster cannot reach, " + names(down) + ".",
+              "Start each again. Take one that is gone for good off the list with POST"
+                  + " /admin/nodes/ID/forget."));
+    }
+  }
+
+  /** A founder that has never joined is not listed, and counts as down. */
+  private List<String> downAmong(List<String> ids) {
+    return ids.stream()
+        .filter(
+            id -> Stream.ofNullable(nodes.get(id)).allMatch(node -> node.state().equals("down")))
+        .sorted()
+        .toList();
+  }
+
+  private static <T, R> List<R> select(
+      Collection<T> all, Predicate<T> wanted, Function<T, R> part) {
+    return all.stream().filter(wanted).map(part).toList();
+  }
+
+  /** Such as "region 3" or "regions 3, 4". */
+  private static String named(String noun, List<?> ids) {
+    return noun + (ids.size() == 1 ? " " : "s ") + names(ids);
+  }
+
+  private static String names(List<?> ids) {
+    String first = ids.stream().limit(MAX_NAMES).map(String::valueOf).collect(joining(", "));
+    return ids.size() > MAX_NAMES ? first + " and " + (ids.size() - MAX_NAMES) + " more" : first;
+  }
+}

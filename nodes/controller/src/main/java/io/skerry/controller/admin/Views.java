@@ -1,0 +1,305 @@
+package io.skerry.controller.admin;
+
+import static java.util.stream.Collectors.joining;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Metrics;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminReply.NodeView;
+import io.skerry.control.admin.AdminReply.RegionView;
+import io.skerry.control.admin.AdminReply.TopicView;
+import io.skerry.control.admin.Problem;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.NodeStatus;
+import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.Region;
+import io.skerry.controller.cluster.RegionMap;
+import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.cluster.Topics;
+import io.skerry.controller.health.WaitBoard;
+import io.skerry.controller.placement.Quarantine;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.splits.SplitPolicy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The cluster as operators see it, in answers and in metrics. */
+public final class Views {
+  private static final List<String> NODE_STATES =
+      List.of("up", "recovering", "sick", "slow", "draining", "drained", "down", "standby");
+  private static final int OUTAGES_TOLD = 3;
+  private static final int HOT_KEYS_TOLD = 8;
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final RegionMap regions;
+  private final WaitBoard waits;
+  private final Set<Region> unserved = new HashSet<>();
+  private final Set<Region> held = new HashSet<>();
+
+  public Views(Surroundings around, Roster roster, RegionMap regions, WaitBoard waits) {
+    this.around = around;
+    this.roster = roster;
+    this.regions = regions;
+    this.waits = waits;
+    unserved.addAll(regions.all());
+  }
+
+  public void onChange(Region region) {
+    if (region.held) {
+      held.add(region);
+    } else {
+      held.remove(region);
+    }
+    if (region.served() || region.retired) {
+      unserved.remove(region);
+    } else {
+      unserved.add(region);
+    }
+  }
+
+  public Topics topics() {
+    return new Topics(regions.layout(), roster);
+  }
+
+  AdminReply listRegions() {
+    Topics topics = topics();
+    return new AdminReply.Regions(
+        regions.all().stream().map(region -> view(region, topics)).toList());
+  }
+
+  AdminReply listNodes() {
+    return new AdminReply.Nodes(nodeViews(topics()));
+  }
+
+  AdminReply listTopics() {
+    return new AdminReply.Topics(topicViews(topics()));
+  }
+
+  /** The nodes with a hot region, which only a survey can name. */
+  List<Member> withHotRegion() {
+    return roster.withRole(Role.STORAGE).stream().filter(Views::hasHotRegion).toList();
+  }
+
+  private static boolean hasHotRegion(Member node) {
+    return node.up() && Problems.hot(node.storage.largestRegionBytes(), node.storage.bufferLimit());
+  }
+
+  AdminReply listProblems() {
+    Topics topics = topics();
+    List<RegionView> suspects =
+        regions.all().stream()
+            .filter(
+                region ->
+                    region.held
+                        || unserved.contains(region)
+                        || (region.holder != null && hasHotRegion(region.holder)))
+            .map(region -> view(region, topics))
+            .toList();
+    List<Problem> problems =
+        new ArrayList<>(new Problems(nodeViews(topics), topicViews(topics)).all(suspects));
+    regions.all().stream()
+        .filter(SplitPolicy::hasHotKey)
+        .limit(HOT_KEYS_TOLD)
+        .map(SplitPolicy::hotKeyProblem)
+        .forEach(problems::add);
+    return new AdminReply.Problems(problems);
+  }
+
+  /** Tells the gateways of blocked topics, so that their errors name the true cause. */
+  public void announceOutage(Topics topics) {
+    if (topics.anyBlocked()) {
+      List<NodeView> logNodes =
+          roster.withRole(Role.LOG).stream().map(node -> view(node, topics, 0, false)).toList();
+      List<Problem> problems = new Problems(logNodes, topicViews(topics)).ofBlockedTopics();
+      var outage =
+          new ControlMessage.Outage(
+              problems.stream().limit(OUTAGES_TOLD).map(Problem::text).collect(joining(" ")),
+              topics.ids().allMatch(topics::blocked));
+      roster.withRole(Role.GATEWAY).stream()
+          .filter(Member::up)
+          .forEach(gateway -> around.link().send(gateway.address(), outage));
+    }
+  }
+
+  private List<NodeView> nodeViews(Topics topics) {
+    Map<String, Integer> leads = new HashMap<>();
+    // Member.leads counts a region at its destination from the start of a move. Operators must see
+    // it where the list of regions has it.
+    for (Member node : roster.withRole(Role.STORAGE)) {
+      if (node.movesIn == 0) {
+        leads.merge(node.id(), node.leads.size(), Integer::sum);
+      } else {
+        node.leads.forEach(id -> leads.merge(leaderOf(regions.get(id)), 1, Integer::sum));
+      }
+    }
+    boolean outage = topics.anyBlocked();
+    return roster
+        .listed()
+        .map(node -> view(node, topics, leads.getOrDefault(node.id(), 0), outage))
+        .toList();
+  }
+
+  private List<TopicView> topicViews(Topics topics) {
+    return topics.ids().mapToObj(topic -> topics.view(topic, waits.topicMicros(topic))).toList();
+  }
+
+  /** Whether a node holds no region or replica. */
+  static boolean empty(Member node, Topics topics) {
+    return node.involved.isEmpty() && node.leads.isEmpty() && topics.replicasOn(node) == 0;
+  }
+
+  /** Sets the cluster's gauges, or zeroes them when this controller cannot speak for it. */
+  public void publishMetrics(Topics topics, boolean active) {
+    int scale = active ? 1 : 0;
+    Map<String, Integer> byState = new HashMap<>();
+    roster.listed().forEach(node -> byState.merge(state(node, topics), scale, Integer::sum));
+    for (String state : NODE_STATES) {
+      around
+          .metrics()
+          .gauge("skerry_controller_nodes", "Nodes in each state", "state", state)
+          .set(byState.getOrDefault(state, 0));
+    }
+    int leaderless = 0;
+    int thin = 0;
+    for (int topic : topics.ids().toArray()) {
+      leaderless += topics.leader(topic) == null ? scale : 0;
+      thin += topics.inSync(topic).size() < ClusterSpec.REPLICAS ? scale : 0;
+    }
+    gauge("regions_without_leader", "Regions that no live node leads", scale * unserved.size());
+    gauge("regions_held", "Regions that are suspected of killing leaders", scale * held.size());
+    gauge("topics_without_leader", "Topics that no live log node leads", leaderless);
+    gauge("topics_under_replicated", "Topics with fewer than three replicas in sync", thin);
+    publishWaits(topics, scale);
+  }
+
+  private void publishWaits(Topics topics, int scale) {
+    Metrics metrics = around.metrics();
+    for (Role role : List.of(Role.STORAGE, Role.LOG)) {
+      for (Member node : roster.withRole(role)) {
+        metrics
+            .gauge("skerry_controller_node_wait_seconds", "Writes' mean wait", "node", node.id())
+            .set((double) (scale * waitMicros(node, topics)) / 1e6);
+        metrics
+            .gauge("skerry_controller_node_slow", "1 if it is set aside", "node", node.id())
+            .set(node.up() && node.pace.slow() ? scale : 0);
+      }
+    }
+    for (int topic = 0; topic < topics.count(); topic++) {
+      metrics
+          .gauge(
+              "skerry_controller_topic_wait_seconds",
+              "Writes' mean wait",
+              "topic",
+              Integer.toString(topic))
+          .set((double) (scale * waits.topicMicros(topic)) / 1e6);
+    }
+  }
+
+  private void gauge(String name, String help, int value) {
+    around.metrics().gauge("skerry_controller_" + name, help).set(value);
+  }
+
+  private static String leaderOf(Region region) {
+    return (region.moving() || region.served()) && region.holder != null
+        ? region.holder.id()
+        : region.placement.leader();
+  }
+
+  private RegionView view(Region region, Topics topics) {
+    boolean blocked = topics.blocked(region.topic);
+    String state;
+    if (blocked) {
+      state = "blocked";
+    } else if (region.placement.leader().isEmpty()) {
+      state = "unassigned";
+    } else if (region.served()
+        && !region.held
+        && regions.layout().firstChild(region.id) != RegionLayout.UNSPLIT) {
+      state = "splitting";
+    } else if (region.moving()) {
+      state = "moving";
+    } else if (region.held) {
+      state = "held";
+    } else {
+      state = region.atRest() ? "active" : "opening";
+    }
+    return new RegionView(
+        region.id,
+        leaderOf(region),
+        region.placement.followers(),
+        region.epoch,
+        region.topic,
+        state,
+        region.bufferBytes,
+        blocked ? 0 : Math.max(0, region.bytesPerSecond),
+        blocked ? "its log topic commits nothing" : Quarantine.cause(region));
+  }
+
+  private NodeView view(Member node, Topics topics, int regionsLed, boolean outage) {
+    boolean log = node.role() == Role.LOG;
+    NodeStatus.Storage storage = node.up() ? node.storage : NodeStatus.Storage.NOTHING;
+    return new NodeView(
+        node.id(),
+        node.role().label(),
+        state(node, topics),
+        node.zone(),
+        node.address().toString(),
+        log ? topics.ledBy(node) : regionsLed,
+        log ? topics.replicasOn(node) - topics.ledBy(node) : node.follows.size(),
+        outage
+            ? Math.min(storage.bytesPerSecond(), unblockedRate(node, topics))
+            : storage.bytesPerSecond(),
+        storage.bufferBytes(),
+        storage.bufferLimit(),
+        node.up() ? reasonOf(node) : "",
+        waitMicros(node, topics));
+  }
+
+  private static String reasonOf(Member node) {
+    return node.health.sick() ? node.health.cause() : node.pace.evidence();
+  }
+
+  private long waitMicros(Member node, Topics topics) {
+    return node.role() != Role.LOG
+        ? waits.micros(node)
+        : topics
+            .ids()
+            .filter(topic -> node.equals(topics.leader(topic)))
+            .mapToLong(waits::topicMicros)
+            .max()
+            .orElse(0);
+  }
+
+  /** A node's own figure is smoothed, and would go on showing writes that have stopped. */
+  private long unblockedRate(Member node, Topics topics) {
+    return node.leads.stream()
+        .map(regions::get)
+        .filter(region -> !topics.blocked(region.topic))
+        .mapToLong(region -> RegionMap.rateOf(region, node))
+        .sum();
+  }
+
+  private String state(Member node, Topics topics) {
+    if (roster.isSelf(node)) {
+      return "up";
+    } else if (node.down()) {
+      return "down";
+    } else if (node.evacuating()) {
+      return empty(node, topics) ? "drained" : "draining";
+    } else if (node.health.sick()) {
+      return "sick";
+    } else if (node.pace.slow()) {
+      return "slow";
+    } else if (node.process == null || !node.process.ready) {
+      return "recovering";
+    }
+    return node.role() == Role.CONTROLLER ? "standby" : "up";
+  }
+}

@@ -1,0 +1,217 @@
+package io.skerry.controller.balance;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.Region;
+import io.skerry.controller.cluster.RegionMap;
+import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.cluster.Surveys;
+import io.skerry.controller.placement.MoveQueue;
+import io.skerry.controller.placement.MoveQueue.Step;
+import io.skerry.controller.placement.MoveRation;
+import io.skerry.controller.placement.Placer;
+import io.skerry.controller.placement.Quarantine;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Evens out load and memory in rounds: watch the nodes' totals, ask only the heavy nodes about
+ * their regions, plan, move a few at a time, and let the measurements settle. Only the nodes that
+ * are uneven are mended, so an even cluster sees no move.
+ */
+public final class Balancer {
+  private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
+
+  private static final int SETTLE_TICKS = 2 * Ticks.PER_SECOND;
+  private static final int MAX_SOURCES = 128;
+  private static final int MAX_STEPS = 1024;
+
+  /**
+   * A round's moves are spread out, since a shuffled write waits for the slowest node, and a burst
+   * of replays always makes one slow.
+   */
+  private static final int MIN_MOVES_PER_SECOND = 20;
+
+  private static final int NODES_PER_MOVE_A_SECOND = 8;
+  private static final int MAX_ROUND_SECONDS = 20;
+
+  /** Followers shift, a few a second, once a node has this many times as many as another. */
+  private static final double UNEVEN_FOLLOWERS = 1.25;
+
+  private static final int FOLLOWER_SHIFTS = 8;
+  private static final int FOLLOWER_CANDIDATES = 64;
+
+  /** A node counts as heavier, for this long, once one region holds a third of its write buffer. */
+  private static final int HEAT_TICKS = 300 * Ticks.PER_SECOND;
+
+  private static final double HEAT_SHARE_OF_MEAN = 0.5;
+  private static final int MIN_REGIONS_FOR_HEAT = 8;
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final RegionMap regions;
+
+  private final Surveys surveys;
+  private final MoveQueue queue;
+  private final MoveRation ration;
+  private final Imbalance imbalance = new Imbalance();
+  private final Map<Member, Long> hotUntil = new HashMap<>();
+
+  private long settledAt;
+  private boolean surveying;
+
+  public Balancer(
+      Surroundings around, Roster roster, RegionMap regions, MoveQueue queue, Surveys surveys) {
+    this.around = around;
+    this.roster = roster;
+    this.regions = regions;
+    this.queue = queue;
+    ration = queue.ration();
+    this.surveys = surveys;
+  }
+
+  public void everySecond(Supplier<Placer> placers) {
+    long now = around.ticks().now();
+    if (!queue.isEmpty()) {
+      settledAt = now + SETTLE_TICKS;
+    }
+    if (!around.settings().balance()) {
+      return;
+    }
+    Placer placer = placers.get();
+    if (placer.nodes().isEmpty()) {
+      return;
+    }
+    Map<Member, Double> weights = weigh(placer);
+    imbalance.observe(weights);
+    if (surveying || now < settledAt) {
+      return;
+    }
+    evenOutFollowers(placer);
+    List<Member> uneven = imbalance.uneven(placer.nodes());
+    List<Member> crowded = new MemoryPlan(placer.nodes()).crowded();
+    if (uneven.stream().anyMatch(node -> ration.available() > 0 || imbalance.urgent(node))
+        || (ration.available() > 0 && !crowded.isEmpty())) {
+      List<Member> sources =
+          Stream.concat(sources(weights, uneven).stream(), crowded.stream().limit(MAX_SOURCES))
+              .distinct()
+              .toList();
+      surveying = true;
+      surveys.ask(sources, () -> balance(uneven, sources, placers.get()));
+    }
+  }
+
+  /** The nodes that may have to give, heaviest first. Any can help to fill a light node. */
+  private static List<Member> sources(Map<Member, Double> weights, List<Member> uneven) {
+    double mean = BalancePlan.mean(weights);
+    ToDoubleFunction<Member> excess = node -> weights.getOrDefault(node, mean) - mean;
+    boolean anyLight = uneven.stream().anyMatch(node -> excess.applyAsDouble(node) < 0);
+    return (anyLight ? weights.keySet() : uneven)
+        .stream()
+            .filter(node -> excess.applyAsDouble(node) > 0)
+            .sorted(Comparator.comparingDouble(excess).reversed())
+            .limit(MAX_SOURCES)
+            .toList();
+  }
+
+  private void balance(List<Member> uneven, List<Member> sources, Placer placer) {
+    surveying = false;
+    BalancePlan plan = new BalancePlan(placer, weigh(placer), movable(sources), targets(placer));
+    plan.mend(uneven.stream().filter(imbalance::urgent).toList(), MAX_STEPS);
+    plan.mend(uneven, Math.min(MAX_STEPS, ration.available()));
+    plan.mendMemory(Math.min(MAX_STEPS, ration.available()));
+    List<Step> steps = plan.steps();
+    settledAt = around.ticks().now() + SETTLE_TICKS + Ticks.PER_SECOND;
+    if (!steps.isEmpty()) {
+      LOG.info("planning {} moves to even out load", steps.size());
+      int bySize = roster.withRole(Role.STORAGE).size() / NODES_PER_MOVE_A_SECOND;
+      int byPlan = steps.size() / MAX_ROUND_SECONDS;
+      queue.addAll(steps, Math.max(MIN_MOVES_PER_SECOND, Math.max(bySize, byPlan)));
+      ration.spend(steps.size());
+    }
+  }
+
+  /**
+   * A node that has been away follows nothing, so it takes a few from the one that follows most.
+   */
+  private void evenOutFollowers(Placer placer) {
+    Member most =
+        Collections.max(placer.nodes(), Comparator.comparingInt(node -> node.follows.size()));
+    int shifts = 0;
+    for (int id : most.follows.stream().limit(FOLLOWER_CANDIDATES).toList()) {
+      Region region = regions.get(id);
+      List<String> followers = new ArrayList<>(region.placement.followers());
+      String zone = roster.get(region.placement.leader()).zone();
+      Member next = placer.followerFor(region.placement, followers, zone);
+      if (next != null
+          && region.atRest()
+          && most.follows.size() > UNEVEN_FOLLOWERS * next.follows.size() + 2
+          && (!next.zone().equals(zone) || most.zone().equals(zone))
+          && shifts++ < FOLLOWER_SHIFTS) {
+        followers.set(followers.indexOf(most.id()), next.id());
+        regions.place(region, region.placement.withFollowers(followers));
+      }
+    }
+  }
+
+  private Map<Member, Double> weigh(Placer placer) {
+    long now = around.ticks().now();
+    Map<Member, Double> weights = new LinkedHashMap<>();
+    for (Member node : placer.nodes()) {
+      if (node.leads.size() >= MIN_REGIONS_FOR_HEAT
+          && 3 * node.storage.largestRegionBytes() > node.storage.bufferLimit()) {
+        hotUntil.put(node, now + HEAT_TICKS);
+      }
+      boolean hot = hotUntil.getOrDefault(node, 0L) > now;
+      weights.put(node, placer.weight(node) + (hot ? HEAT_SHARE_OF_MEAN * placer.mean() : 0));
+    }
+    return weights;
+  }
+
+  /** A node that waits for the store takes fewer writes, and so looks lighter than it is. */
+  private List<Member> targets(Placer placer) {
+    return placer.nodes().stream()
+        .filter(node -> node.avoidUntil <= around.ticks().now())
+        .filter(node -> !node.storage.storeTroubled())
+        .toList();
+  }
+
+  private Map<Member, List<Region>> movable(List<Member> sources) {
+    Map<Member, List<Region>> movable = new LinkedHashMap<>();
+    for (Member node : sources) {
+      if (node.usable()) {
+        movable.put(node, movableOn(node, around.ticks().now()));
+      }
+    }
+    return movable;
+  }
+
+  /** A region that holds a third of a write buffer would only carry its trouble along. */
+  private List<Region> movableOn(Member node, long now) {
+    List<Region> movable = new ArrayList<>();
+    for (int id : node.leads) {
+      Region region = regions.get(id);
+      if (region.atRest()
+          && !region.held
+          && !Quarantine.onTrial(region)
+          && region.restUntil <= now
+          && region.retryAt <= now
+          && !region.fillsBufferOf(node)) {
+        movable.add(region);
+      }
+    }
+    return movable;
+  }
+}

@@ -1,0 +1,61 @@
+package io.skerry.controller.balance;
+
+import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.Region;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the nodes' regions will need of their write buffers once a round of moves is done. Write
+ * rate alone does not tell, since a quiet region with many series holds much. Figures are shares of
+ * the mean, so that they can be weighed against shares of the load.
+ */
+final class MemoryPlan {
+  /** A node over this share of the mean is crowded. */
+  static final double CROWDED = 1.2;
+
+  /** Memory is left out of account until some node needs this part of its buffer. */
+  private static final int NEGLIGIBLE_ONE_IN = 128;
+
+  private final Map<Member, Double> shares = new LinkedHashMap<>();
+  private final double sharePerByte;
+
+  MemoryPlan(Collection<Member> nodes) {
+    double mean = nodes.stream().mapToLong(node -> node.storage.memoryBytes()).average().orElse(0);
+    // A node of 0.4.0 reports no memory, and would be given everything.
+    boolean known =
+        nodes.stream().allMatch(node -> node.leads.isEmpty() || node.storage.memoryBytes() > 0);
+    boolean matters =
+        nodes.stream()
+            .anyMatch(
+                node ->
+                    NEGLIGIBLE_ONE_IN * node.storage.memoryBytes() > node.storage.bufferLimit());
+    sharePerByte = known && matters ? 1 / mean : 0;
+    nodes.forEach(node -> shares.put(node, sharePerByte * (double) node.storage.memoryBytes()));
+  }
+
+  double share(Member node) {
+    return shares.getOrDefault(node, 0.0);
+  }
+
+  double share(Region region) {
+    return sharePerByte * (double) region.memoryBytes;
+  }
+
+  /** The most crowded first. */
+  List<Member> crowded() {
+    List<Member> nodes = new ArrayList<>(shares.keySet());
+    nodes.removeIf(node -> share(node) <= CROWDED);
+    nodes.sort(Comparator.<Member>comparingDouble(this::share).reversed());
+    return nodes;
+  }
+
+  void move(Region region, Member from, Member to) {
+    shares.merge(from, -share(region), Double::sum);
+    shares.merge(to, share(region), Double::sum);
+  }
+}

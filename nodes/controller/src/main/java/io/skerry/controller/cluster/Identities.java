@@ -1,0 +1,73 @@
+package io.skerry.controller.cluster;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.env.Loop;
+import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.controller.state.Change;
+import io.skerry.controller.state.StateWriter;
+import java.io.IOException;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives each gateway process a slot and a generation that no process has had before.
+ *
+ * <p>Regions would take a reused pair's writes for repeats, and acknowledge them unstored. The
+ * controller's stream rules that out, unless an operator forces its topic back to an older log. So
+ * each generation is also reserved in the object store, which never goes back.
+ */
+public final class Identities {
+  private static final Logger LOG = LoggerFactory.getLogger(Identities.class);
+  private static final StoredFormat<NodeInfo> RESERVATION =
+      StoredFormat.of("skerry-generation", 1, NodeInfo.class);
+
+  private final NodeContext context;
+  private final StateWriter writer;
+
+  public Identities(NodeContext context, StateWriter writer) {
+    this.context = context;
+    this.writer = writer;
+  }
+
+  /** Calls back once the process has a durable identity. After a failure, it must ask again. */
+  public void give(Member gateway, Member.Incarnation process, Runnable onGiven) {
+    if (process.identifying) {
+      return;
+    }
+    process.identifying = true;
+    Change.NodeRecord record = gateway.record;
+    context
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> reserve(record),
+            generation -> {
+              if (process.equals(gateway.process)) {
+                gateway.record = gateway.record.withGeneration(generation);
+                writer.write(
+                    gateway.record,
+                    () -> {
+                      process.identity =
+                          Optional.of(new GatewayIdentity(record.number(), generation));
+                      onGiven.run();
+                    });
+              }
+            },
+            failure -> {
+              process.identifying = false;
+              LOG.warn("cannot reserve a generation for {}: {}", gateway.id(), failure.toString());
+            });
+  }
+
+  private long reserve(Change.NodeRecord gateway) throws IOException {
+    for (long generation = gateway.generation() + 1; ; generation++) {
+      String key = "generations/" + gateway.number() + "/" + generation;
+      if (context.store().putIfAbsent(key, RESERVATION.encode(gateway.info()))) {
+        return generation;
+      }
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package io.skerry.controller.cluster;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.control.wire.Feed;
+import io.skerry.control.wire.FeedCursor;
+import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.control.wire.NodeStatus;
+import io.skerry.control.wire.RegionReport;
+import io.skerry.control.wire.Session;
+import io.skerry.control.wire.TopicStatus;
+import io.skerry.controller.state.Change.NodeRecord;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What the active controller knows of one node. Only {@link #record} is durable. */
+public final class Member {
+  /** One process of the node, from the moment that it took up a session. */
+  public static final class Incarnation {
+    public final long id;
+    public final Session session;
+    public final Feed orders = new Feed();
+    public final FeedCursor cursor;
+    public final Map<Integer, RegionReport> reports = new TreeMap<>();
+    public long reportsVersion;
+    public long acknowledgedVersion = -1;
+    long lastInStepAt;
+    public boolean ready;
+    public boolean leaving;
+    boolean identifying;
+    public Optional<GatewayIdentity> identity = Optional.empty();
+    public List<TopicStatus> replicas = List.of();
+
+    /**
+     * Starts with nothing known.
+     *
+     * @param shared the feed to send in place of the process's own orders
+     */
+    public Incarnation(long id, Session session, @Nullable Feed shared) {
+      this.id = id;
+      this.session = session;
+      cursor = new FeedCursor(shared == null ? orders : shared);
+    }
+
+    /** Whether a storage node has said what it holds. Until then it gets no orders. */
+    public boolean reported() {
+      return reportsVersion > 0;
+    }
+  }
+
+  /** Whether the node is there. */
+  public enum Presence {
+    /** It is heard, or not yet overdue, but has no session with this controller. */
+    EXPECTED,
+    UP,
+    DOWN
+  }
+
+  /** The latest record, which may not be committed yet. */
+  public NodeRecord record;
+
+  Presence presence = Presence.EXPECTED;
+  public boolean forgotten;
+  public long presenceChangedAt;
+  public @Nullable Incarnation process;
+
+  /** The regions that it leads or is about to, by the latest placements. */
+  public final Set<Integer> leads = new TreeSet<>();
+
+  /** The regions that it follows, by the latest placements. */
+  public final Set<Integer> follows = new TreeSet<>();
+
+  /** The regions in whose committed placement it has any part. */
+  public final Set<Integer> involved = new TreeSet<>();
+
+  /** The regions that left when its process stopped in good order, and should come back. */
+  public final Set<Integer> away = new TreeSet<>();
+
+  /** How many of {@link #leads} are in each topic. */
+  private int[] leadsByTopic = {};
+
+  /** How many topics those are. */
+  int topicsLed;
+
+  public int movesIn;
+  public int movesOut;
+  public long avoidUntil;
+
+  /** As last reported, and then adjusted by each placement until the next report. */
+  public long bytesPerSecond;
+
+  /** What a log node last reported. */
+  public long journalBytesPerSecond;
+
+  /** How many more reports come too soon to show the traffic of regions that have just arrived. */
+  private int reportsTooEarly;
+
+  public NodeStatus.Storage storage = NodeStatus.Storage.NOTHING;
+
+  public final StoreHealth health = new StoreHealth();
+  public final Pace pace = new Pace();
+
+  /** For how many seconds it has said that the log is silent, while every topic had a leader. */
+  int secondsCutOff;
+
+  /** Whether the {@code RollCall} holds that the gateways cannot reach it. */
+  public boolean unreachable;
+
+  /** How many rounds running have said otherwise than {@link #unreachable}. */
+  public int roundsToTheContrary;
+
+  Member(NodeRecord record) {
+    this.record = record;
+  }
+
+  public String id() {
+    return record.info().id();
+  }
+
+  public Role role() {
+    return record.info().role();
+  }
+
+  public String zone() {
+    return record.info().zone();
+  }
+
+  public Address address() {
+    return record.info().address();
+  }
+
+  public boolean up() {
+    return presence == Presence.UP;
+  }
+
+  public boolean down() {
+    return presence == Presence.DOWN;
+  }
+
+  /** Whether its work should go elsewhere, for good or for the rest of the process's life. */
+  public boolean evacuating() {
+    return record.drained() || (up() && process != null && process.leaving);
+  }
+
+  /** Whether its regions should go elsewhere at once, without its help. */
+  public boolean relieved() {
+    return health.relieved() || pace.slow();
+  }
+
+  /** Why it is given no region though it is up; empty if it is neither sick nor slow. */
+  public String ailment() {
+    if (health.sick()) {
+      return id() + " is sick: " + health.cause();
+    }
+    return pace.slow() ? id() + " is slow: " + pace.evidence() : "";
+  }
+
+  /** Whether it may be given work. A slow log node may still be given a replica to follow. */
+  public boolean usable() {
+    return up()
+        && !evacuating()
+        && !health.sick()
+        && process != null
+        && (role() != Role.STORAGE || (process.reported() && !pace.slow()));
+  }
+
+  public int leadsIn(int topic) {
+    return topic < leadsByTopic.length ? leadsByTopic[topic] : 0;
+  }
+
+  void countLead(int topic, int change) {
+    if (topic >= leadsByTopic.length) {
+      leadsByTopic = Arrays.copyOf(leadsByTopic, topic + 1);
+    }
+    topicsLed -= Integer.signum(leadsByTopic[topic]);
+    leadsByTopic[topic] += change;
+    topicsLed += Integer.signum(leadsByTopic[topic]);
+  }
+
+  void expectTraffic(long regionBytesPerSecond) {
+    bytesPerSecond += regionBytesPerSecond;
+    if (reportsTooEarly == 0) {
+      reportsTooEarly = 2;
+    }
+  }
+
+  public void onStatus(NodeStatus.Storage status) {
+    storage = status;
+    long reported = status.bytesPerSecond();
+    bytesPerSecond = reportsTooEarly > 0 ? Math.max(bytesPerSecond, reported) : reported;
+    reportsTooEarly = Math.max(0, reportsTooEarly - 1);
+  }
+
+  public @Nullable RegionReport report(int region) {
+    return process == null ? null : process.reports.get(region);
+  }
+
+  /** Whether it leads the region, and has applied all that earlier leaders wrote. */
+  public boolean hasReplayed(int region) {
+    RegionReport report = report(region);
+    return report != null && report.phase() == RegionReport.Phase.LEADING && !report.replaying();
+  }
+
+  public boolean reports(int region, RegionReport.Phase phase) {
+    RegionReport report = report(region);
+    return report != null && report.phase() == phase;
+  }
+}

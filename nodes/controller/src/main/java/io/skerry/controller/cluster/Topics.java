@@ -1,0 +1,175 @@
+package io.skerry.controller.cluster;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply.TopicView;
+import io.skerry.control.wire.TopicStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One look at the topics, put together from what each live log node last said. */
+public final class Topics {
+  private final RegionLayout layout;
+  private final @Nullable TopicStatus[] newest;
+  private final @Nullable Member[] leaders;
+  private final List<List<String>> waiting = new ArrayList<>();
+  private final List<List<Member>> following = new ArrayList<>();
+  private final Map<String, Integer> replicaCounts = new HashMap<>();
+  private final Map<String, Integer> leadCounts = new HashMap<>();
+  private final Set<String> joined = new HashSet<>();
+  private final Set<String> unheard = new HashSet<>();
+
+  public Topics(RegionLayout layout, Roster roster) {
+    this.layout = layout;
+    newest = new TopicStatus[layout.topics()];
+    leaders = new Member[layout.topics()];
+    for (int topic = 0; topic < count(); topic++) {
+      waiting.add(new ArrayList<>());
+      following.add(new ArrayList<>());
+    }
+    for (Member node : roster.withRole(Role.LOG)) {
+      joined.add(node.id());
+      if (!node.down() && (node.process == null || node.process.replicas.isEmpty())) {
+        unheard.add(node.id());
+      }
+      if (node.up() && node.process != null) {
+        node.process.replicas.forEach(status -> add(node, status));
+      }
+    }
+    for (int topic = 0; topic < count(); topic++) {
+      Stream.concat(voters(topic).stream(), learners(topic).stream())
+          .forEach(id -> replicaCounts.merge(id, 1, Integer::sum));
+      Member leader = leaders[topic];
+      if (leader != null) {
+        leadCounts.merge(leader.id(), 1, Integer::sum);
+      }
+    }
+  }
+
+  /** One more than the highest id. A topic that is dropped has no voters and no leader. */
+  public int count() {
+    return newest.length;
+  }
+
+  public IntStream ids() {
+    return layout.liveTopics();
+  }
+
+  public @Nullable Member leader(int topic) {
+    return leaders[topic];
+  }
+
+  /**
+   * Whether the topic commits nothing. A controller that has not yet heard every replica cannot
+   * tell.
+   */
+  public boolean blocked(int topic) {
+    if (topic >= count()) {
+      // A new controller may know of a region before the settings that add its topic.
+      return false;
+    }
+    TopicStatus status = newest[topic];
+    return (status == null || !status.serving())
+        && voters(topic).stream().anyMatch(joined::contains)
+        && voters(topic).stream().noneMatch(unheard::contains);
+  }
+
+  public boolean anyBlocked() {
+    return ids().anyMatch(this::blocked);
+  }
+
+  public boolean allLed() {
+    return ids().allMatch(topic -> leaders[topic] != null);
+  }
+
+  public List<String> voters(int topic) {
+    TopicStatus status = newest[topic];
+    return status != null
+        ? status.voters()
+        : layout.hasTopic(topic) ? layout.founders(topic) : List.of();
+  }
+
+  /** The voters, and a learner that stands in for a missing one, as a demoted voter does. */
+  public List<String> replicas(int topic) {
+    List<String> voters = voters(topic);
+    return voters.size() < ClusterSpec.REPLICAS
+        ? Stream.concat(voters.stream(), learners(topic).stream()).toList()
+        : voters;
+  }
+
+  public List<String> learners(int topic) {
+    TopicStatus status = newest[topic];
+    return status == null ? List.of() : status.learners();
+  }
+
+  public List<String> inSync(int topic) {
+    TopicStatus status = newest[topic];
+    return status == null || !status.leader() ? List.of() : status.inSync();
+  }
+
+  /** The voters that follow and lack nothing, by their own word and not the leader's. */
+  public List<Member> readyFollowers(int topic) {
+    return following.get(topic).stream().filter(node -> voters(topic).contains(node.id())).toList();
+  }
+
+  public long term(int topic) {
+    TopicStatus status = newest[topic];
+    return status == null ? 0 : status.term();
+  }
+
+  public int replicasOn(Member node) {
+    return replicaCounts.getOrDefault(node.id(), 0);
+  }
+
+  public int ledBy(Member node) {
+    return leadCounts.getOrDefault(node.id(), 0);
+  }
+
+  /** Counts a change that has been asked for, so that the next choice takes it into account. */
+  public void expectReplicas(String node, int change) {
+    replicaCounts.merge(node, change, Integer::sum);
+  }
+
+  public TopicView view(int topic, long waitMicros) {
+    TopicStatus status = newest[topic];
+    Member leader = leaders[topic];
+    return new TopicView(
+        topic,
+        leader == null ? "" : leader.id(),
+        replicas(topic),
+        inSync(topic),
+        status == null ? 0 : status.retainedBytes(),
+        status == null ? List.of() : status.pinnedBy(),
+        String.join("; ", waiting.get(topic)),
+        blocked(topic),
+        waitMicros);
+  }
+
+  private void add(Member node, TopicStatus status) {
+    int topic = status.topic();
+    if (!layout.hasTopic(topic)) {
+      return;
+    }
+    if (!status.waiting().isEmpty()) {
+      waiting.get(topic).add(node.id() + ": " + status.waiting());
+    } else if (!status.leader()) {
+      following.get(topic).add(node);
+    }
+    TopicStatus best = newest[topic];
+    // A follower's higher term is no reason to overlook a leader: it may only have been recovering.
+    if (best == null
+        || (status.leader() && !best.leader())
+        || (status.leader() == best.leader() && status.term() > best.term())) {
+      newest[topic] = status;
+      leaders[topic] = status.leader() ? node : null;
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.skerry.controller.health;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.control.timing.TimingMessage;
+import io.skerry.control.timing.TimingMessage.Findings;
+import io.skerry.control.timing.TimingMessage.Watch;
+import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sets aside the storage and log nodes that are slow beside their peers, and takes them back.
+ *
+ * <p>A few gateways, the examiners, time every log node and each suspected storage node. A node is
+ * slow when most of them say so. Verdicts follow their messages and not this controller's timer,
+ * since the controller may run on the slow machine itself.
+ */
+public final class SlowNodes {
+  private static final Logger LOG = LoggerFactory.getLogger(SlowNodes.class);
+  private static final int EXAMINERS = 3;
+
+  /** One node in this many may be aside, which is enough for one zone of three. */
+  private static final int ONE_IN = 3;
+
+  /** What one examiner last said: the evidence against each node that it finds slow. */
+  private record Vote(boolean believed, Map<Address, String> evidence, long tick) {}
+
+  private static final int VOTE_TICKS = 3 * Ticks.PER_SECOND;
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final WaitBoard board;
+  private final Suspects suspects;
+  private final Consumer<Member> onChange;
+  private final Map<Address, Vote> votes = new HashMap<>();
+  private List<Member> examiners = List.of();
+  private Watch watch = Watch.NOTHING;
+
+  public SlowNodes(Surroundings around, Roster roster, WaitBoard board, Consumer<Member> onChange) {
+    this.around = around;
+    this.roster = roster;
+    this.board = board;
+    this.onChange = onChange;
+    suspects = new Suspects(around, roster);
+  }
+
+  public void onMessage(Address from, TimingMessage message) {
+    if (message instanceof TimingMessage.Waits waits) {
+      board.put(from, waits);
+      if (board.review()) {
+        suspects.review(board);
+        direct(false);
+      }
+    } else if (message instanceof Findings findings) {
+      Map<Address, String> evidence = new HashMap<>();
+      findings.slow().forEach(finding -> evidence.put(finding.node(), finding.evidence()));
+      votes.put(from, new Vote(findings.believed(), evidence, around.ticks().now()));
+      if (!evidence.isEmpty()) {
+        judged().filter(node -> evidence.containsKey(node.address())).forEach(this::judge);
+      }
+    }
+  }
+
+  public void everySecond() {
+    votes.values().removeIf(vote -> around.ticks().since(vote.tick) > VOTE_TICKS);
+    judged()
+        .filter(node -> node.pace.slow() && node.pace.rested(around.ticks().now()))
+        .forEach(this::takeBack);
+    board.review();
+    suspects.review(board);
+    direct(true);
+  }
+
+  private Stream<Member> judged() {
+    return Stream.of(Role.LOG, Role.STORAGE).flatMap(role -> roster.withRole(role).stream());
+  }
+
+  private void judge(Member node) {
+    List<Member> jury = juryOf(node);
+    List<String> evidence = new ArrayList<>();
+    int voters = jury.size();
+    for (Member examiner : jury) {
+      Vote vote = votes.get(examiner.address());
+      if (vote != null && !vote.believed) {
+        voters--;
+      } else if (vote != null && vote.evidence.containsKey(node.address())) {
+        evidence.add(vote.evidence.get(node.address()));
+      }
+    }
+    boolean wasSlow = node.pace.slow();
+    if (2 * evidence.size() <= voters || !node.up() || (!wasSlow && !makeRoom(node.role()))) {
+      // The other examiners may not have been looking.
+      suspects.add(node);
+      return;
+    }
+    node.pace.onSlow(evidence.getFirst(), around.ticks().now());
+    if (!wasSlow) {
+      LOG.warn("{} node {} is slow: {}", node.role().label(), node.id(), node.pace.evidence());
+      suspects.addNeighboursOf(node);
+      onChange.accept(node);
+    }
+  }
+
+  /** A gateway on the node's own machine cannot tell how that looks from outside. */
+  private List<Member> juryOf(Member node) {
+    List<Member> up = examiners.stream().filter(Member::up).toList();
+    List<Member> outside =
+        up.stream()
+            .filter(gateway -> !gateway.address().host().equals(node.address().host()))
+            .toList();
+    return outside.isEmpty() ? up : outside;
+  }
+
+  /** Says whether one more node may be set aside. One that only rests gives up its place. */
+  private boolean makeRoom(Role role) {
+    List<Member> present =
+        roster.withRole(role).stream().filter(node -> node.up() && !node.evacuating()).toList();
+    List<Member> aside = present.stream().filter(node -> node.pace.slow()).toList();
+    int most = Math.min(present.size() - 1, Math.ceilDiv(present.size(), ONE_IN));
+    if (aside.size() < most) {
+      return true;
+    }
+    long now = around.ticks().now();
+    Optional<Member> resting =
+        aside.stream()
+            .filter(node -> node.pace.wellTicks(now) > 2 * Ticks.PER_SECOND)
+            .max(Comparator.comparingLong(node -> node.pace.wellTicks(now)));
+    resting.ifPresent(this::takeBack);
+    return resting.isPresent() && aside.size() == most;
+  }
+
+  private void takeBack(Member node) {
+    LOG.info("{} node {} is no longer slow", node.role().label(), node.id());
+    node.pace.takeBack();
+    onChange.accept(node);
+  }
+
+  /** Tells the examiners whom to time, if that has changed or it is time to repeat it. */
+  private void direct(boolean repeat) {
+    examiners = chooseExaminers();
+    Watch next = Watch.NOTHING;
+    if (!board.nodeMicros().isEmpty() || judged().anyMatch(node -> node.pace.slow())) {
+      List<Member> loosely =
+          judged().filter(node -> node.role() == Role.LOG || node.pace.slow()).toList();
+      next =
+          new Watch(addresses(suspects.all()), addresses(loosely), addresses(suspects.witnesses()));
+    }
+    if (!next.equals(watch) || (repeat && !next.equals(Watch.NOTHING))) {
+      watch = next;
+      examiners.forEach(gateway -> around.link().sendTiming(gateway.address(), watch));
+    }
+  }
+
+  /** The same ones each time, in as many zones and on as many machines as can be. */
+  private List<Member> chooseExaminers() {
+    List<Member> left = new ArrayList<>(roster.usable(Role.GATEWAY));
+    List<Member> chosen = new ArrayList<>();
+    Set<String> zones = new HashSet<>();
+    Set<String> hosts = new HashSet<>();
+    while (chosen.size() < EXAMINERS && !left.isEmpty()) {
+      left.sort(
+          Comparator.comparing((Member gateway) -> zones.contains(gateway.zone()))
+              .thenComparing(gateway -> hosts.contains(gateway.address().host()))
+              .thenComparing(Member::id));
+      Member next = left.removeFirst();
+      chosen.add(next);
+      zones.add(next.zone());
+      hosts.add(next.address().host());
+    }
+    return chosen;
+  }
+
+  private static List<Address> addresses(Collection<Member> nodes) {
+    return nodes.stream().filter(Member::up).map(Member::address).toList();
+  }
+}

@@ -1,0 +1,116 @@
+package io.skerry.controller.health;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the nodes that are worth timing closely, and the witnesses to compare them with. A long
+ * wait proves nothing, since it may come from a hot region or a slow topic, so it takes little.
+ */
+final class Suspects {
+  private static final int MAX_SUSPECTS = 64;
+  private static final int WITNESSES = 7;
+  private static final int EXAMINATION_TICKS = 2 * Ticks.PER_SECOND;
+
+  /** A node stands out if its wait is over the median by this much, and by a quarter. */
+  private static final long MIN_EXCESS_MICROS = 15_000;
+
+  /** With fewer than three nodes written to there is no telling what is usual. */
+  private static final long ASSUMED_MICROS = 30_000;
+
+  /** For this long after its examination, a node needs twice the excess to be examined again. */
+  private static final int EXCUSE_TICKS = 30 * Ticks.PER_SECOND;
+
+  private record Excuse(long excessMicros, long until) {}
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final Map<Member, Long> examinedUntil = new LinkedHashMap<>();
+  private final Map<Member, Excuse> excuses = new HashMap<>();
+  private final List<Member> witnesses = new ArrayList<>();
+
+  Suspects(Surroundings around, Roster roster) {
+    this.around = around;
+    this.roster = roster;
+  }
+
+  Set<Member> all() {
+    return examinedUntil.keySet();
+  }
+
+  List<Member> witnesses() {
+    return witnesses;
+  }
+
+  /** Has a node examined for the next seconds, if there is room. */
+  void add(Member node) {
+    if (examinedUntil.size() < MAX_SUSPECTS || examinedUntil.containsKey(node)) {
+      examinedUntil.put(node, around.ticks().now() + EXAMINATION_TICKS);
+    }
+  }
+
+  /** A machine's fault is that of all its nodes, though their waits may be late to show it. */
+  void addNeighboursOf(Member slow) {
+    roster.usable(Role.STORAGE).stream()
+        .filter(node -> node.address().host().equals(slow.address().host()))
+        .forEach(this::add);
+  }
+
+  void review(WaitBoard board) {
+    long now = around.ticks().now();
+    examinedUntil.values().removeIf(until -> until <= now);
+    excuses.values().removeIf(excuse -> excuse.until <= now);
+    List<Long> waits = board.nodeMicros();
+    long median = WaitBoard.median(waits);
+    long usual = waits.size() < 3 ? Math.min(median, ASSUMED_MICROS) : median;
+    List<Member> standingOut = new ArrayList<>();
+    for (Member node : roster.usable(Role.STORAGE)) {
+      long excess = Math.max(0, board.micros(node) - usual);
+      Excuse excuse =
+          excuses.computeIfPresent(
+              node, (_, old) -> new Excuse(Math.min(old.excessMicros, excess), old.until));
+      long excused = excuse == null ? 0 : 2 * excuse.excessMicros;
+      if (excess > Math.max(MIN_EXCESS_MICROS, usual / 4) + excused) {
+        standingOut.add(node);
+      }
+    }
+    standingOut.sort(Comparator.comparingLong(board::micros).reversed());
+    for (Member node : standingOut) {
+      add(node);
+      if (examinedUntil.containsKey(node)) {
+        excuses.put(node, new Excuse(board.micros(node) - usual, now + EXCUSE_TICKS));
+      }
+    }
+    renewWitnesses();
+  }
+
+  /** Witnesses stay for as long as they can, since their timings take seconds to gather. */
+  private void renewWitnesses() {
+    witnesses.removeIf(node -> !fitToWitness(node));
+    if (witnesses.size() < WITNESSES) {
+      List<Member> others = new ArrayList<>();
+      Stream.of(Role.STORAGE, Role.LOG)
+          .flatMap(role -> roster.withRole(role).stream())
+          .filter(node -> fitToWitness(node) && !witnesses.contains(node))
+          .forEach(others::add);
+      Collections.shuffle(others, around.loop().random());
+      others.stream().limit(WITNESSES - witnesses.size()).forEach(witnesses::add);
+    }
+  }
+
+  private boolean fitToWitness(Member node) {
+    return node.up() && !node.pace.slow() && !examinedUntil.containsKey(node);
+  }
+}

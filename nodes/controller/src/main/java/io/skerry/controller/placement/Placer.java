@@ -1,0 +1,109 @@
+package io.skerry.controller.placement;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.Region;
+import io.skerry.controller.cluster.RegionMap;
+import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.process.Ticks;
+import io.skerry.controller.state.Change.Placement;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses nodes for regions, from one look at the loads. Regions go with their topic's neighbours
+ * where that costs little balance, since a node sends one append to each topic that it writes.
+ */
+public final class Placer {
+  /** How far above the lightest node, as a share of the mean, one with the topic still wins. */
+  private static final double TOPIC_BONUS = 0.2;
+
+  /** The share of the mean up to which that holds: short of where the balancer would step in. */
+  public static final double TOPIC_CEILING = 1.07;
+
+  /** Likewise for a follower, which has nothing to replay. */
+  private static final double FOLLOWER_BONUS = 0.25;
+
+  /** What a region weighs with no traffic, so that an idle cluster is even by count. */
+  private static final double IDLE_BYTES_PER_SECOND = 64;
+
+  private static final double IDLE_SHARE_OF_MEAN = 0.02;
+
+  private final Roster roster;
+  private final List<Member> nodes;
+  private final long now;
+  private final double idleWeight;
+  private final double mean;
+
+  public Placer(Roster roster, Ticks ticks, int regions) {
+    this.roster = roster;
+    nodes = roster.usable(Role.STORAGE);
+    now = ticks.now();
+    double rate = 0;
+    for (Member node : roster.withRole(Role.STORAGE)) {
+      rate += node.leads.isEmpty() ? 0 : (double) node.bytesPerSecond;
+    }
+    idleWeight = IDLE_BYTES_PER_SECOND + IDLE_SHARE_OF_MEAN * rate / regions;
+    mean = (rate + idleWeight * regions) / Math.max(1, nodes.size());
+  }
+
+  /** The nodes that may be given regions. */
+  public List<Member> nodes() {
+    return nodes;
+  }
+
+  public double mean() {
+    return mean;
+  }
+
+  public double weight(Member node) {
+    return (double) node.bytesPerSecond + idleWeight * node.leads.size();
+  }
+
+  public double weight(Region region, Member leader) {
+    return (double) RegionMap.rateOf(region, leader) + idleWeight;
+  }
+
+  /** How much lighter than it is a node counts when it competes for this region. */
+  private double bonus(Region region, double regionWeight, Member node) {
+    boolean neighbour = node.leadsIn(region.topic) > 0;
+    return neighbour && weight(node) + regionWeight <= TOPIC_CEILING * mean
+        ? mean * TOPIC_BONUS
+        : 0;
+  }
+
+  /** The best node to lead a region next, among those allowed. */
+  public @Nullable Member leaderFor(Region region, Predicate<Member> allowed) {
+    double regionWeight = weight(region, roster.get(region.placement.leader()));
+    List<String> followers = region.placement.followers();
+    return lowest(
+        allowed,
+        node ->
+            weight(node)
+                - bonus(region, regionWeight, node)
+                - (followers.contains(node.id()) ? mean * FOLLOWER_BONUS : 0)
+                + (node.avoidUntil > now || node.storage.storeTroubled() ? mean : 0));
+  }
+
+  /** The best further follower: in another zone than the leader if possible, and least followed. */
+  public @Nullable Member followerFor(Placement placement, List<String> taken, String leaderZone) {
+    return lowest(
+        node -> !node.id().equals(placement.leader()) && !taken.contains(node.id()),
+        node -> node.follows.size() + (node.zone().equals(leaderZone) ? 1e9 : 0));
+  }
+
+  private @Nullable Member lowest(Predicate<Member> allowed, ToDoubleFunction<Member> cost) {
+    Member best = null;
+    double bestCost = Double.POSITIVE_INFINITY;
+    for (Member node : nodes) {
+      double nodeCost = cost.applyAsDouble(node);
+      if (nodeCost < bestCost && allowed.test(node)) {
+        best = node;
+        bestCost = nodeCost;
+      }
+    }
+    return best;
+  }
+}

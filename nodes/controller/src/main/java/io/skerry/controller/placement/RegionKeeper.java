@@ -1,0 +1,168 @@
+package io.skerry.controller.placement;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.control.wire.RegionReport;
+import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.Region;
+import io.skerry.controller.cluster.RegionMap;
+import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
+import io.skerry.controller.state.Change.Placement;
+import io.skerry.controller.state.Change.Reason;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Sees that every region has a live leader and its followers. */
+public final class RegionKeeper {
+  /** The least lull before giving up on the missing nodes of a cluster that is starting again. */
+  private static final int GATHERING_LULL_TICKS = 3 * Ticks.PER_SECOND;
+
+  private static final int SETTLE_TICKS = 2 * Ticks.PER_SECOND;
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final RegionMap regions;
+  private final Moves moves;
+
+  /** Regions that lack a leader or follower for want of a node. */
+  private final Set<Integer> wanting = new TreeSet<>();
+
+  /**
+   * Whether the storage nodes are coming back from all being down. Failover waits meanwhile, or the
+   * first one back would be given every region.
+   */
+  private boolean gathering = true;
+
+  public RegionKeeper(Surroundings around, Roster roster, RegionMap regions, Moves moves) {
+    this.around = around;
+    this.roster = roster;
+    this.regions = regions;
+    this.moves = moves;
+  }
+
+  public boolean gathering() {
+    return gathering;
+  }
+
+  /** Looks at the storage nodes as a whole. */
+  public void tick() {
+    boolean anyUp = false;
+    boolean allUp = true;
+    for (Member node : roster.withRole(Role.STORAGE)) {
+      anyUp |= node.up();
+      allUp &= node.up() || node.involved.isEmpty();
+    }
+    long lull = Math.max(GATHERING_LULL_TICKS, Founding.lullTicks(around.cluster()));
+    if (!anyUp) {
+      gathering = true;
+    } else if (gathering && (allUp || around.liveness().ticksSinceStorageArrived() > lull)) {
+      gathering = false;
+      retryWanting();
+    }
+  }
+
+  public void retryWanting() {
+    regions.touchAll(wanting);
+    wanting.clear();
+  }
+
+  /** Repairs a region that has no uncommitted placement and no move. */
+  public void keep(Region region, Placer placer) {
+    Placement placement = region.placement;
+    if (placement.leader().isEmpty()) {
+      return;
+    }
+    Member leader = roster.get(placement.leader());
+    Member holder = region.holder;
+    if (leader.down()) {
+      failOver(region, gathering ? null : heir(region, placer), Reason.FAILOVER);
+    } else if (leader.relieved() && !placer.nodes().isEmpty()) {
+      // There is no catching up first. A sick node may be full and cannot flush to shorten a
+      // replay,
+      // and a slow one holds up every shuffled write meanwhile.
+      failOver(region, wellHeir(region, placer), Reason.SICK);
+    } else if (leader.health.sick()
+        && holder != null
+        && region.served()
+        && !region.atRest()
+        && region.retryAt <= around.ticks().now()) {
+      // Not twice running: if the sick node's claim was on its way, the two would take turns.
+      region.retryAt = around.ticks().now() + SETTLE_TICKS;
+      moves.leaveWith(region, holder);
+    } else {
+      if (leader.relieved()) {
+        wanting.add(region.id);
+      }
+      keepFollowers(region, leader, placer);
+    }
+  }
+
+  private void failOver(Region region, @Nullable Member heir, Reason reason) {
+    if (heir == null) {
+      wanting.add(region.id);
+    } else {
+      moves.failOver(region, heir, reason);
+    }
+  }
+
+  private static @Nullable Member wellHeir(Region region, Placer placer) {
+    Member follower =
+        region.placement.followers().isEmpty()
+            ? null
+            : placer.leaderFor(region, node -> follows(node, region));
+    return follower != null ? follower : placer.leaderFor(region, _ -> true);
+  }
+
+  private @Nullable Member heir(Region region, Placer placer) {
+    Member heir = wellHeir(region, placer);
+    if (heir != null) {
+      return heir;
+    }
+    // A sick, slow or drained node is better than none, and a follower needs no store to open.
+    return roster.withRole(Role.STORAGE).stream()
+        .filter(node -> node.up() && node.process != null && !node.process.leaving)
+        .min(
+            Comparator.comparing((Member node) -> !follows(node, region))
+                .thenComparing(node -> node.health.relieved())
+                .thenComparingInt(node -> node.leads.size()))
+        .orElse(null);
+  }
+
+  private static boolean follows(Member node, Region region) {
+    return node.reports(region.id, RegionReport.Phase.FOLLOWING);
+  }
+
+  private void keepFollowers(Region region, Member leader, Placer placer) {
+    int wanted = region.held ? 0 : around.settings().followers();
+    Placement placement = region.placement;
+    List<String> followers = new ArrayList<>();
+    for (String id : placement.followers()) {
+      Member follower = roster.get(id);
+      boolean gone =
+          follower.evacuating() || follower.relieved() || (follower.down() && !gathering);
+      if (!gone && followers.size() < wanted) {
+        followers.add(id);
+        if (follower.down()) {
+          wanting.add(region.id);
+        }
+      }
+    }
+    boolean safe = Quarantine.safeToFollow(region);
+    while (safe && followers.size() < wanted) {
+      Member next = placer.followerFor(placement, followers, leader.zone());
+      if (next == null) {
+        wanting.add(region.id);
+        break;
+      }
+      followers.add(next.id());
+    }
+    if (!followers.equals(placement.followers())) {
+      regions.place(region, placement.withFollowers(followers));
+    }
+  }
+}

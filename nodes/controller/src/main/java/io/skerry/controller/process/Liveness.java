@@ -1,0 +1,143 @@
+package io.skerry.controller.process;
+
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.control.ControlLink;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Which nodes are alive, judged from heartbeats. Standbys keep it too, so a controller that takes
+ * over acts at once on a node that died along with its predecessor.
+ */
+public final class Liveness {
+  /** One broken connection may be chance. A second with no word between is a refusal. */
+  public static final int BREAKS_WHEN_DEAD = 2;
+
+  private static final long BEAT_TICKS = Ticks.of(ControlLink.BEAT) + 1;
+  private static final int STALL_MEMORY_TICKS = 60 * Ticks.PER_SECOND;
+
+  /** How many timeouts to wait when most of the cluster falls silent at once. */
+  private static final int MASS_SILENCE_FACTOR = 5;
+
+  private static final class Pulse {
+    NodeInfo node;
+    long heardAt;
+    int breaks;
+    boolean alive = true;
+
+    Pulse(NodeInfo node) {
+      this.node = node;
+    }
+  }
+
+  private final Ticks ticks;
+  private final long timeoutTicks;
+  private final Map<String, Pulse> pulses = new LinkedHashMap<>();
+  private final Map<Address, Pulse> byAddress = new HashMap<>();
+  private long stallTicks;
+  private long stallSeenAt;
+  private long storageArrivedAt;
+
+  public Liveness(Ticks ticks, Duration timeout) {
+    this.ticks = ticks;
+    timeoutTicks = Ticks.of(timeout);
+  }
+
+  public void heard(NodeInfo node) {
+    Pulse pulse = pulses.get(node.id());
+    if (node.role() == Role.STORAGE && (pulse == null || !pulse.alive)) {
+      storageArrivedAt = ticks.now();
+    }
+    if (pulse == null) {
+      pulse = watch(node);
+    } else if (!pulse.node.equals(node)) {
+      byAddress.remove(pulse.node.address(), pulse);
+      byAddress.put(node.address(), pulse);
+      pulse.node = node;
+    } else if (pulse.breaks == 0) {
+      noteGap(ticks.since(pulse.heardAt));
+    }
+    pulse.heardAt = ticks.now();
+    pulse.breaks = 0;
+    pulse.alive = true;
+  }
+
+  /** Starts the clock for a node that should be there, unless it is known already. */
+  public void expect(NodeInfo node) {
+    if (!pulses.containsKey(node.id())) {
+      watch(node);
+    }
+  }
+
+  /** Notes a broken connection, and returns the live node at that address, if any. */
+  public Optional<NodeInfo> disconnected(Address peer) {
+    Pulse pulse = byAddress.get(peer);
+    if (pulse == null) {
+      return Optional.empty();
+    }
+    boolean wasAlive = pulse.alive;
+    pulse.breaks = Math.min(pulse.breaks + 1, BREAKS_WHEN_DEAD);
+    pulse.alive &= pulse.breaks < BREAKS_WHEN_DEAD;
+    return wasAlive ? Optional.of(pulse.node) : Optional.empty();
+  }
+
+  /** Whether the node's connection has broken since it was last heard. */
+  public boolean connectionBroke(String id) {
+    Pulse pulse = pulses.get(id);
+    return pulse != null && pulse.breaks > 0;
+  }
+
+  public boolean alive(String id) {
+    Pulse pulse = pulses.get(id);
+    return pulse != null && pulse.alive;
+  }
+
+  public long ticksSinceStorageArrived() {
+    return ticks.since(storageArrivedAt);
+  }
+
+  /** The timeout, stretched by up to half if live nodes have lately been late. */
+  public long patience() {
+    boolean recent = ticks.since(stallSeenAt) < STALL_MEMORY_TICKS;
+    return timeoutTicks + (recent ? Math.min(stallTicks, timeoutTicks / 2) : 0);
+  }
+
+  public void tick() {
+    int alive = 0;
+    int quiet = 0;
+    for (Pulse pulse : pulses.values()) {
+      if (pulse.alive) {
+        alive++;
+        quiet += ticks.since(pulse.heardAt) > timeoutTicks / 2 ? 1 : 0;
+      }
+    }
+    // When most nodes go quiet together, the likelier cause is this controller's own network.
+    long limit = patience() * (3 * quiet > 2 * alive ? MASS_SILENCE_FACTOR : 1);
+    for (Pulse pulse : pulses.values()) {
+      pulse.alive &= ticks.since(pulse.heardAt) <= limit;
+    }
+  }
+
+  private Pulse watch(NodeInfo node) {
+    Pulse pulse = new Pulse(node);
+    pulse.heardAt = ticks.now();
+    pulses.put(node.id(), pulse);
+    byAddress.put(node.address(), pulse);
+    return pulse;
+  }
+
+  /** A short gap that ended shows a busy machine or network. A long one was a real outage. */
+  private void noteGap(long gap) {
+    long late = gap - BEAT_TICKS;
+    boolean worst = late >= stallTicks || ticks.since(stallSeenAt) >= STALL_MEMORY_TICKS;
+    if (late > 0 && gap <= 2 * timeoutTicks && worst) {
+      stallTicks = late;
+      stallSeenAt = ticks.now();
+    }
+  }
+}

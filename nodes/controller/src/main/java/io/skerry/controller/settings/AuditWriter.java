@@ -1,0 +1,82 @@
+package io.skerry.controller.settings;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.env.Loop;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
+import io.skerry.series.retention.AuditLine;
+import io.skerry.series.retention.AuditLog;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves audit lines from the settings into objects of the {@link AuditLog}. */
+final class AuditWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditWriter.class);
+
+  /** Lines wait for each other up to this size, so that the objects stay few. */
+  private static final int PAGE_BYTES = 8 << 10;
+
+  private static final int WAITING_BYTES_MAX = 4 << 20;
+
+  private final Surroundings around;
+  private final SettingsKeeper settings;
+  private long version = -1;
+  private boolean due;
+  private boolean writing;
+  private long retryAt;
+
+  AuditWriter(Surroundings around, SettingsKeeper settings) {
+    this.around = around;
+    this.settings = settings;
+  }
+
+  /** Whether lines are due to be moved. Backups copy the objects, so a purge's line always is. */
+  boolean behind() {
+    ClusterSettings current = settings.current();
+    if (current.version() != version) {
+      version = current.version();
+      AuditLog.Page page = current.get(AuditLog.RECENT);
+      due = page.lines().stream().anyMatch(AuditLine::isPurge) || bytesIn(current) >= PAGE_BYTES;
+    }
+    return due && around.context().formats().allows(AuditLog.Page.class);
+  }
+
+  void tick() {
+    if (writing || !settings.claimed() || !behind() || around.ticks().now() < retryAt) {
+      return;
+    }
+    writing = true;
+    AuditLog.Page page = settings.current().get(AuditLog.RECENT);
+    around
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> {
+              AuditLog.store(around.context().store(), page);
+              return Set.copyOf(page.lines());
+            },
+            moved -> settings.store(stored -> without(stored, moved), _ -> writing = false),
+            failure -> {
+              LOG.warn("cannot store audit lines: {}", failure.toString());
+              retryAt = around.ticks().now() + Ticks.PER_SECOND;
+              writing = false;
+            });
+  }
+
+  /** Whether so many lines are waiting to be moved that the settings can take no more. */
+  boolean full() {
+    return bytesIn(settings.current()) >= WAITING_BYTES_MAX;
+  }
+
+  private static int bytesIn(ClusterSettings settings) {
+    return settings.values().getOrDefault(AuditLog.RECENT.name(), new byte[0]).length;
+  }
+
+  private static ClusterSettings without(ClusterSettings stored, Set<AuditLine> moved) {
+    List<AuditLine> left =
+        stored.get(AuditLog.RECENT).lines().stream().filter(line -> !moved.contains(line)).toList();
+    return stored.with(AuditLog.RECENT, new AuditLog.Page(left));
+  }
+}

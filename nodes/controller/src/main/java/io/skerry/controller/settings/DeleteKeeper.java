@@ -1,0 +1,348 @@
+package io.skerry.controller.settings;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Metrics;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminReply.Failed;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.RegionMap;
+import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
+import io.skerry.series.retention.Deletes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes each delete from its request to its purge. The cluster's settings say what is to be done,
+ * and storage nodes do it and report when they are surveyed. A report tells of committed manifests,
+ * so it stays true whoever leads the region afterwards. With no delete under way, nothing is sent.
+ */
+public final class DeleteKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(DeleteKeeper.class);
+
+  /** Deletes that come within this time share one rewrite of the files. */
+  private static final Duration PURGE_DELAY = Duration.ofHours(1);
+
+  /** A purge starts early once this fraction of the backlog's limits is used. */
+  private static final int EARLY_PURGE_DIVISOR = 4;
+
+  /** A follower may lag, so an answer waits for one only this long. */
+  private static final int FOLLOWER_PATIENCE_TICKS = 5 * Ticks.PER_SECOND;
+
+  /** Surveys come each tick for this long after a request, and then once a second. */
+  private static final int EAGER_TICKS = 2 * Ticks.PER_SECOND;
+
+  private record Waiter(long id, boolean forPurge, long askedAt, Consumer<AdminReply> onDone) {}
+
+  private record Asked(
+      long callId, AdminRequest.Delete request, String asker, Consumer<AdminReply> onDone) {}
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final RegionMap regions;
+  private final SettingsKeeper settings;
+  private final AuditWriter audit;
+  private final TraceKeeper traces;
+  private final Metrics.Gauge unpurgedGauge;
+
+  /** The deletes that will share the next change of the settings, in their order. */
+  private final List<Asked> asked = new ArrayList<>();
+
+  private final Map<Long, Waiter> waiters = new HashMap<>();
+  private final Map<String, Long> appliedByFollowers = new HashMap<>();
+
+  /** By region: the latest delete that it is known to have applied, and to have purged. */
+  private final Map<Integer, Long> applied = new HashMap<>();
+
+  private final Map<Integer, Long> purged = new HashMap<>();
+  private Deletes deletes = Deletes.NONE;
+  private DeleteBacklog backlog = DeleteBacklog.SETTING.fallback();
+  private long version;
+  private long eagerUntil;
+  private long waitingForFollowersSince = -1;
+  private boolean storing;
+  private boolean recording;
+
+  public DeleteKeeper(
+      Surroundings around, Roster roster, RegionMap regions, SettingsKeeper settings) {
+    this.around = around;
+    this.roster = roster;
+    this.regions = regions;
+    this.settings = settings;
+    audit = new AuditWriter(around, settings);
+    traces = new TraceKeeper(around, roster, settings);
+
+    unpurgedGauge =
+        around
+            .metrics()
+            .gauge("skerry_controller_deletes_unpurged", "Deletes whose bytes may still be stored");
+  }
+
+  public void delete(
+      long callId, AdminRequest.Delete request, String asker, Consumer<AdminReply> onDone) {
+    if (audit.full()) {
+      onDone.accept(
+          new Failed(
+              Failed.Kind.UNAVAILABLE,
+              "too many audit lines wait to be stored; try again later, and if an upgrade is under"
+                  + " way, run 'skerry upgrade --finalize'"));
+      return;
+    }
+    asked.add(new Asked(callId, request, asker, onDone));
+    if (!recording) {
+      recordAsked();
+    }
+  }
+
+  public void purge(long callId, String asker, Consumer<AdminReply> onDone) {
+    recordAsked();
+    long wallMillis = around.loop().wallMillis();
+    change(
+        books -> books.purge(asker, wallMillis),
+        reply -> {
+          if (reply instanceof AdminReply.Done) {
+            traces.lookAgain();
+            await(callId, new Waiter(current().purgeThrough(), true, around.ticks().now(), onDone));
+          } else {
+            onDone.accept(reply);
+          }
+        });
+  }
+
+  /** The caller has had its answer. The work goes on. */
+  public void forget(long callId) {
+    waiters.remove(callId);
+  }
+
+  public AdminReply list() {
+    Deletes now = current();
+    return new AdminReply.DeleteList(
+        now,
+        now.list().stream()
+            .map(
+                delete ->
+                    delete.id() <= now.purgedThrough()
+                        ? 0
+                        : behind(
+                            delete.id() <= now.appliedThrough() ? purged : applied, delete.id()))
+            .toList(),
+        PURGE_DELAY.toMillis(),
+        traces.lingering(),
+        traces.goneThrough());
+  }
+
+  public void onWiped(ControlMessage.Wiped answer) {
+    traces.onWiped(answer);
+  }
+
+  public void onProgress(ControlMessage.DeleteProgress progress) {
+    for (ControlMessage.RegionProgress region : progress.regions()) {
+      applied.merge(region.region(), region.appliedThrough(), Math::max);
+      purged.merge(region.region(), region.purgedThrough(), Math::max);
+    }
+    appliedByFollowers.put(progress.node(), progress.appliedByFollowers());
+  }
+
+  public void tick() {
+    Deletes now = current();
+    Ticks ticks = around.ticks();
+    audit.tick();
+    traces.tick();
+    if (!waiters.isEmpty()) {
+      answerWaiters(now);
+    }
+    if (!settings.loaded()
+        || now.purgedThrough() == now.lastId()
+        || (ticks.now() >= eagerUntil && !ticks.every(Ticks.PER_SECOND))) {
+      return;
+    }
+    boolean purging = now.purgedThrough() < now.purgeThrough();
+    if (purging || now.appliedThrough() < now.lastId() || behind(applied, now.lastId()) > 0) {
+      recordProgress(now);
+      survey();
+    }
+    if (!purging && isPurgeDue()) {
+      record(old -> old.purging(false));
+    }
+  }
+
+  public void stop() {
+    unpurgedGauge.set(0);
+  }
+
+  private void recordAsked() {
+    if (asked.isEmpty()) {
+      return;
+    }
+    recording = true;
+    List<Asked> batch = List.copyOf(asked);
+    asked.clear();
+    long wallMillis = around.loop().wallMillis();
+    change(
+        books ->
+            batch.forEach(each -> books.add(each.callId, each.request, each.asker, wallMillis)),
+        reply -> {
+          recording = false;
+          if (reply instanceof AdminReply.Done) {
+            onRecorded(batch);
+          } else {
+            batch.forEach(each -> each.onDone.accept(reply));
+          }
+          recordAsked();
+        });
+  }
+
+  private void onRecorded(List<Asked> batch) {
+    Map<Long, Long> idOfCall = new HashMap<>();
+    current().list().forEach(delete -> idOfCall.put(delete.callId(), delete.id()));
+    for (Asked each : batch) {
+      Long id = idOfCall.get(each.callId);
+      if (id == null) {
+        each.onDone.accept(
+            new Failed(
+                Failed.Kind.UNAVAILABLE, "too many deletes wait for their purge; try again later"));
+      } else {
+        int selectors = each.request.deletion().selectors().size();
+        LOG.warn("delete {} by {} is recorded, with {} selectors", id, each.asker, selectors);
+        await(each.callId, new Waiter(id, false, around.ticks().now(), each.onDone));
+      }
+    }
+  }
+
+  private void await(long callId, Waiter waiter) {
+    waiters.put(callId, waiter);
+    eagerUntil = around.ticks().now() + EAGER_TICKS;
+  }
+
+  private void answerWaiters(Deletes now) {
+    for (Map.Entry<Long, Waiter> entry : new ArrayList<>(waiters.entrySet())) {
+      Waiter waiter = entry.getValue();
+      outcome(waiter, now)
+          .ifPresent(
+              reply -> {
+                waiters.remove(entry.getKey());
+                waiter.onDone.accept(reply);
+              });
+    }
+  }
+
+  private Optional<AdminReply> outcome(Waiter waiter, Deletes now) {
+    if (!waiter.forPurge) {
+      return waiter.id <= now.appliedThrough()
+          ? Optional.of(new AdminReply.Done())
+          : Optional.empty();
+    }
+    return waiter.id <= now.purgedThrough() && !audit.behind()
+        ? traces.outcome(waiter.id, waiter.askedAt)
+        : Optional.empty();
+  }
+
+  private void survey() {
+    for (Member node : roster.withRole(Role.STORAGE)) {
+      if (node.up()) {
+        settings.sendIfBehind(node);
+        around.link().send(node.address(), new ControlMessage.DeleteSurvey());
+      }
+    }
+  }
+
+  private void recordProgress(Deletes now) {
+    long everywhere = Math.min(now.lastId(), ofEachRegion(applied).min().orElseThrow());
+    long nowApplied = followersHave(everywhere, now) ? everywhere : now.appliedThrough();
+    long nowPurged = Math.min(nowApplied, ofEachRegion(purged).min().orElseThrow());
+    if (nowApplied > now.appliedThrough() || nowPurged > now.purgedThrough()) {
+      record(old -> old.reached(nowApplied, nowPurged));
+    }
+  }
+
+  private boolean followersHave(long id, Deletes now) {
+    boolean all =
+        id <= now.appliedThrough()
+            || roster.withRole(Role.STORAGE).stream()
+                .allMatch(
+                    node -> !node.up() || appliedByFollowers.getOrDefault(node.id(), 0L) >= id);
+    if (all) {
+      waitingForFollowersSince = -1;
+    } else if (waitingForFollowersSince < 0) {
+      waitingForFollowersSince = around.ticks().now();
+    }
+    return all || around.ticks().since(waitingForFollowersSince) >= FOLLOWER_PATIENCE_TICKS;
+  }
+
+  /** A wrong clock can only make a purge early, which does no harm. */
+  private boolean isPurgeDue() {
+    long oldest = backlog.waiting().sinceMillis();
+    return Math.abs(around.loop().wallMillis() - oldest) >= PURGE_DELAY.toMillis()
+        || backlog.isOver(EARLY_PURGE_DIVISOR);
+  }
+
+  /** A child takes over its parent's last manifest, and so all that the parent has reported. */
+  private LongStream ofEachRegion(Map<Integer, Long> reported) {
+    RegionLayout layout = regions.layout();
+    return layout
+        .leaves()
+        .mapToLong(
+            leaf ->
+                layout
+                    .lineage(leaf)
+                    .mapToLong(id -> reported.getOrDefault(id, 0L))
+                    .max()
+                    .orElseThrow());
+  }
+
+  private int behind(Map<Integer, Long> byRegion, long id) {
+    return (int) ofEachRegion(byRegion).filter(through -> through < id).count();
+  }
+
+  /** If it fails, a later tick tries again. */
+  private void record(UnaryOperator<Deletes> progress) {
+    if (!storing) {
+      storing = true;
+      change(
+          books -> books.advance(progress),
+          _ -> {
+            storing = false;
+            answerWaiters(current());
+          });
+    }
+  }
+
+  private void change(Consumer<DeleteBooks> change, Consumer<AdminReply> onStored) {
+    settings.store(
+        stored -> {
+          DeleteBooks books = new DeleteBooks(stored, around.cluster().id());
+          change.accept(books);
+          return books.close();
+        },
+        onStored);
+  }
+
+  private Deletes current() {
+    ClusterSettings latest = settings.current();
+    if (latest.version() != version) {
+      version = latest.version();
+      Deletes next = latest.get(Deletes.SETTING);
+      if (next.purgedThrough() > deletes.purgedThrough()) {
+        LOG.info("the deletes up to {} are purged from the store", next.purgedThrough());
+      }
+      deletes = next;
+      backlog = latest.get(DeleteBacklog.SETTING);
+      unpurgedGauge.set(backlog.count());
+    }
+    return deletes;
+  }
+}

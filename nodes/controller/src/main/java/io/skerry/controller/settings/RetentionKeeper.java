@@ -1,0 +1,196 @@
+package io.skerry.controller.settings;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.env.Metrics;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
+import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RetentionChange;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Advances the retention clock, and makes the changes of retention that operators ask for. */
+public final class RetentionKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(RetentionKeeper.class);
+  private static final int RULES_MAX = 64;
+
+  /** A longer gap between two ticks is a pause or a jump, and counts as no more than this. */
+  private static final long TICK_NANOS_MAX = 2 * Ticks.PERIOD.toNanos();
+
+  private static final int WARNING_TICKS = 600 * Ticks.PER_SECOND;
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final SettingsKeeper settings;
+  private final Metrics.Gauge heldBackGauge;
+  private final Map<String, Long> wallOfNode = new HashMap<>();
+  private Retention retention = Retention.KEEP_ALL;
+  private long version;
+  private long lastTickNanos;
+
+  /** How long this controller has run since the stored clock last advanced. */
+  private long elapsedNanos;
+
+  private long nextAttemptAt;
+  private long nextWarningAt;
+  private boolean advancing;
+
+  public RetentionKeeper(Surroundings around, Roster roster, SettingsKeeper settings) {
+    this.around = around;
+    this.roster = roster;
+    this.settings = settings;
+    lastTickNanos = around.loop().nowNanos();
+    heldBackGauge =
+        around
+            .metrics()
+            .gauge(
+                "skerry_controller_retention_held_back_seconds",
+                "A lag of the retention clock that only an operator can accept");
+  }
+
+  public void onHeartbeat(ControlMessage.Heartbeat heartbeat) {
+    wallOfNode.put(heartbeat.node().id(), heartbeat.wallMillis());
+  }
+
+  public void tick() {
+    long now = around.loop().nowNanos();
+    elapsedNanos += Math.clamp(now - lastTickNanos, 0, TICK_NANOS_MAX);
+    lastTickNanos = now;
+    Retention current = current();
+    long elapsedMillis = Duration.ofNanos(elapsedNanos).toMillis();
+    if (current.policy().keepsAll()) {
+      heldBackGauge.set(0);
+    } else if (!advancing
+        && around.ticks().now() >= nextAttemptAt
+        && (!current.clock().started() || elapsedMillis >= current.stepMillis())) {
+      wallMillis().ifPresent(wall -> advance(current, elapsedMillis, wall));
+    }
+  }
+
+  public void stop() {
+    heldBackGauge.set(0);
+  }
+
+  /** Returns false if it is too early to tell, as just after a takeover. */
+  public boolean change(
+      long callId, AdminRequest.ChangeRetention request, Consumer<AdminReply> onDone) {
+    OptionalLong wall = wallMillis();
+    if (!settings.loaded() || wall.isEmpty()) {
+      return false;
+    }
+    RetentionChange change = request.change();
+    Retention before = current();
+    Retention after = change.applyTo(before, wall.getAsLong());
+    if (request.dryRun() || (change.needsConfirming(before, after) && !request.confirmed())) {
+      onDone.accept(new AdminReply.RetentionState(before, after, wall.getAsLong(), false));
+      return true;
+    }
+    settings.storeAndSpread(
+        callId,
+        stored -> apply(request, stored, wall.getAsLong()),
+        reply -> {
+          if (reply instanceof AdminReply.Done) {
+            LOG.warn(
+                "retention was [{}] and is now [{}], with a grace of {}{}",
+                before.policy(),
+                current().policy(),
+                Duration.ofMillis(current().graceMillis()),
+                change.acceptClock() ? ", by the nodes' clocks" : "");
+            onDone.accept(new AdminReply.RetentionState(before, current(), wall.getAsLong(), true));
+          } else {
+            onDone.accept(reply);
+          }
+        });
+    return true;
+  }
+
+  private static ClusterSettings apply(
+      AdminRequest.ChangeRetention request, ClusterSettings stored, long wallMillis) {
+    Retention old = stored.get(Retention.SETTING);
+    Retention next = request.change().applyTo(old, wallMillis);
+    if (request.change().needsConfirming(old, next) && !request.confirmed()) {
+      throw new SettingsKeeper.Refusal("retention was lengthened meanwhile; look at it again");
+    } else if (next.policy().rules().size() > RULES_MAX) {
+      throw new SettingsKeeper.Refusal("retention has its limit of " + RULES_MAX + " rules");
+    }
+    return stored.with(Retention.SETTING, next);
+  }
+
+  private Retention current() {
+    ClusterSettings latest = settings.current();
+    if (latest.version() != version) {
+      version = latest.version();
+      Retention next = latest.get(Retention.SETTING);
+      if (next.clock().ranMillis() != retention.clock().ranMillis()
+          || !retention.clock().started()) {
+        elapsedNanos = 0;
+      }
+      retention = next;
+    }
+    return retention;
+  }
+
+  private void advance(Retention from, long elapsedMillis, long wallMillis) {
+    advancing = true;
+    settings.store(
+        stored -> {
+          Retention latest = stored.get(Retention.SETTING);
+          // If the clock has moved, another attempt or controller has counted this time already.
+          return latest.clock().equals(from.clock())
+              ? stored.with(Retention.SETTING, latest.advance(elapsedMillis, wallMillis))
+              : stored;
+        },
+        reply -> {
+          advancing = false;
+          if (reply instanceof AdminReply.Done) {
+            reportLag(current(), wallMillis);
+          } else {
+            nextAttemptAt = around.ticks().now() + Ticks.of(Duration.ofMillis(from.stepMillis()));
+          }
+        });
+  }
+
+  private void reportLag(Retention now, long wallMillis) {
+    long lagMillis = now.clock().started() ? wallMillis - now.clock().timeMillis() : 0;
+    boolean heldBack = lagMillis > now.toleranceMillis();
+    heldBackGauge.set(heldBack ? lagMillis / 1e3 : 0);
+    if (heldBack && around.ticks().now() >= nextWarningAt) {
+      nextWarningAt = around.ticks().now() + WARNING_TICKS;
+      LOG.warn(
+          "retention counts from {}, but the nodes' clocks say {}. If they are right, as after a"
+              + " long stop, run: skerry retention --accept-clock",
+          Instant.ofEpochMilli(now.clock().timeMillis()),
+          Instant.ofEpochMilli(wallMillis));
+    }
+  }
+
+  /** The median of the live nodes' clocks, so that a few wrong ones count for nothing. */
+  private OptionalLong wallMillis() {
+    long[] clocks =
+        LongStream.concat(
+                LongStream.of(around.loop().wallMillis()),
+                roster.all().stream()
+                    .filter(node -> node.up() && !roster.isSelf(node))
+                    .map(node -> wallOfNode.get(node.id()))
+                    .filter(Objects::nonNull)
+                    .mapToLong(Long::longValue))
+            .sorted()
+            .toArray();
+    return clocks.length < ClusterSpec.REPLICAS
+        ? OptionalLong.empty()
+        : OptionalLong.of(clocks[(clocks.length - 1) / 2]);
+  }
+}

@@ -1,0 +1,273 @@
+package io.skerry.controller.settings;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminReply.Failed;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The active controller's care of the {@link ClusterSettings}: it stores changes in order, under
+ * its {@link SettingsClaim}, and sends the latest version to each node whose heartbeat shows an
+ * older one.
+ */
+public final class SettingsKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(SettingsKeeper.class);
+
+  /** How often it looks for changes that a command or another controller made in the store. */
+  private static final int REFRESH_TICKS = 10 * Ticks.PER_SECOND;
+
+  /** Thrown by a change that the latest settings do not allow. */
+  public static final class Refusal extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final Failed.Kind kind;
+
+    public Refusal(String cause) {
+      this(Failed.Kind.CONFLICT, cause);
+    }
+
+    public Refusal(Failed.Kind kind, String cause) {
+      super(cause);
+      this.kind = kind;
+    }
+  }
+
+  /** Thrown if the stored claim is no longer this controller's. */
+  private static final class Superseded extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private record Update(UnaryOperator<ClusterSettings> change, Consumer<AdminReply> onStored) {}
+
+  private record Spreading(long version, Runnable onDone) {}
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final Map<String, Long> versionOfNode = new HashMap<>();
+
+  /** Those that wait for the next write. {@code Admin} bounds the requests that wait. */
+  private final List<Update> updates = new ArrayList<>();
+
+  private final List<Spreading> spreading = new ArrayList<>();
+  private final long holder;
+  private @Nullable Failed failure;
+  private boolean writing;
+  private boolean loaded;
+  private boolean claimed;
+  private boolean superseded;
+  private boolean stopped;
+
+  public SettingsKeeper(Surroundings around, Roster roster) {
+    this.around = around;
+    this.roster = roster;
+    holder = around.loop().random().nextLong();
+    refresh();
+  }
+
+  public ClusterSettings current() {
+    return around.link().settings();
+  }
+
+  /** Whether {@link #current} has been read from the store since this controller took over. */
+  public boolean loaded() {
+    return loaded;
+  }
+
+  /** Whether this controller has claimed the settings, so that no earlier one can change them. */
+  public boolean claimed() {
+    return claimed;
+  }
+
+  /** Why the settings are not {@link #claimed}; empty if the first attempt is still under way. */
+  public Optional<Failed> claimFailure() {
+    return Optional.ofNullable(failure);
+  }
+
+  /** Whether another controller has claimed them since. No change is then stored or answered. */
+  public boolean superseded() {
+    return superseded;
+  }
+
+  /**
+   * Stores a change, which runs on another thread as {@link SettingsStore#update} describes.
+   *
+   * @param onStored gets {@link AdminReply.Done} or {@link Failed}
+   */
+  public void store(UnaryOperator<ClusterSettings> change, Consumer<AdminReply> onStored) {
+    updates.add(new Update(change, onStored));
+    writeNext();
+  }
+
+  /**
+   * Like {@link #store}, but once for each call, and done only when every node that is not down has
+   * the change. It writes a version even if no value changes, since that is what stops an earlier
+   * write, whose outcome is unknown, from landing afterwards.
+   */
+  public void storeAndSpread(
+      long callId, UnaryOperator<ClusterSettings> change, Consumer<AdminReply> onDone) {
+    store(
+        stored -> {
+          SettingsClaim claim = stored.get(SettingsClaim.SETTING);
+          return claim.calls().contains(callId)
+              ? stored
+              : change.apply(stored).with(SettingsClaim.SETTING, claim.withCall(callId));
+        },
+        reply -> {
+          if (reply instanceof AdminReply.Done) {
+            spreading.add(new Spreading(current().version(), () -> onDone.accept(reply)));
+          } else {
+            onDone.accept(reply);
+          }
+        });
+  }
+
+  public void onHeartbeat(ControlMessage.Heartbeat heartbeat) {
+    versionOfNode.put(heartbeat.node().id(), heartbeat.settingsVersion());
+    if (heartbeat.settingsVersion() < current().version()) {
+      send(heartbeat.node().address());
+    }
+  }
+
+  /** Saves a node the wait for its next heartbeat. */
+  public void sendIfBehind(Member node) {
+    if (versionOfNode.getOrDefault(node.id(), 0L) < current().version()) {
+      send(node.address());
+    }
+  }
+
+  public void tick() {
+    if (!writing && around.ticks().every(claimed ? REFRESH_TICKS : Ticks.PER_SECOND)) {
+      refresh();
+    }
+    while (!spreading.isEmpty() && allNodesHave(spreading.getFirst().version)) {
+      spreading.removeFirst().onDone.run();
+    }
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+
+  private boolean allNodesHave(long version) {
+    return roster
+        .listed()
+        .filter(node -> !node.down() && !roster.isSelf(node))
+        .allMatch(node -> versionOfNode.getOrDefault(node.id(), 0L) >= version);
+  }
+
+  private void refresh() {
+    store(UnaryOperator.identity(), _ -> {});
+  }
+
+  private void send(Address node) {
+    around.link().send(node, new ControlMessage.Settings(current()));
+  }
+
+  /** Stores all the changes that wait as one version. */
+  private void writeNext() {
+    if (writing || stopped || updates.isEmpty()) {
+      return;
+    }
+    writing = true;
+    List<Update> batch = List.copyOf(updates);
+    updates.clear();
+    AdminReply[] replies = new AdminReply[batch.size()];
+    boolean claiming = !claimed;
+    around
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () ->
+                SettingsStore.update(
+                    around.context().store(),
+                    stored -> apply(batch, underClaim(stored, claiming), replies)),
+            stored -> {
+              claimed = true;
+              adopt(stored);
+              finish(batch, replies);
+            },
+            cause -> {
+              if (cause instanceof Superseded) {
+                superseded = true;
+                return;
+              }
+              LOG.warn("cannot update the cluster's settings: {}", cause.toString());
+              failure =
+                  new Failed(
+                      Failed.Kind.UNAVAILABLE,
+                      "the object store failed, and may yet make the change: " + cause);
+              Arrays.fill(replies, failure);
+              loadIfUnknown();
+              finish(batch, replies);
+            });
+  }
+
+  private ClusterSettings underClaim(ClusterSettings stored, boolean claiming) {
+    SettingsClaim claim = stored.get(SettingsClaim.SETTING);
+    if (!claiming && claim.holder() != holder) {
+      throw new Superseded();
+    }
+    return stored.with(SettingsClaim.SETTING, claim.heldBy(holder));
+  }
+
+  private static ClusterSettings apply(
+      List<Update> batch, ClusterSettings stored, AdminReply[] replies) {
+    ClusterSettings changed = stored;
+    for (int index = 0; index < batch.size(); index++) {
+      try {
+        changed = batch.get(index).change.apply(changed);
+        replies[index] = new AdminReply.Done();
+      } catch (Refusal refusal) {
+        replies[index] = new Failed(refusal.kind, String.valueOf(refusal.getMessage()));
+      }
+    }
+    return changed;
+  }
+
+  /** A store that takes no writes may still be read, and regions are placed by what it says. */
+  private void loadIfUnknown() {
+    if (!loaded) {
+      around
+          .loop()
+          .offload(
+              Loop.Pool.IO,
+              () -> SettingsStore.load(around.context().store()),
+              this::adopt,
+              _ -> {});
+    }
+  }
+
+  private void adopt(ClusterSettings stored) {
+    loaded = true;
+    around.link().adopt(stored);
+  }
+
+  private void finish(List<Update> batch, AdminReply[] replies) {
+    if (stopped) {
+      return;
+    }
+    for (int index = 0; index < batch.size(); index++) {
+      batch.get(index).onStored.accept(replies[index]);
+    }
+    writing = false;
+    writeNext();
+  }
+}

@@ -1,0 +1,228 @@
+package io.skerry.controller.settings;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.Loop;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminReply.Failed;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Traces;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The last part of a purge. Once the store's objects are clean, it has the log and storage nodes
+ * wipe their disks, and then waits for the old versions that a versioned bucket keeps.
+ */
+final class TraceKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(TraceKeeper.class);
+
+  private static final List<String> FOLDERS =
+      List.of("regions/", ManifestKey.PREFIX, SettingsStore.PREFIX);
+
+  /** Most regions flush by themselves in this time, and the rest are then made to. */
+  private static final long UNHURRIED_TICKS = Ticks.of(Duration.ofMinutes(30));
+
+  /** Old versions stay for days, and listing them is costly. */
+  private static final long LOOK_TICKS = Ticks.of(Duration.ofHours(1));
+
+  private static final int RETRY_TICKS = 10 * Ticks.PER_SECOND;
+
+  /** How long a node may be down, or one of 0.4.0 silent, before a purge is answered without it. */
+  private static final int PATIENCE_TICKS = 5 * Ticks.PER_SECOND;
+
+  /** The format level from which every node answers a {@link ControlMessage.Wipe}. */
+  private static final int ALL_ANSWER = 2;
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final SettingsKeeper settings;
+  private final Map<String, Long> wipedByNode = new HashMap<>();
+  private Traces traces = Traces.NONE;
+  private Deletes deletes = Deletes.NONE;
+  private long version;
+
+  /** When the latest purge of the store ended, and when the nodes last had nothing to wipe. */
+  private long purgedAt;
+
+  private long calmAt;
+  private long nextLookAt;
+
+  /** When the latest look at the store that has ended began; -1 if none has. */
+  private long lookedAt = -1;
+
+  private boolean looking;
+  private String lookFailure = "";
+
+  TraceKeeper(Surroundings around, Roster roster, SettingsKeeper settings) {
+    this.around = around;
+    this.roster = roster;
+    this.settings = settings;
+    calmAt = around.ticks().now();
+  }
+
+  void onWiped(ControlMessage.Wiped answer) {
+    wipedByNode.merge(answer.node(), answer.throughId(), Math::max);
+  }
+
+  /** An operator is waiting, and may have removed old versions. */
+  void lookAgain() {
+    nextLookAt = 0;
+  }
+
+  void tick() {
+    catchUp();
+    Ticks ticks = around.ticks();
+    long wiped = traces.wipedThrough();
+    if (wiped >= deletes.purgedThrough()) {
+      calmAt = ticks.now();
+    } else {
+      if (ticks.since(purgedAt) < PATIENCE_TICKS || ticks.every(Ticks.PER_SECOND)) {
+        askNodes(deletes.hastenedThrough() > wiped || ticks.since(calmAt) > UNHURRIED_TICKS);
+      }
+      wiped = holders().stream().mapToLong(this::wipedBy).min().orElse(wiped);
+    }
+    boolean news = wiped > traces.wipedThrough() && lookFailure.isEmpty();
+    boolean open = wiped > traces.goneThrough();
+    if (settings.claimed() && !looking && (news || (open && ticks.now() >= nextLookAt))) {
+      look(wiped);
+    }
+  }
+
+  /** The latest delete of which nothing is left anywhere. */
+  long goneThrough() {
+    catchUp();
+    return traces.goneThrough();
+  }
+
+  /** Where deletes that are purged from the store's objects may still lie; empty if nowhere. */
+  String lingering() {
+    catchUp();
+    List<String> nodes =
+        behind(deletes.purgedThrough()).stream()
+            .limit(10)
+            .map(node -> node.id() + (node.down() ? " (down: start it, or forget it)" : ""))
+            .toList();
+    if (traces.goneThrough() >= deletes.purgedThrough()) {
+      return "";
+    } else if (!nodes.isEmpty()) {
+      return "the disks of " + String.join(", ", nodes);
+    } else if (!lookFailure.isEmpty()) {
+      return "the bucket's old versions, which cannot be listed: " + lookFailure;
+    }
+    return traces.kept().isEmpty()
+        ? "the bucket's old versions, which are being listed"
+        : "the bucket's old versions, which a lifecycle rule or an operator must remove";
+  }
+
+  /**
+   * The answer to an operator who asked, at some tick, for a purge that is now done in the store;
+   * empty while the cluster is still at work on it.
+   */
+  Optional<AdminReply> outcome(long throughId, long askedAt) {
+    if (goneThrough() >= throughId) {
+      return Optional.of(new AdminReply.Done());
+    }
+    List<Member> behind = behind(throughId);
+    boolean awaitsNodes =
+        !behind.isEmpty()
+            && behind.stream().allMatch(Member::down)
+            && around.ticks().since(Math.max(askedAt, purgedAt)) >= PATIENCE_TICKS;
+    boolean looked = behind.isEmpty() && lookedAt > askedAt;
+    if (awaitsNodes || (looked && !lookFailure.isEmpty())) {
+      return Optional.of(unfinished(Failed.Kind.UNAVAILABLE));
+    }
+    return looked && traces.wipedThrough() >= throughId
+        ? Optional.of(unfinished(Failed.Kind.CONFLICT))
+        : Optional.empty();
+  }
+
+  private AdminReply unfinished(Failed.Kind kind) {
+    return new Failed(kind, "the purge goes on, and waits for " + lingering());
+  }
+
+  private void askNodes(boolean hasten) {
+    for (Member node : behind(deletes.purgedThrough())) {
+      if (node.up()) {
+        around
+            .link()
+            .send(node.address(), new ControlMessage.Wipe(deletes.purgedThrough(), hasten));
+      }
+    }
+  }
+
+  private List<Member> holders() {
+    return roster
+        .listed()
+        .filter(node -> node.role() == Role.LOG || node.role() == Role.STORAGE)
+        .toList();
+  }
+
+  private List<Member> behind(long throughId) {
+    return holders().stream().filter(node -> wipedBy(node) < throughId).toList();
+  }
+
+  private long wipedBy(Member node) {
+    boolean cannot =
+        around.context().formats().level() < ALL_ANSWER
+            && node.up()
+            && !wipedByNode.containsKey(node.id())
+            && around.ticks().since(purgedAt) >= PATIENCE_TICKS;
+    return cannot
+        ? deletes.purgedThrough()
+        : Math.max(traces.wipedThrough(), wipedByNode.getOrDefault(node.id(), 0L));
+  }
+
+  private void look(long wiped) {
+    looking = true;
+    long beganAt = around.ticks().now();
+    nextLookAt = beganAt + LOOK_TICKS;
+    around
+        .loop()
+        .offload(
+            Loop.Pool.BACKGROUND,
+            () -> around.context().store().oldVersions(FOLDERS),
+            found ->
+                settings.store(
+                    stored ->
+                        stored.with(Traces.SETTING, stored.get(Traces.SETTING).after(wiped, found)),
+                    reply ->
+                        onLooked(beganAt, reply instanceof Failed failed ? failed.cause() : "")),
+            failure -> onLooked(beganAt, failure.toString()));
+  }
+
+  private void onLooked(long beganAt, String failure) {
+    if (!failure.isEmpty()) {
+      LOG.warn("cannot finish a purge: {}", failure);
+      nextLookAt = Math.min(nextLookAt, around.ticks().now() + RETRY_TICKS);
+    }
+    looking = false;
+    lookedAt = beganAt;
+    lookFailure = failure;
+  }
+
+  private void catchUp() {
+    ClusterSettings latest = settings.current();
+    if (latest.version() != version) {
+      version = latest.version();
+      Deletes next = latest.get(Deletes.SETTING);
+      if (next.purgedThrough() > deletes.purgedThrough()) {
+        purgedAt = around.ticks().now();
+      }
+      deletes = next;
+      traces = latest.get(Traces.SETTING);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Decides when a region is split, and sees each split through. */
+@NullMarked
+package io.skerry.controller.splits;
+
+import org.jspecify.annotations.NullMarked;

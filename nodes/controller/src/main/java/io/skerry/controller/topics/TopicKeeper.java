@@ -1,0 +1,298 @@
+package io.skerry.controller.topics;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.Session;
+import io.skerry.control.wire.TopicStatus;
+import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.cluster.Topics;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which log nodes hold each topic: off drained and dead nodes, across zones, and evenly.
+ * The topic's leader carries out each change one safe step at a time. Nothing here is durable,
+ * since the topics' own configurations show the next controller how far a change has come.
+ */
+public final class TopicKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicKeeper.class);
+
+  /** How many topics one node may be copying at once to replace a replica, and to even out. */
+  private static final int MAX_REPAIRS_PER_NODE = 4;
+
+  private static final int MAX_SHIFTS_PER_NODE = 1;
+
+  /** A hand-over holds up its topic for a few milliseconds. */
+  private static final int TRANSFERS_PER_REVIEW = 4;
+
+  /** How long a node must have been up before it is given replicas or leaders just to even out. */
+  private static final int STABLE_TICKS = 10 * Ticks.PER_SECOND;
+
+  private final Surroundings around;
+  private final Roster roster;
+  private final long activatedAt;
+
+  /** The voters that each topic is working toward. */
+  private final Map<Integer, List<Member>> goals = new TreeMap<>();
+
+  private final Map<Member, Integer> copying = new HashMap<>();
+  private final LeaderPlan leaderPlan = new LeaderPlan();
+  private int transfersLeft;
+
+  public TopicKeeper(Surroundings around, Roster roster) {
+    this.around = around;
+    this.roster = roster;
+    activatedAt = around.ticks().now();
+  }
+
+  public void review(Topics topics) {
+    copying.clear();
+    goals.entrySet().removeIf(goal -> !stillWanted(topics, goal.getKey(), goal.getValue()));
+    goals.forEach((topic, goal) -> expect(topics, topic, goal));
+    List<Member> usable = roster.usable(Role.LOG);
+    @Nullable Member[] planned = plan(topics);
+    transfersLeft = TRANSFERS_PER_REVIEW;
+    for (int topic = 0; topic < topics.count(); topic++) {
+      Member leader = topics.leader(topic);
+      if (leader == null || leader.process == null) {
+        continue;
+      }
+      List<Member> goal = goals.get(topic);
+      if (goal == null) {
+        goal = choose(topics, topic, usable);
+        if (goal != null) {
+          LOG.info(
+              "topic {}: changing replicas from {} to {}",
+              topic,
+              topics.replicas(topic),
+              ids(goal));
+          goals.put(topic, goal);
+          expect(topics, topic, goal);
+        }
+      }
+      Session session = leader.process.session;
+      if (goal != null) {
+        List<NodeInfo> voters = goal.stream().map(node -> node.record.info()).toList();
+        around
+            .link()
+            .send(leader.address(), new ControlMessage.Reconfigure(session, topic, voters));
+      } else {
+        Member next = betterLeader(topics, topic, leader, planned[topic]);
+        if (next != null) {
+          LOG.info("topic {}: asking {} to hand over to {}", topic, leader.id(), next.id());
+          around
+              .link()
+              .send(leader.address(), new ControlMessage.TransferLeader(session, topic, next.id()));
+        }
+      }
+    }
+  }
+
+  public boolean anySlowLeader() {
+    return roster.withRole(Role.LOG).stream()
+        .filter(node -> node.up() && node.pace.slow())
+        .anyMatch(
+            node ->
+                node.process != null
+                    && node.process.replicas.stream().anyMatch(TopicStatus::leader));
+  }
+
+  /**
+   * Has a follower take each topic that a slow node leads. A hand-over would stop the topic for
+   * several of the leader's round trips. It takes both followers, since otherwise the slow node's
+   * vote is needed, and so is its part in every commit.
+   */
+  public void deposeSlowLeaders(Topics topics) {
+    @Nullable Member[] planned = plan(topics);
+    for (int topic = 0; topic < topics.count(); topic++) {
+      Member leader = topics.leader(topic);
+      if (leader == null || !leader.pace.slow()) {
+        continue;
+      }
+      List<Member> heirs =
+          topics.readyFollowers(topic).stream().filter(TopicKeeper::mayLead).toList();
+      if (heirs.size() >= ClusterSpec.REPLICAS - 1) {
+        Member best = planned[topic];
+        Member heir = best != null && heirs.contains(best) ? best : heirs.getFirst();
+        LOG.info("topic {}: asking {} to take over from {}", topic, heir.id(), leader.id());
+        Session session = Objects.requireNonNull(heir.process).session;
+        around
+            .link()
+            .send(heir.address(), new ControlMessage.TakeLead(session, topic, topics.term(topic)));
+      }
+    }
+  }
+
+  private @Nullable Member[] plan(Topics topics) {
+    return leaderPlan.review(
+        topics, roster.usable(Role.LOG).stream().filter(this::stable).toList());
+  }
+
+  private static boolean mayLead(Member node) {
+    return node.usable() && !node.pace.slow();
+  }
+
+  private static boolean stillWanted(Topics topics, int topic, List<Member> goal) {
+    List<String> voters = topics.voters(topic);
+    boolean met =
+        voters.size() == goal.size()
+            && voters.containsAll(ids(goal))
+            && topics.learners(topic).isEmpty();
+    return !met && goal.stream().allMatch(node -> node.usable() || voters.contains(node.id()));
+  }
+
+  private void expect(Topics topics, int topic, List<Member> goal) {
+    List<String> voters = topics.voters(topic);
+    for (Member node : goal) {
+      if (!voters.contains(node.id())) {
+        copying.merge(node, 1, Integer::sum);
+        topics.expectReplicas(node.id(), topics.learners(topic).contains(node.id()) ? 0 : 1);
+      }
+    }
+    voters.stream()
+        .filter(id -> !ids(goal).contains(id))
+        .forEach(id -> topics.expectReplicas(id, -1));
+  }
+
+  /** The voters that the topic should have, or null if it should stay as it is. */
+  private @Nullable List<Member> choose(Topics topics, int topic, List<Member> usable) {
+    List<String> replicas = topics.replicas(topic);
+    List<Member> kept = new ArrayList<>();
+    replicas.stream().map(roster::find).filter(Objects::nonNull).forEach(kept::add);
+    if (kept.size() < replicas.size() && !overdue(activatedAt)) {
+      return null;
+    }
+    if (kept.size() < ClusterSpec.REPLICAS) {
+      return toppedUp(topics, topic, kept, usable);
+    }
+    kept.sort(leastWanted(topics, List.copyOf(kept)).reversed());
+    if (kept.size() > ClusterSpec.REPLICAS) {
+      return without(kept, kept.getFirst());
+    }
+    for (Member outgoing : kept) {
+      List<Member> rest = without(kept, outgoing);
+      boolean repair = outgoing.record.drained() || dead(outgoing);
+      Member incoming =
+          newcomer(
+              topics, topic, rest, usable, repair ? MAX_REPAIRS_PER_NODE : MAX_SHIFTS_PER_NODE);
+      if (incoming != null && (repair || improves(topics, topic, rest, outgoing, incoming))) {
+        return List.of(rest.getFirst(), rest.getLast(), incoming);
+      } else if (repair) {
+        break;
+      }
+    }
+    boolean needlessLearner = !replicas.containsAll(topics.learners(topic));
+    return needlessLearner ? kept : null;
+  }
+
+  /** For a topic with a founder that never came, or that an operator has cut down to survivors. */
+  private @Nullable List<Member> toppedUp(
+      Topics topics, int topic, List<Member> voters, List<Member> usable) {
+    List<Member> goal = new ArrayList<>(voters);
+    while (goal.size() < ClusterSpec.REPLICAS) {
+      Member incoming = newcomer(topics, topic, goal, usable, MAX_REPAIRS_PER_NODE);
+      if (incoming == null) {
+        return null;
+      }
+      goal.add(incoming);
+    }
+    return goal;
+  }
+
+  private static List<Member> without(List<Member> nodes, Member left) {
+    return nodes.stream().filter(node -> !node.equals(left)).toList();
+  }
+
+  private Comparator<Member> leastWanted(Topics topics, List<Member> voters) {
+    return Comparator.comparing(this::dead)
+        .thenComparing(node -> node.record.drained())
+        .thenComparing(Member::down)
+        .thenComparing(node -> inZone(voters, node) > 1)
+        .thenComparingInt(topics::replicasOn);
+  }
+
+  private @Nullable Member newcomer(
+      Topics topics, int topic, List<Member> kept, List<Member> usable, int limit) {
+    // The best node is waited for even when it is busy, so haste never costs a zone.
+    return usable.stream()
+        .filter(node -> !topics.replicas(topic).contains(node.id()) && !kept.contains(node))
+        .min(
+            Comparator.<Member>comparingLong(node -> inZone(kept, node))
+                .thenComparing(node -> node.pace.slow())
+                .thenComparing(node -> !topics.learners(topic).contains(node.id()))
+                .thenComparingInt(topics::replicasOn))
+        .filter(node -> copying.getOrDefault(node, 0) < limit)
+        .orElse(null);
+  }
+
+  private boolean improves(
+      Topics topics, int topic, List<Member> kept, Member outgoing, Member incoming) {
+    if (topics.inSync(topic).size() < ClusterSpec.REPLICAS || !stable(incoming)) {
+      return false;
+    }
+    long zoneGain = inZone(kept, outgoing) - inZone(kept, incoming);
+    return zoneGain > 0
+        || (zoneGain == 0
+            && around.settings().balance()
+            && topics.replicasOn(outgoing) - topics.replicasOn(incoming) >= 2);
+  }
+
+  /**
+   * An in-sync voter that should lead instead, because the leader is leaving or is not the one
+   * planned.
+   */
+  private @Nullable Member betterLeader(
+      Topics topics, int topic, Member leader, @Nullable Member planned) {
+    Member next =
+        topics.inSync(topic).stream()
+            .map(roster::find)
+            .filter(node -> node != null && mayLead(node) && !node.equals(leader))
+            .min(Comparator.comparingInt(topics::ledBy))
+            .orElse(null);
+    if (next == null || leader.record.drained()) {
+      return next;
+    }
+    boolean transfers =
+        around.settings().balance()
+            && !leader.pace.slow()
+            && topics.count() > 1
+            && planned != null
+            && !planned.equals(leader)
+            && topics.inSync(topic).contains(planned.id())
+            && transfersLeft-- > 0;
+    return transfers ? planned : null;
+  }
+
+  private boolean stable(Member node) {
+    return around.ticks().since(node.presenceChangedAt) > STABLE_TICKS && !node.pace.slow();
+  }
+
+  private boolean dead(Member node) {
+    return node.down() && overdue(node.presenceChangedAt);
+  }
+
+  private boolean overdue(long since) {
+    return around.ticks().since(since) > Ticks.of(around.settings().replaceLogAfter());
+  }
+
+  private static long inZone(List<Member> nodes, Member like) {
+    return nodes.stream().filter(node -> node.zone().equals(like.zone())).count();
+  }
+
+  private static List<String> ids(List<Member> nodes) {
+    return nodes.stream().map(Member::id).toList();
+  }
+}
