@@ -2,9 +2,11 @@ package io.skerry.sim.faults;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.ForcedRecovery;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.series.retention.Deletes;
 import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.SimCluster;
@@ -13,6 +15,7 @@ import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.DataLossException;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
+import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
 import io.skerry.testkit.SimDisk;
@@ -242,15 +245,21 @@ public final class Disasters {
               }
             });
     Backup backup = new Backup(new Copier(slow, backups, Workforce.SERIAL));
-    backup.run(0);
+    backup.run(world.nowNanos() / 1_000_000);
     backup.prune(world.random().nextInt(1, 3));
   }
 
-  private void stallUntilOneIsGone(List<String> files) {
+  private void stallUntilOneIsGone(List<String> files) throws IOException {
+    boolean held = !Holds.list(world.store()).isEmpty() && files.stream().allMatch(this::isStored);
     for (int second = 0;
         second < LONGEST_STALL_SECONDS && files.stream().allMatch(this::isStored);
         second++) {
       world.runFor(Duration.ofSeconds(1));
+    }
+    boolean overruled =
+        SettingsStore.load(world.store()).get(Deletes.SETTING).hastenedThrough() > 0;
+    if (held && !overruled && !files.stream().allMatch(this::isStored)) {
+      throw world.failure("HeldFilesStay: one of " + files + " was deleted under a hold");
     }
   }
 
