@@ -37,6 +37,11 @@ longer notice a lost copy.
 `RESTORE` passed 900 seeds. Of 40 seeds, taking the oldest manifest fails 28, pruning shared files 5, and giving up when a
 file is merged away 1.
 
+## Since 0.5.0
+
+Pinning files, rejected above, turned out to be needed. See [damage and holds](backup-damage-and-holds.md), and
+[restoring points and applying erasures](restore-and-erasures.md).
+
 ## Runs with real processes
 
 One run each, with every process on a 32-core machine that other work kept at a load of 60 to 130.

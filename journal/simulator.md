@@ -90,7 +90,7 @@ hours, 34M acknowledged writes, 11M reads and 2.3M moves.
 In that case every log disk goes back by under 10 s, with no flush in between, while the other nodes run on. The store has no trace of that, so
 the topic served, and a writer stopped on an invariant when the log refused its checkpoint. [The writers are now witnesses](rollback-witnesses.md).
 
-Of 68 planted bugs, 67 were caught at 8554556b. `backup-gives-up-on-merge` survived 1,920 seeds; only `BackupTest` covers it.
+Of 68 planted bugs, 67 were caught at 8554556b. `backup-gives-up-on-merge` survived 1,920 seeds; only `BackupTest` covered it, until [the simulated backup was made to stall](backup-damage-and-holds.md#the-simulator).
 
 ## Known kinds of fault
 

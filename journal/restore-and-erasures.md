@@ -1,0 +1,45 @@
+# Restoring points, and applying erasures
+
+## The problem
+
+Getting one meter back took a second cluster. And any restore brought back a customer who had been erased since its backup.
+The two pull against each other: the usual reason to restore a meter is that someone deleted it.
+
+## Choices
+
+The alternatives were weighed on paper, and not built.
+
+| Question | Chosen | Instead of |
+| --- | --- | --- |
+| Which deletes does a restore keep? | Those after which an operator asked for a purge | All, so that no mistake could be undone; or all that are purged, which is all after an hour |
+| A mistake that a later `--purge` swept in | `--undo-erasure ID` | Losing it for good, though the backup has it |
+| Where is the record? | The audit log, with digests of label values. A restore hashes the values in the backup's files to find them | Selectors encrypted to a key in the store of backups. That hides patterns too, but needs a key before the first erasure, and backups of 0.4.0 have none |
+| Erasures after the latest backup | The catalog notes where the cluster's store is, and the restore looks there | Noting the gateway's URL, which fails once the cluster is stopped, and would send a token to an address read from a file |
+| If that store is gone | Say so, and restore | Refusing, in the very case that backups are for |
+| Applying them | A tombstone over each manifest, which the new cluster purges | Rewriting files during the copy, a second merge path |
+| Reading points | The storage node's own read path, over the backup's files in place | A temporary cluster; or a gateway that reads the backup, and needs its credentials |
+| Writing points | Exact JSON lines through `import`'s lanes | A new endpoint |
+
+## What went wrong on the way
+
+- The first rule was to apply a delete to every manifest that lacks its id. But in a restored cluster, a region that had no files never records
+  the earlier deletes, so a backup of that cluster would lose later writes to the same series. A backup now notes how far deletes had finished when it began.
+- That note was first two new fields of the catalog, and `SchemaTest` refused them. It travels as a setting, and 0.4.0 still restores such a backup.
+- Before format level 2, audit lines stay in the settings. So a restore also reads those of the latest catalog.
+
+## Figures
+
+One run, with MinIO and every process on four cores of a machine at a load near 60. The backup had 60M points written, in 48 regions and 168 files. Times include the
+command's start. Exports before and after the first two rows had the same count and checksum, and an erased site stayed empty.
+
+| `restore` | Points | Series | Time |
+| --- | --: | --: | --: |
+| `--match` of two sites, one of them erased | 3.4M | 160 | 8.4 s |
+| `--match` of a tenth of the sites | 5.0M | 52,560 | 9.9 s |
+| `--match` of everything | 53.6M | 530,380 | 47.5 s |
+| `--match` of nothing | 0 | 0 | 3.4 s |
+| A new cluster, with one erasure | | | 4.6 s |
+
+A match opens the index of every file. With `--partition-by` it could skip regions, and does not.
+
+That run had credentials limited to the folders in [formats](../docs/formats.md#bucket-policies). 0.4.0's `init` fails under them, on its probe.
