@@ -224,6 +224,11 @@ public final class Remover {
                 Optional.of(customer), Optional.empty(), true, Optional.empty(), false)),
         limit);
     write();
+    if (world.chance(0.5)) {
+      // A leader that loses its region keeps the file in its cache.
+      operator.flush(limit);
+      operator.moveAnyRegion();
+    }
     operator.await(
         new AdminRequest.Delete(
             new Deletion(List.of(customer), Long.MIN_VALUE, Long.MAX_VALUE),

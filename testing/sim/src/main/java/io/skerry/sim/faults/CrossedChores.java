@@ -122,7 +122,7 @@ public final class CrossedChores {
         }
       }
       case RETENTION -> remover.changePeriodInsisting(caller);
-      case BACKUP -> backUp(Optional.empty());
+      case BACKUP -> backUp(Optional.of(Chore.DELETE).filter(_ -> world.chance(0.5)));
       case RESTORE -> restore();
       case SPLIT -> operator.splitAnyRegion();
       case MOVE -> {
@@ -161,6 +161,9 @@ public final class CrossedChores {
             _ -> {
               runUpTo(10);
               if (--left[0] == 0) {
+                if (world.chance(0.3)) {
+                  begin(Chore.DELETE);
+                }
                 begin(meanwhile.orElseThrow());
                 if (meanwhile.get() == Chore.RESTORE) {
                   throw new Interrupted();
