@@ -50,7 +50,9 @@ public final class SimNetwork {
    * @param loss the chance that a message must be sent again, which holds up those behind it too
    * @param bothWays whether it applies to what a host receives, as well as to what it sends
    */
-  public record Drag(Duration delay, double loss, boolean bothWays) {}
+  public record Drag(Duration delay, double loss, boolean bothWays) {
+    public static final Drag NONE = new Drag(Duration.ZERO, 0, false);
+  }
 
   private static final long RETRANSMISSION_NANOS = 200_000_000;
 

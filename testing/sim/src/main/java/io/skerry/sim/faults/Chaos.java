@@ -67,6 +67,7 @@ public final class Chaos {
     twins.forEach(SimHost::resume);
     for (SimHost host : world.hosts()) {
       host.disk().setCapacity(ROOMY_BYTES);
+      host.disk().setWriteCost(Duration.ZERO);
       host.losePowerAtCall(0);
       mendStoreLink(host);
       host.resume();
@@ -196,11 +197,25 @@ public final class Chaos {
         world.store().limitUploads(host.id(), random.nextInt(50_000, 500_000));
         afterOutage(() -> mendStoreLink(host));
       }
+      case SLOW_MACHINE -> slow(host);
       case SLOW_JOBS -> {
         LOG.info("SLOW JOBS");
         world.setSlowJobChance(random.nextDouble(0.5));
         afterOutage(() -> world.setSlowJobChance(0));
       }
+    }
+  }
+
+  private void slow(SimHost host) {
+    Duration length = Duration.ofMillis(random.nextInt(2_000, 8_000));
+    Duration drag = Duration.ofMillis(random.nextInt(100, 400));
+    if (world.chance(0.3)) {
+      LOG.info("SLOW DISK {}", host.id());
+      host.disk().setWriteCost(drag.dividedBy(4));
+      after(length, () -> host.disk().setWriteCost(Duration.ZERO));
+    } else {
+      world.network().slow(host.id(), new SimNetwork.Drag(drag, 0.05, world.chance(0.5)));
+      after(length, () -> world.network().slow(host.id(), SimNetwork.Drag.NONE));
     }
   }
 

@@ -31,5 +31,7 @@ public enum Fault {
   STORE_ERRORS,
   /** One host loses the object store, or reaches it through a slow link. */
   BAD_STORE_LINK,
-  SLOW_JOBS
+  SLOW_JOBS,
+  /** One host's network or disk drags for long enough that its work is taken away. */
+  SLOW_MACHINE
 }
