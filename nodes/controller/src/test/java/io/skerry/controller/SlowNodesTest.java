@@ -9,6 +9,7 @@ import io.skerry.control.timing.TimingMessage;
 import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
+import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -109,6 +110,48 @@ final class SlowNodesTest {
     cluster.world.network().slow("s3", new SimNetwork.Drag(DELAY, 0, false));
     cluster.await("s3 to be empty", 4_000, () -> cluster.ledBy("s3").isEmpty());
     assertThat(slow()).extracting(AdminReply.NodeView::id).hasSize(2).contains("s3");
+  }
+
+  /** Three machines with ten storage nodes each, and gateways on two of them. */
+  private void startOnMachines(long seed) {
+    cluster = new ModelCluster(seed, SimWorld.spec(120, 2, 3), ControllerSettings.defaults(), 1);
+    for (int i = 0; i < 30; i++) {
+      cluster.start(cluster.world.addHostOn("m" + i / 10, Role.STORAGE, "s" + i));
+    }
+    cluster.start(cluster.world.addHostOn("m0", Role.GATEWAY, "g2"));
+    cluster.start(cluster.world.addHostOn("m1", Role.GATEWAY, "g3"));
+    cluster.awaitServed(10_000);
+    write();
+    cluster.run(3_000);
+  }
+
+  @Test
+  void aGatewaysNeighboursProveNothingWhenTheWholeNetworkIsSlow() {
+    for (int seed = 0; seed < 10; seed++) {
+      startOnMachines(seed);
+      for (String machine : List.of("m0", "m1", "m2", "g1")) {
+        cluster.world.network().slow(machine, new SimNetwork.Drag(DELAY, 0, false));
+      }
+      IntStream.range(16, 30).forEach(i -> delayed.add("s" + i));
+      cluster.run(10_000);
+      assertThat(slow()).as("seed %d", seed).isEmpty();
+      heal();
+    }
+  }
+
+  @Test
+  void aMachineThatLosesPacketsIsSetAsideWholeThoughOnlyOneNodesWaitShowsIt() {
+    for (int seed = 0; seed < 10; seed++) {
+      startOnMachines(seed);
+      cluster.world.network().slow("m1", new SimNetwork.Drag(Duration.ZERO, 0.1, false));
+      delayed.add("s10");
+      cluster.run(9_000);
+      assertThat(slow())
+          .as("seed %d", seed)
+          .hasSize(10)
+          .allMatch(node -> node.address().startsWith("m1:") && node.leads() == 0);
+      heal();
+    }
   }
 
   @Test

@@ -153,7 +153,7 @@ public final class SimNetwork {
   }
 
   private long dragNanos(String from, String to) {
-    if (drags.isEmpty() && slowLinks.isEmpty()) {
+    if ((drags.isEmpty() && slowLinks.isEmpty()) || from.equals(to)) {
       return 0;
     }
     long nanos = slowLinks.getOrDefault(new Link(from, to), Duration.ZERO).toNanos();

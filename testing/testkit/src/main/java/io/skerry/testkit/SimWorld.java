@@ -81,6 +81,14 @@ public final class SimWorld {
     return host;
   }
 
+  /** A host that shares its network address with others. Cuts and delays then name the machine. */
+  public SimHost addHostOn(String machine, Role role, String id) {
+    Address address = new Address(machine, 100 + 10 * hosts.size());
+    SimHost host = new SimHost(this, new NodeInfo(role, id, address, ""), store);
+    hosts.put(id, host);
+    return host;
+  }
+
   public SimHost host(String id) {
     return Objects.requireNonNull(hosts.get(id), id);
   }

@@ -37,6 +37,9 @@ public final class SlowNodes {
   /** One node in this many may be aside, which is enough for one zone of three. */
   private static final int ONE_IN = 3;
 
+  /** Fewer slow processes than this say nothing about their machine. */
+  private static final int MACHINE_QUORUM = 3;
+
   /** What one examiner last said: the evidence against each node that it finds slow. */
   private record Vote(boolean believed, Map<Address, String> evidence, long tick) {}
 
@@ -111,8 +114,40 @@ public final class SlowNodes {
     node.pace.onSlow(evidence.getFirst(), around.ticks().now());
     if (!wasSlow) {
       LOG.warn("{} node {} is slow: {}", node.role().label(), node.id(), node.pace.evidence());
-      suspects.addNeighboursOf(node);
       onChange.accept(node);
+      judgeMachineOf(node);
+    }
+  }
+
+  /**
+   * Has a slow node's neighbours examined. Once most of a machine's are slow the rest follow, since
+   * lost packets take seconds to show on each node, and writes wait for the last one.
+   */
+  private void judgeMachineOf(Member slow) {
+    List<Member> machine =
+        roster.withRole(Role.STORAGE).stream()
+            .filter(node -> node.up() && node.address().host().equals(slow.address().host()))
+            .toList();
+    long now = around.ticks().now();
+    long found =
+        machine.stream()
+            .filter(node -> node.pace.slow() && node.pace.wellTicks(now) <= VOTE_TICKS)
+            .count();
+    for (Member node : machine) {
+      if (!node.usable()) {
+        continue;
+      }
+      if (found >= MACHINE_QUORUM && 2 * found >= machine.size() && makeRoom(Role.STORAGE)) {
+        node.pace.onSlow(
+            "%d of the %d storage nodes on its machine are slow".formatted(found, machine.size()),
+            now);
+        LOG.warn("storage node {} is slow: {}", node.id(), node.pace.evidence());
+        onChange.accept(node);
+      } else {
+        // The slow node's regions should not go next door, only to leave again.
+        node.avoidUntil = now + VOTE_TICKS;
+        suspects.add(node);
+      }
     }
   }
 

@@ -61,13 +61,6 @@ final class Suspects {
     }
   }
 
-  /** A machine's fault is that of all its nodes, though their waits may be late to show it. */
-  void addNeighboursOf(Member slow) {
-    roster.usable(Role.STORAGE).stream()
-        .filter(node -> node.address().host().equals(slow.address().host()))
-        .forEach(this::add);
-  }
-
   void review(WaitBoard board) {
     long now = around.ticks().now();
     examinedUntil.values().removeIf(until -> until <= now);
@@ -96,7 +89,10 @@ final class Suspects {
     renewWitnesses();
   }
 
-  /** Witnesses stay for as long as they can, since their timings take seconds to gather. */
+  /**
+   * Witnesses stay for as long as they can, since their timings take seconds to gather. New ones
+   * are spread over machines.
+   */
   private void renewWitnesses() {
     witnesses.removeIf(node -> !fitToWitness(node));
     if (witnesses.size() < WITNESSES) {
@@ -106,8 +102,18 @@ final class Suspects {
           .filter(node -> fitToWitness(node) && !witnesses.contains(node))
           .forEach(others::add);
       Collections.shuffle(others, around.loop().random());
-      others.stream().limit(WITNESSES - witnesses.size()).forEach(witnesses::add);
+      while (witnesses.size() < WITNESSES && !others.isEmpty()) {
+        Member next = Collections.min(others, Comparator.comparingLong(this::witnessesBeside));
+        others.remove(next);
+        witnesses.add(next);
+      }
     }
+  }
+
+  private long witnessesBeside(Member node) {
+    return witnesses.stream()
+        .filter(other -> other.address().host().equals(node.address().host()))
+        .count();
   }
 
   private boolean fitToWitness(Member node) {

@@ -10,11 +10,11 @@ import io.skerry.control.timing.TimingMessage.Watch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -48,6 +48,7 @@ public final class Examiner {
   private static final int SLOW_DISK_FACTOR = 4;
 
   private final Loop loop;
+  private final String machine;
   private final Network.Channel<TimingMessage> channel;
   private final Supplier<@Nullable Address> controller;
   private final WaitMeter waits = new WaitMeter();
@@ -67,6 +68,7 @@ public final class Examiner {
 
   public Examiner(NodeContext context, Supplier<@Nullable Address> controller) {
     loop = context.loop();
+    machine = context.self().address().host();
     this.controller = controller;
     clockOffsetNanos = loop.nowNanos();
     channel = context.network().open(TimingMessage.PROTOCOL, this::receive);
@@ -169,24 +171,21 @@ public final class Examiner {
   }
 
   private Findings judge(long nowNanos) {
-    List<Examinee> witnesses =
-        watch.witnesses().stream()
-            .map(examinees::get)
-            .filter(Objects::nonNull)
-            .filter(witness -> witness.answers(nowNanos))
-            .toList();
-    noise = Math.clamp((double) median(witnesses, Examinee::lateCount), noise, 2 * NOISE_LIMIT);
+    Collection<List<Examinee>> machines = witnessesByMachine(nowNanos);
+    int witnesses = machines.stream().mapToInt(List::size).sum();
+    long usualCount = median(machines, nodes -> median(nodes, Examinee::lateCount));
+    noise = Math.clamp((double) usualCount, noise, 2 * NOISE_LIMIT);
     if (noise >= NOISE_LIMIT) {
       return new Findings(false, List.of());
     }
-    long usualLateNanos = median(witnesses, Examinee::lateNanos);
+    long usualLateNanos = median(machines, nodes -> median(nodes, Examinee::lateNanos));
     List<Examinee> writers =
         examinees.values().stream().filter(node -> node.usualDiskNanos() > 0).toList();
     long usualDiskNanos = median(writers, Examinee::usualDiskNanos);
     List<Finding> slow = new ArrayList<>();
     examinees.forEach(
         (node, examinee) -> {
-          if (witnesses.size() >= MIN_WITNESSES
+          if (witnesses >= MIN_WITNESSES
               && examinee.stillLate(nowNanos)
               && examinee.lateCount() >= Math.round(LATE_COUNT * (1 + noise))
               && examinee.lateNanos() >= LATE_NANOS + usualLateNanos) {
@@ -197,6 +196,24 @@ public final class Examiner {
           }
         });
     return new Findings(true, slow);
+  }
+
+  /**
+   * A machine counts once, since its nodes share their faults. This gateway's own does not count
+   * unless there is no other, since it answers quickly however slow the network is.
+   */
+  private Collection<List<Examinee>> witnessesByMachine(long nowNanos) {
+    boolean allHere = watch.witnesses().stream().allMatch(node -> node.host().equals(machine));
+    Map<String, List<Examinee>> byMachine = new HashMap<>();
+    for (Address node : watch.witnesses()) {
+      Examinee witness = examinees.get(node);
+      if (witness != null
+          && witness.answers(nowNanos)
+          && (allHere || !node.host().equals(machine))) {
+        byMachine.computeIfAbsent(node.host(), _ -> new ArrayList<>()).add(witness);
+      }
+    }
+    return byMachine.values();
   }
 
   private static String lateness(Examinee node, long usualNanos) {
@@ -215,8 +232,8 @@ public final class Examiner {
   }
 
   /** The lower of two middle values, so that one of a pair can stand out from the other. */
-  private static long median(Collection<Examinee> nodes, ToLongFunction<Examinee> figure) {
-    long[] values = nodes.stream().mapToLong(figure).sorted().toArray();
+  private static <T> long median(Collection<T> all, ToLongFunction<T> figure) {
+    long[] values = all.stream().mapToLong(figure).sorted().toArray();
     return values.length == 0 ? 0 : values[(values.length - 1) / 2];
   }
 }
