@@ -13,6 +13,7 @@ import io.skerry.bench.load.Trace;
 import io.skerry.bench.load.Writer;
 import io.skerry.bench.store.ClusterFile;
 import io.skerry.bench.store.FileMeter;
+import io.skerry.bench.store.HealthChecks;
 import io.skerry.bench.store.ProcessMeter;
 import io.skerry.bench.store.StoreClient;
 import java.io.IOException;
@@ -141,7 +142,7 @@ public final class Bench {
     long written;
     try (var _ = new Pacer(options.movesPerSecond, _ -> mover.moveOne());
         var _ = new Pacer(options.queriesPerSecond, querier::askOne)) {
-      runWriters(schedule);
+      runWriters(schedule, trace);
       written = System.nanoTime();
     } finally {
       schedule.stop();
@@ -172,7 +173,8 @@ public final class Bench {
         querier.result());
   }
 
-  private void runWriters(Schedule schedule) throws InterruptedException {
+  private void runWriters(Schedule schedule, @Nullable Trace trace)
+      throws IOException, InterruptedException {
     var shared = new Writer.Shared(client, schedule, ledger, tally, !options.noRetry);
     List<Writer> writers =
         IntStream.range(0, options.connections())
@@ -184,7 +186,26 @@ public final class Bench {
             writers.stream()
                 .map(writer -> CompletableFuture.runAsync(writer, ownThread))
                 .toArray(CompletableFuture<?>[]::new));
+    try (var _ = checkHealth(writers)) {
+      watch(all, writers, trace);
+    }
+  }
+
+  private HealthChecks checkHealth(List<Writer> writers) {
+    return new HealthChecks(
+        options.healthChecks ? client.urls() : List.of(),
+        (url, ready) -> {
+          client.setReady(url, ready);
+          writers.forEach(Writer::abortIfUnready);
+        });
+  }
+
+  private void watch(CompletableFuture<Void> all, List<Writer> writers, @Nullable Trace trace)
+      throws IOException, InterruptedException {
     for (int second = 1; !finishesWithinASecond(all); second++) {
+      if (trace != null) {
+        trace.save();
+      }
       meter.sample();
       writers.forEach(Writer::abortIfOverdue);
       if (options.progress && second % PROGRESS_SECONDS == 0) {

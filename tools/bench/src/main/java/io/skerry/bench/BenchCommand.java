@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -89,11 +90,25 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Report writeAndSave(Bench bench, Ledger ledger) throws IOException, InterruptedException {
+    if (ledgerToSave == null) {
+      return bench.write();
+    }
+    // A run that a signal ends can still be checked, since the process waits for its ledger.
+    CompletableFuture<Void> saved = new CompletableFuture<>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  bench.stop();
+                  saved.join();
+                }));
     try {
       return bench.write();
     } finally {
-      if (ledgerToSave != null) {
+      try {
         ledger.save(ledgerToSave);
+      } finally {
+        saved.complete(null);
       }
     }
   }

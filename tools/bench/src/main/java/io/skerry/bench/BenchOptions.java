@@ -143,6 +143,11 @@ final class BenchOptions {
       description = "Give up on a request that fails, to check that refusals leave no trace.")
   boolean noRetry;
 
+  @Option(
+      names = "--health-checks",
+      description = "Leave a gateway while /ready takes over 1 s, as a load balancer does.")
+  boolean healthChecks;
+
   @Option(names = "--no-flush", description = "Do not ask the store to flush after writing.")
   boolean noFlush;
 
@@ -181,7 +186,7 @@ final class BenchOptions {
   @Option(
       names = "--trace",
       paramLabel = "FILE",
-      description = "Save each request's end (Unix ms) and wait (µs), a line each.")
+      description = "Save each request's end (Unix ms), wait (µs), 503s and other failures.")
   @Nullable Path trace;
 
   @Option(names = "--progress", description = "Print a line to standard error every 5 s.")

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.bench.FakeStore.Flaw;
 import io.skerry.bench.check.Verdict;
 import io.skerry.bench.check.Verdict.Violation;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +75,29 @@ class BenchTest {
       assertThat(run(written, "--json --no-check --ledger " + ledger)).isZero();
       assertThat(run(written, "--check-ledger " + ledger)).isZero();
       assertThat(run(empty, "--check-ledger " + ledger)).isOne();
+    }
+  }
+
+  @Test
+  void leavesAGatewayThatFallsSilentAndTracesTheResends(@TempDir Path directory) throws Exception {
+    Path trace = directory.resolve("trace");
+    try (FakeStore store = new FakeStore(Flaw.REFUSES_SOME);
+        var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      String options =
+          "--health-checks --no-flush --points 5k --trace "
+              + trace
+              + " --url http://127.0.0.1:"
+              + silent.getLocalPort();
+      Bench bench = Bench.of(arguments(store, options));
+      Report report = bench.write();
+
+      assertThat(report.firstErrors().get("broken")).doesNotContain("timed out");
+      assertThat(report.points()).isEqualTo(5000);
+      assertThat(Files.readAllLines(trace))
+          .hasSize(100)
+          .anyMatch(line -> line.matches("\\d+,\\d+,1,\\d"))
+          .anyMatch(line -> line.matches("\\d+,\\d+,\\d,1"));
+      assertThat(bench.check().passed()).isTrue();
     }
   }
 

@@ -39,6 +39,7 @@ final class FakeStore implements AutoCloseable {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/write", exchange -> answer(exchange, write(exchange)));
     server.createContext("/admin/flush", exchange -> answer(exchange, 204));
+    server.createContext("/ready", exchange -> answer(exchange, 204));
     server.createContext("/api/v1/export", this::export);
     server.start();
   }

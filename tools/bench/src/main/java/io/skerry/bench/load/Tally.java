@@ -1,5 +1,6 @@
 package io.skerry.bench.load;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +25,7 @@ public final class Tally {
   private volatile @Nullable Trace trace;
 
   /** Starts to keep every request's wait. */
-  public Trace trace(Path file) {
+  public Trace trace(Path file) throws IOException {
     Trace started = new Trace(file);
     trace = started;
     return started;
@@ -39,14 +40,14 @@ public final class Tally {
   }
 
   /** Counts a request that has ended, after any retries. Only an acknowledged one has points. */
-  void ended(long waitMicros, long acknowledgedPoints, long bodyBytes) {
+  void ended(long waitMicros, long acknowledgedPoints, long bodyBytes, int refusals, int failures) {
     points.add(acknowledgedPoints);
     bytes.add(bodyBytes);
     waits.recordValue(waitMicros);
     watchers.forEach(watcher -> watcher.accumulate(waitMicros));
     Trace current = trace;
     if (current != null) {
-      current.add(waitMicros);
+      current.add(waitMicros, refusals, failures);
     }
   }
 

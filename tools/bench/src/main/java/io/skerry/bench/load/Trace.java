@@ -3,29 +3,37 @@ package io.skerry.bench.load;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * The wait of every request by the wall clock, to set beside faults and the store's own logs. It is
- * held in memory until a phase ends, so that a slow disk cannot hold up a writer.
+ * The wait of every request by the wall clock, to set beside faults and the store's own logs.
+ * Writers only queue their lines, so that a slow disk cannot hold one up.
  */
 public final class Trace {
-  private record Request(long endMillis, long waitMicros) {}
-
-  private final Collection<Request> requests = new ConcurrentLinkedQueue<>();
+  private final Queue<String> unsaved = new ConcurrentLinkedQueue<>();
   private final Path file;
 
-  Trace(Path file) {
-    this.file = file;
+  Trace(Path file) throws IOException {
+    this.file = Files.write(file, List.of());
   }
 
-  void add(long waitMicros) {
-    requests.add(new Request(System.currentTimeMillis(), waitMicros));
+  void add(long waitMicros, int refusals, int failures) {
+    unsaved.add(System.currentTimeMillis() + "," + waitMicros + "," + refusals + "," + failures);
   }
 
-  /** Writes a line for each request: its end in Unix milliseconds, and its wait in microseconds. */
+  /**
+   * Appends a line for each request that ended since the last call: its end in Unix milliseconds,
+   * its wait in microseconds, how often it got 503, and how often it failed in another way.
+   */
   public void save() throws IOException {
-    Files.write(file, requests.stream().map(r -> r.endMillis + "," + r.waitMicros).toList());
+    List<String> lines = new ArrayList<>();
+    for (String line = unsaved.poll(); line != null; line = unsaved.poll()) {
+      lines.add(line);
+    }
+    Files.write(file, lines, StandardOpenOption.APPEND);
   }
 }

@@ -33,7 +33,10 @@ public final class Writer implements Runnable {
   private final Shared shared;
   private final Encoder encoder;
   private int urlIndex;
+  private volatile @Nullable URI url;
   private volatile @Nullable Connection connection;
+  private int refusals;
+  private int failures;
 
   public Writer(Shared shared, Encoder encoder, int number) {
     this.shared = shared;
@@ -56,12 +59,22 @@ public final class Writer implements Runnable {
     }
   }
 
+  /** Breaks off a request to a gateway that is out of use, so that it is sent to another. */
+  public void abortIfUnready() {
+    URI current = url;
+    if (current != null && !shared.client.urls().contains(current)) {
+      disconnect();
+    }
+  }
+
   private void deliver(Ticket ticket) {
     Body body = encoder.encode(ticket.batch(), ticket.correction());
     long startNanos = shared.schedule.awaitTurn(ticket);
     if (shared.schedule.isCancelled(ticket)) {
       return;
     }
+    refusals = 0;
+    failures = 0;
     boolean doubted = false;
     Outcome outcome;
     do {
@@ -70,7 +83,8 @@ public final class Writer implements Runnable {
     } while (pauseForRetry(outcome));
     boolean acknowledged = outcome == Outcome.ACKNOWLEDGED;
     long points = acknowledged ? shared.ledger.workload().pointsPerBatch() : 0;
-    shared.tally.ended((System.nanoTime() - startNanos) / 1000, points, body.length());
+    shared.tally.ended(
+        (System.nanoTime() - startNanos) / 1000, points, body.length(), refusals, failures);
     if (acknowledged) {
       shared.ledger.acknowledged(ticket.batch(), ticket.correction());
     }
@@ -103,6 +117,8 @@ public final class Writer implements Runnable {
       if (!reply.keepAlive()) {
         disconnect();
       }
+      refusals += reply.status() == 503 ? 1 : 0;
+      failures += reply.status() >= 300 && reply.status() != 503 ? 1 : 0;
       return switch (reply.status()) {
         case 200, 204 -> Outcome.ACKNOWLEDGED;
         case 503 -> Outcome.REFUSED;
@@ -112,7 +128,11 @@ public final class Writer implements Runnable {
       shared.tally.attempt(
           open == null ? "unreachable" : "broken", e.toString(), System.nanoTime() - sentNanos);
       disconnect();
-      urlIndex++;
+      failures++;
+      URI failed = url;
+      if (failed != null && shared.client.urls().contains(failed)) {
+        urlIndex++;
+      }
       return open == null ? Outcome.REFUSED : Outcome.IN_DOUBT;
     }
   }
@@ -120,15 +140,17 @@ public final class Writer implements Runnable {
   /** Like a client behind several addresses, it fails only if none of them takes a connection. */
   private Connection connect() throws IOException {
     Connection open = connection;
-    if (open != null && !open.isStale()) {
+    List<URI> urls = shared.client.urls();
+    if (open != null && urls.get(urlIndex % urls.size()).equals(url) && !open.isStale()) {
       return open;
     }
     disconnect();
-    List<URI> urls = shared.client.urls();
     String headers = encoder.headers() + shared.client.authorizationHeader();
     for (int tried = 1; ; tried++, urlIndex++) {
       try {
-        open = new Connection(urls.get(urlIndex % urls.size()), encoder.path(), headers);
+        URI chosen = urls.get(urlIndex % urls.size());
+        url = chosen;
+        open = new Connection(chosen, encoder.path(), headers);
         connection = open;
         return open;
       } catch (IOException e) {

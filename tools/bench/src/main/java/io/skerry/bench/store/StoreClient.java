@@ -13,7 +13,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -25,6 +27,8 @@ public final class StoreClient {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private final List<URI> urls;
+  private final Set<URI> unready = new HashSet<>();
+  private volatile List<URI> usable;
   private final @Nullable String token;
   private final Duration timeout;
   private final AtomicInteger turn = new AtomicInteger();
@@ -42,6 +46,7 @@ public final class StoreClient {
   public StoreClient(List<URI> urls, @Nullable String token, Duration timeout) {
     this.timeout = timeout;
     this.urls = List.copyOf(urls);
+    this.usable = this.urls;
     this.token = token;
   }
 
@@ -49,8 +54,22 @@ public final class StoreClient {
     return URLEncoder.encode(parameter, UTF_8);
   }
 
+  /** Returns the URLs that have not failed their last health check, or all if each one has. */
   public List<URI> urls() {
-    return urls;
+    return usable;
+  }
+
+  /** Takes the outcome of a {@linkplain HealthChecks health check}. */
+  public synchronized void setReady(URI url, boolean ready) {
+    if (ready ? unready.remove(url) : unready.add(url)) {
+      List<URI> rest = urls.stream().filter(other -> !unready.contains(other)).toList();
+      usable = rest.isEmpty() ? urls : rest;
+    }
+  }
+
+  private URI next(String path) {
+    List<URI> choices = usable;
+    return choices.get(Math.floorMod(turn.getAndIncrement(), choices.size())).resolve(path);
   }
 
   /** Returns the header line that carries the token, or nothing. */
@@ -68,7 +87,7 @@ public final class StoreClient {
 
   /** Returns the body of a successful response as it arrives. */
   public InputStream open(String method, String path) throws IOException {
-    URI url = urls.get(Math.floorMod(turn.getAndIncrement(), urls.size())).resolve(path);
+    URI url = next(path);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url)
             .timeout(timeout)
@@ -100,7 +119,7 @@ public final class StoreClient {
    * them.
    */
   public InputStream download(String path) throws IOException {
-    URI url = urls.get(Math.floorMod(turn.getAndIncrement(), urls.size())).resolve(path);
+    URI url = next(path);
     var connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
     connection.setConnectTimeout(5000);
     connection.setReadTimeout((int) TIMEOUT.toMillis());

@@ -23,7 +23,7 @@ import javax.net.ssl.SSLSocketFactory;
  * things that a checker must know: whether a request may have left, and that it left only once.
  */
 public final class Connection implements AutoCloseable {
-  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 1_500;
 
   /** Longer than the 30 s within which a store has to answer a write. */
   private static final int READ_TIMEOUT_MILLIS = 40_000;
