@@ -36,7 +36,7 @@ record LocalNode(
     HostPort listen = new HostPort(HostPort.LOOPBACK, port);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(up.common.jvm.forNode(options));
+    command.addAll(up.common.jvm.forNode(options, up.machine()));
     command.addAll(
         List.of(
             "-jar", Path.of(System.getProperty("java.class.path")).toAbsolutePath().toString()));

@@ -7,6 +7,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.cli.node.CommonOptions;
 import io.skerry.cli.node.ControllerOptions;
 import io.skerry.cli.node.GatewayOptions;
+import io.skerry.cli.node.JvmOptions.Machine;
 import io.skerry.cli.node.LogOptions;
 import io.skerry.cli.node.RoleOptions;
 import io.skerry.cli.node.StorageOptions;
@@ -77,6 +78,12 @@ final class UpOptions {
       case CONTROLLER -> requireNonNullElse(controllers, 2);
       case GATEWAY -> requireNonNullElse(gateways, 1);
     };
+  }
+
+  Machine machine() {
+    return count(Role.STORAGE) > Runtime.getRuntime().availableProcessors()
+        ? Machine.CROWDED
+        : Machine.SHARED;
   }
 
   String storeLocation() {

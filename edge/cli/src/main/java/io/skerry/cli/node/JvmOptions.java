@@ -1,18 +1,41 @@
 package io.skerry.cli.node;
 
+import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.ByteSize;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** How a node's JVM is set up. {@code up} and the launcher script both get their options here. */
+/**
+ * How a node's JVM is set up. {@code up} and the launcher script both get their options here. What
+ * each option gains is in journal/jvm-footprint.md.
+ */
 public final class JvmOptions {
+  /** What else runs on a node's machine. */
+  public enum Machine {
+    /** The node was started by itself, and its whole heap is meant for it. */
+    OWN,
+    /** It runs a local cluster, in which any node may be busy. */
+    SHARED,
+    /** It runs a local cluster with more storage nodes than cores, so most are nearly idle. */
+    CROWDED
+  }
+
   private static final long MIB = 1 << 20;
+
+  private static final List<String> SMALL =
+      List.of(
+          "-Xms16m",
+          "-Xss512k",
+          "-XX:TieredStopAtLevel=1",
+          "-XX:ReservedCodeCacheSize=48m",
+          "-XX:ActiveProcessorCount=1");
 
   /**
    * G1 reuses the memory of flushed buffers, where the serial collector copies survivors to ever
-   * new pages and stalls on their faults. What outlives two collections here lives long.
+   * new pages and stalls on their faults. What outlives two collections here lives long. Nodes
+   * change few references, so a pause can look at those itself, with no thread to prepare them.
    */
   private static final List<String> G1 =
       List.of(
@@ -20,7 +43,29 @@ public final class JvmOptions {
           "-XX:ParallelGCThreads=2",
           "-XX:ConcGCThreads=1",
           "-XX:MaxGCPauseMillis=10",
-          "-XX:MaxTenuringThreshold=1");
+          "-XX:MaxTenuringThreshold=1",
+          "-XX:-G1UseConcRefinement");
+
+  /**
+   * Keeps the heap little larger than what lives in it, so that its pages are reused. That takes
+   * frequent marking, which need not pause to look for unused classes, since nodes have none. A
+   * busy node's heap grows all the same, so this is for crowded machines only.
+   */
+  private static final List<String> G1_LEAN =
+      List.of(
+          "-XX:ParallelGCThreads=1",
+          "-XX:MinHeapFreeRatio=10",
+          "-XX:MaxHeapFreeRatio=50",
+          "-XX:-G1UseAdaptiveIHOP",
+          "-XX:InitiatingHeapOccupancyPercent=85",
+          "-XX:-ClassUnloadingWithConcurrentMark");
+
+  /**
+   * Every storage node compiles the same code for itself, which in its first minutes costs more
+   * than running it. These spare it second copies of large methods, and of loops that soon end.
+   */
+  private static final List<String> LESS_COMPILING =
+      List.of("-XX:InlineSmallCode=1000", "-XX:Tier4BackEdgeThreshold=400000");
 
   @Option(
       names = "--heap",
@@ -34,7 +79,7 @@ public final class JvmOptions {
   boolean small;
 
   /** The options, with those in {@code SKERRY_JAVA_OPTS} last so that they win. */
-  public List<String> forNode(RoleOptions role) {
+  public List<String> forNode(RoleOptions role, Machine machine) {
     long heapMib = Math.ceilDiv(heap != null ? heap.bytes() : role.heapBytes(small), MIB);
     List<String> extra =
         List.of(System.getenv().getOrDefault("SKERRY_JAVA_OPTS", "").split("\\s+"));
@@ -43,29 +88,36 @@ public final class JvmOptions {
     options.add("-XX:+UseCompactObjectHeaders");
     // The statistics file is memory-mapped, so a busy disk could stall a collection.
     options.add("-XX:+PerfDisableSharedMem");
+    options.add("-XX:+UnlockDiagnosticVMOptions");
+    // Nodes have few locks, so idle ones are freed once a minute and not four times a second.
+    options.add("-XX:AsyncDeflationInterval=0");
     options.add("--sun-misc-unsafe-memory-access=allow");
     options.add("-Dio.netty.leakDetection.level=disabled");
     options.add("-Xmx" + heapMib + "m");
     options.add("-XX:MaxDirectMemorySize=" + (queueBudgetBytes() / MIB + 256) + "m");
+    // Gateways are few, and stay busy however many storage nodes there are.
+    boolean lean = machine == Machine.CROWDED && role.role() != Role.GATEWAY;
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(small ? List.of("-XX:+UseSerialGC") : G1);
+      options.addAll(lean && !small ? G1_LEAN : List.of());
     }
     if (small) {
-      options.addAll(
-          List.of(
-              "-Xms16m",
-              "-Xss512k",
-              "-XX:TieredStopAtLevel=1",
-              "-XX:ReservedCodeCacheSize=48m",
-              "-XX:ActiveProcessorCount=1"));
+      options.addAll(SMALL);
     } else {
-      options.add("-Xms" + heapMib + "m");
+      options.add("-Xms" + (lean ? Math.min(heapMib, 64) : heapMib) + "m");
+      if (machine == Machine.OWN) {
+        // Touching fresh heap pages stalls collections, and so writes.
+        options.add("-XX:+AlwaysPreTouch");
+      }
       // A range, so that on slow cores the collector can shrink it to meet its pause goal.
       options.add("-XX:NewSize=" + Math.min(heapMib / 4, 16) + "m");
       options.add("-XX:MaxNewSize=" + Math.min(heapMib / 4, 128) + "m");
       options.add("-XX:CICompilerCount=2");
+      options.addAll(role.role() == Role.STORAGE ? LESS_COMPILING : List.of());
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
+        // The C library keeps the compiler's scratch memory unless it is asked to give it back.
+        options.add("-XX:TrimNativeHeapInterval=30000");
       }
     }
     extra.stream().filter(option -> !option.isEmpty()).forEach(options::add);

@@ -89,12 +89,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     checkId(id);
     roleOptions().validate();
     if (printJvmOptions) {
-      // Touching fresh heap pages stalls collections, and so writes. A local cluster's nodes share
-      // one machine's memory, so only a node that is started alone takes its heap up front.
-      if (!common.jvm.small) {
-        System.out.println("-XX:+AlwaysPreTouch");
-      }
-      common.jvm.forNode(roleOptions()).forEach(System.out::println);
+      common.jvm.forNode(roleOptions(), JvmOptions.Machine.OWN).forEach(System.out::println);
       return 0;
     }
     if (peerListen == null && listen.port() == HostPort.MAX_PORT) {

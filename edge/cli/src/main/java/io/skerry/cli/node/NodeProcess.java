@@ -90,7 +90,6 @@ public final class NodeProcess {
             Access.MONITOR,
             call -> call.respond(200, PrometheusMetrics.CONTENT_TYPE, metrics.scrape())));
     http.serve(routes);
-    HeapSweeper.startIfAsked();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, role.role()), "stop"));
     LOG.info(
         "{} node {} of cluster {} serves HTTP on port {} and nodes at {}",

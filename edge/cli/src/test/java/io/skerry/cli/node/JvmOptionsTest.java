@@ -1,0 +1,44 @@
+package io.skerry.cli.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.cli.node.JvmOptions.Machine;
+import io.skerry.cli.options.ByteSize;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Asks a real JVM what it makes of the options, since some override others. */
+class JvmOptionsTest {
+  @Test
+  void aNodeOfItsOwnTakesItsWholeHeapAtStart() throws Exception {
+    assertThat(flags(new StorageOptions(), Machine.OWN))
+        .contains("-XX:InitialHeapSize=" + (128 << 20), "-XX:+AlwaysPreTouch");
+  }
+
+  @Test
+  void onACrowdedMachineOnlyGatewaysStartWithTheirWholeHeap() throws Exception {
+    assertThat(flags(new StorageOptions(), Machine.CROWDED))
+        .contains("-XX:InitialHeapSize=" + (64 << 20), "-XX:MaxHeapSize=" + (128 << 20))
+        .contains("-XX:ParallelGCThreads=1")
+        .doesNotContain("-XX:+AlwaysPreTouch");
+    assertThat(flags(new GatewayOptions(), Machine.CROWDED))
+        .contains("-XX:InitialHeapSize=" + (128 << 20), "-XX:ParallelGCThreads=2");
+  }
+
+  private static List<String> flags(RoleOptions role, Machine machine)
+      throws IOException, InterruptedException {
+    JvmOptions jvm = new JvmOptions();
+    jvm.heap = new ByteSize(128 << 20);
+    List<String> command = new ArrayList<>(jvm.forNode(role, machine));
+    command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-XX:+PrintCommandLineFlags", "-version"));
+    Process java = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(java.getInputStream().readAllBytes(), UTF_8);
+    assertThat(java.waitFor()).as(output).isZero();
+    return List.of(output.split("\\s+"));
+  }
+}
