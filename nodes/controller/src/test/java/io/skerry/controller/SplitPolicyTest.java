@@ -78,7 +78,14 @@ class SplitPolicyTest {
   @Test
   void burstsOfThreeSecondsNeitherSplitNorMoveAnything() {
     ModelCluster cluster = loaded(48, 4, ControllerSettings.defaults());
-    cluster.run(30_000);
+    // Ordinary traffic comes in small surges of its own.
+    for (int second = 0; second < 90; second++) {
+      for (int region = 0; region < 48; region++) {
+        cluster.setRate(region, second % 3 == 0 ? 300_000 : 0);
+      }
+      cluster.run(1_000);
+    }
+    IntStream.range(0, 48).forEach(region -> cluster.setRate(region, 100_000));
     long epochs = cluster.epochs();
 
     for (int site = 0; site < 30; site++) {

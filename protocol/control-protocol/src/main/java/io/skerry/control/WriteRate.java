@@ -19,6 +19,9 @@ final class WriteRate {
   /** Surges are forgotten after a calm longer than the usual intervals between reports. */
   private static final double CALM_SECONDS = 70;
 
+  /** They are also forgotten when one comes that is this many times their mean rate. */
+  private static final double UNLIKE_TIMES = 8;
+
   /** A burst must outlast the middle ones to show in all of them. */
   private static final int WINDOWS = 5;
 
@@ -31,6 +34,7 @@ final class WriteRate {
   private double bytes;
   private double seconds;
 
+  private double surgeBytes;
   private double surgeSeconds;
   private double unbrokenSurgeSeconds;
   private double calmSeconds;
@@ -83,15 +87,25 @@ final class WriteRate {
     if (added <= Math.max(2 * usual, SURGE_BYTES_PER_SECOND_MIN) * elapsed) {
       calmSeconds += elapsed;
       // A long surge has become the usual rate, and says nothing of the next one.
-      boolean settled = calmSeconds > CALM_SECONDS || unbrokenSurgeSeconds > SURGE_SECONDS_IGNORED;
-      surgeSeconds = settled ? 0 : surgeSeconds;
+      if (calmSeconds > CALM_SECONDS || unbrokenSurgeSeconds > SURGE_SECONDS_IGNORED) {
+        forgetSurges();
+      }
       unbrokenSurgeSeconds = 0;
       return added;
     }
+    if (added * surgeSeconds > UNLIKE_TIMES * surgeBytes * elapsed) {
+      forgetSurges();
+    }
     calmSeconds = 0;
+    surgeBytes += added;
     surgeSeconds += elapsed;
     unbrokenSurgeSeconds += elapsed;
     return surgeSeconds > SURGE_SECONDS_IGNORED ? added : usual * elapsed;
+  }
+
+  private void forgetSurges() {
+    surgeBytes = 0;
+    surgeSeconds = 0;
   }
 
   private void addToWindow(double added, double elapsed) {
