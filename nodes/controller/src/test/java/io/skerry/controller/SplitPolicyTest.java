@@ -89,7 +89,7 @@ class SplitPolicyTest {
     long epochs = cluster.epochs();
 
     for (int site = 0; site < 30; site++) {
-      burst(cluster, site * 7 % 20);
+      burst(cluster, site * 7 % 12);
     }
     cluster.run(60_000);
 
@@ -102,7 +102,7 @@ class SplitPolicyTest {
     ModelCluster cluster = loaded(48, 4, ControllerSettings.defaults());
     cluster.run(30_000);
 
-    for (int minute = 0; minute < 6; minute++) {
+    for (int minute = 0; minute < 12; minute++) {
       cluster.run(57_000);
       burst(cluster, 5);
     }

@@ -13,8 +13,14 @@ final class WriteRate {
   /** A surge is traffic of more than twice the rate so far, and more than this. */
   private static final double SURGE_BYTES_PER_SECOND_MIN = 64 << 10;
 
-  /** Surges count once they have lasted this long together, as those of clocked senders soon do. */
-  private static final double SURGE_SECONDS_IGNORED = 10;
+  /** A surge counts once it has lasted this long without a break. */
+  private static final double UNBROKEN_SECONDS_IGNORED = 10;
+
+  /**
+   * Short ones count once they have lasted this long together, as those of senders on a clock do in
+   * the end. A few sites of one region that upload one after another stay below it.
+   */
+  private static final double SURGE_SECONDS_IGNORED = 30;
 
   /** Surges are forgotten after a calm longer than the usual intervals between reports. */
   private static final double CALM_SECONDS = 70;
@@ -38,6 +44,12 @@ final class WriteRate {
   private double surgeSeconds;
   private double unbrokenSurgeSeconds;
   private double calmSeconds;
+
+  /**
+   * What lulls have left out of the rate, which the next surge may always make up. Otherwise a
+   * region that is written on a clock would lose its rate after each move.
+   */
+  private double owedBytes;
 
   /** The rates of the latest windows. */
   private final long[] windows = new long[WINDOWS];
@@ -76,6 +88,8 @@ final class WriteRate {
       return;
     }
     double counted = seconds < WINDOW_SECONDS ? added : withoutSurge(added, elapsed);
+    double expected = (double) perSecond() * elapsed;
+    owedBytes = calmSeconds > CALM_SECONDS ? 0 : Math.max(0, owedBytes + expected - counted);
     double kept = StrictMath.exp(-elapsed / MEMORY_SECONDS);
     bytes = bytes * kept + counted;
     seconds = seconds * kept + elapsed;
@@ -87,7 +101,7 @@ final class WriteRate {
     if (added <= Math.max(2 * usual, SURGE_BYTES_PER_SECOND_MIN) * elapsed) {
       calmSeconds += elapsed;
       // A long surge has become the usual rate, and says nothing of the next one.
-      if (calmSeconds > CALM_SECONDS || unbrokenSurgeSeconds > SURGE_SECONDS_IGNORED) {
+      if (calmSeconds > CALM_SECONDS || unbrokenSurgeSeconds > UNBROKEN_SECONDS_IGNORED) {
         forgetSurges();
       }
       unbrokenSurgeSeconds = 0;
@@ -100,7 +114,9 @@ final class WriteRate {
     surgeBytes += added;
     surgeSeconds += elapsed;
     unbrokenSurgeSeconds += elapsed;
-    return surgeSeconds > SURGE_SECONDS_IGNORED ? added : usual * elapsed;
+    boolean counts =
+        surgeSeconds > SURGE_SECONDS_IGNORED || unbrokenSurgeSeconds > UNBROKEN_SECONDS_IGNORED;
+    return counts ? added : Math.min(added, usual * elapsed + owedBytes);
   }
 
   private void forgetSurges() {
