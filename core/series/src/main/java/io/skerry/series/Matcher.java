@@ -105,6 +105,21 @@ public final class Matcher {
         : null;
   }
 
+  /** A value whose {@link #lettersOf letters} lack any of these does not match. */
+  public long requiredLetters() {
+    return negated ? 0 : pattern.requiredLetters();
+  }
+
+  /** A bit for each byte of the text. Digits and small letters each have their own. */
+  public static long lettersOf(byte[] bytes, int from, int to) {
+    long letters = 0;
+    for (int at = from; at < to; at++) {
+      // A shift counts modulo 64, and 'a' to 'z' would otherwise fall on the digits.
+      letters |= 1L << (bytes[at] ^ (bytes[at] >> 1 & 32));
+    }
+    return letters;
+  }
+
   /** Whether a series without this label matches. */
   public boolean matchesEmpty() {
     return matches(nameBytes, 0, 0);

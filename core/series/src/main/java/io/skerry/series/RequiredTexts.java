@@ -63,6 +63,15 @@ final class RequiredTexts {
     return texts.size() < 2 ? NONE : new RequiredTexts(texts);
   }
 
+  /** See {@link Matcher#requiredLetters}. */
+  long letters() {
+    long letters = 0;
+    for (byte[] text : texts) {
+      letters |= Matcher.lettersOf(text, 0, text.length);
+    }
+    return letters;
+  }
+
   boolean areIn(byte[] bytes, int from, int to) {
     byte[] first = texts[0];
     byte[] last = texts[texts.length - 1];

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 sealed interface ValuePattern {
   boolean matches(byte[] bytes, int from, int to);
 
+  /** See {@link Matcher#requiredLetters}. */
+  default long requiredLetters() {
+    return 0;
+  }
+
   static ValuePattern anyOf(List<String> values) {
     List<String> sorted = values.stream().distinct().sorted(Labels::compareText).toList();
     return new AnyOf(sorted, sorted.stream().map(value -> value.getBytes(UTF_8)).toList());
@@ -93,6 +98,11 @@ sealed interface ValuePattern {
     }
 
     @Override
+    public long requiredLetters() {
+      return Matcher.lettersOf(prefix, 0, prefix.length);
+    }
+
+    @Override
     public boolean matches(byte[] bytes, int from, int to) {
       return to - from >= prefix.length + restMin
           && Arrays.equals(prefix, 0, prefix.length, bytes, from, from + prefix.length);
@@ -101,6 +111,11 @@ sealed interface ValuePattern {
 
   /** Any other regular expression. */
   record General(Pattern pattern, RequiredTexts required) implements ValuePattern {
+    @Override
+    public long requiredLetters() {
+      return required.letters();
+    }
+
     @Override
     public boolean matches(byte[] bytes, int from, int to) {
       return required.areIn(bytes, from, to)

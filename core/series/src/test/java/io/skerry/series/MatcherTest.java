@@ -56,7 +56,9 @@ class MatcherTest {
         String value = draw(random, valueParts);
         boolean expected = reference.matches(value.getBytes(UTF_8));
         matches += expected ? 1 : 0;
-        if (matcher.matches(value) != expected) {
+        long missing = ~Matcher.lettersOf(value.getBytes(UTF_8), 0, value.getBytes(UTF_8).length);
+        if (matcher.matches(value) != expected
+            || (expected && (matcher.requiredLetters() & missing) != 0)) {
           throw new AssertionError(regex + " on " + value);
         }
       }

@@ -36,6 +36,7 @@ final class LabelFilter {
 
   private final Matcher[] tests;
   private final int[] testNumbers;
+  private final long[] requiredLetters;
   private final @Nullable Outcome[] remembered;
 
   LabelFilter(String name, Map<Integer, Condition> conditions, int rememberedMax) {
@@ -66,6 +67,7 @@ final class LabelFilter {
     listing = numbersOfValue.stream().map(LabelFilter::toArray).toArray(int[][]::new);
     tests = matchers.toArray(Matcher[]::new);
     testNumbers = toArray(numbers);
+    requiredLetters = matchers.stream().mapToLong(Matcher::requiredLetters).toArray();
     long slots = Math.min(rememberedMax, (long) REMEMBERED_PER_TEST * tests.length);
     remembered = new Outcome[(int) Long.highestOneBit(slots)];
   }
@@ -97,6 +99,15 @@ final class LabelFilter {
   }
 
   private int[] passed(byte[] bytes, int from, int to) {
+    // A fleet has more devices than can be remembered, and most tests fail on their letters alone.
+    long missing = ~Matcher.lettersOf(bytes, from, to);
+    int first = 0;
+    while (first < tests.length && (requiredLetters[first] & missing) != 0) {
+      first++;
+    }
+    if (first == tests.length) {
+      return NONE;
+    }
     int slot = ByteKeyTable.hash(bytes, from, to) & (remembered.length - 1);
     Outcome known = remembered[slot];
     if (known != null && Arrays.equals(known.value, 0, known.value.length, bytes, from, to)) {
@@ -104,8 +115,8 @@ final class LabelFilter {
     }
     int[] accepting = NONE;
     int count = 0;
-    for (int index = 0; index < tests.length; index++) {
-      if (tests[index].matches(bytes, from, to - from)) {
+    for (int index = first; index < tests.length; index++) {
+      if ((requiredLetters[index] & missing) == 0 && tests[index].matches(bytes, from, to - from)) {
         accepting = count < accepting.length ? accepting : Arrays.copyOf(accepting, 2 * count + 1);
         accepting[count++] = testNumbers[index];
       }
