@@ -77,22 +77,24 @@ final class OtlpParser {
   /** Why no point of the current resource and scope can be stored, if that is so. */
   private @Nullable String refusal;
 
-  OtlpParser(Input input, PointWriter points, long lookbackNanos) {
+  OtlpParser(Input input, PointWriter points, OtlpRows rows, long lookbackNanos) {
     this.input = input;
     this.points = points;
     in.reset(input.array());
     attributes = new OtlpAttributes(input.array(), "");
     scopeAttributes = new OtlpAttributes(input.array(), "otel_scope_");
     point = new OtlpPoint(input.array());
-    rows = new OtlpRows(points);
-    series = new OtlpSeries(rows, attributes, LabelSet.of(input.requestLabels()), lookbackNanos);
+    this.rows = rows;
+    rows.clear();
+    series =
+        new OtlpSeries(points, rows, attributes, LabelSet.of(input.requestLabels()), lookbackNanos);
   }
 
   void parse() {
     while (in.seek(RESOURCES, input.end())) {
       readResource(in.readEnd(input.end()));
     }
-    rows.flush();
+    rows.flush(points);
   }
 
   private void readResource(int end) {

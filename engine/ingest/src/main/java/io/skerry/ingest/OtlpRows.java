@@ -1,11 +1,12 @@
 package io.skerry.ingest;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
-import io.skerry.ingest.PointWriter.Flaw;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,33 +15,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gathers points into rows. OTLP lists points metric by metric, so those that share their labels
  * and time lie far apart. In one row, the rest of the system pays for their labels once.
+ *
+ * <p>A group is the series that differ only in their metric name. Groups, rows and values are
+ * numbers and flat arrays that serve one request after another: as objects, those of the requests
+ * being parsed kept the collector busy for a third of the time.
  */
 final class OtlpRows {
-  /** The series that differ only in their metric name. */
-  static final class Group {
-    private final Slice key;
-
-    /** Only the latest row takes values, so of two values for one time the later still wins. */
-    private @Nullable Row latest;
-
-    private Group(Slice key) {
-      this.key = key;
-    }
-  }
-
-  private static final class Row {
-    final Slice key;
-    final long nanos;
-    final ByteWriter values = new ByteWriter(2 * Values.MAX_NUMBER_BYTES);
-    Metrics metrics;
-
-    Row(Slice key, long nanos, Metrics metrics) {
-      this.key = key;
-      this.nanos = nanos;
-      this.metrics = metrics;
-    }
-  }
-
   /** A list of metric names, which all rows with those names share. */
   private static final class Metrics {
     final List<String> names;
@@ -54,60 +34,114 @@ final class OtlpRows {
 
   private static final int ROW_VALUES_MAX = 64;
 
-  /** Roughly what the objects of a group, a row or a list of names take. */
-  private static final int OBJECT_BYTES = 256;
+  /** Roughly what the objects of a list of names take, and a row's places in the arrays. */
+  private static final int LIST_BYTES = 256;
 
+  private static final int ROW_BYTES = 24;
   private static final int HELD_BYTES_MAX = 4 << 20;
+  private static final int NONE = TextTable.ABSENT;
 
-  private final PointWriter points;
-  private final Map<Slice, Group> groups = new HashMap<>();
-  private final List<Row> rows = new ArrayList<>();
+  /**
+   * Each group's key, and its latest row. Only that takes values, so the later value still wins.
+   */
+  private final TextTable groups = new TextTable();
+
+  /** Each group by how a request spells its labels, which spares making its key again. */
+  private final TextTable spellings = new TextTable();
+
+  /** Each value, after the offset of its row's next and a byte of length. */
+  private final ByteWriter values = new ByteWriter();
+
+  private final ByteWriter rowValues = new ByteWriter();
+  private final List<Metrics> rowMetrics = new ArrayList<>();
+  private int[] rowGroups = new int[16];
+  private long[] rowNanos = new long[16];
+  private int[] firstValues = new int[16];
+  private int[] lastValues = new int[16];
   private Metrics none = new Metrics(List.of());
-  private long heldBytes;
+  private long listBytes;
 
-  OtlpRows(PointWriter points) {
-    this.points = points;
+  /** Forgets every group and row. */
+  void clear() {
+    groups.clear();
+    spellings.clear();
+    values.reset();
+    rowMetrics.clear();
+    none = new Metrics(List.of());
+    listBytes = 0;
+  }
+
+  TextTable spellings() {
+    return spellings;
   }
 
   /** Holds until the next {@link #flush}. */
-  Group group(Slice key) {
-    heldBytes += OBJECT_BYTES + key.length();
-    return groups.computeIfAbsent(key, Group::new);
+  int group(Slice key) {
+    return groups.entryOf(key);
+  }
+
+  Slice key(int group) {
+    return groups.text(group);
   }
 
   /** Adds a number in the form of {@link Values}. */
-  void add(Group group, String metric, long nanos, byte[] value, int length) throws Flaw {
-    points.checkIsTimely(metric, group.key, nanos);
-    Row row = group.latest;
-    Metrics metrics = row != null && row.nanos == nanos ? with(row.metrics, metric) : null;
-    if (row == null || metrics == null) {
-      metrics = extend(none, metric);
-      row = new Row(group.key, nanos, metrics);
-      group.latest = row;
-      rows.add(row);
-      heldBytes += OBJECT_BYTES;
+  void add(int group, String metric, long nanos, byte[] value, int length) {
+    int row = groups.get(group);
+    Metrics metrics =
+        row != NONE && rowNanos[row] == nanos ? with(rowMetrics.get(row), metric) : null;
+    if (metrics == null) {
+      row = addRow(group, nanos, extend(none, metric));
+    } else {
+      rowMetrics.set(row, metrics);
+      Bytes.putInt(values.array(), lastValues[row], values.size());
     }
-    row.metrics = metrics;
-    row.values.write(value, 0, length);
+    lastValues[row] = values.size();
+    values.writeInt(NONE);
+    values.writeByte(length);
+    values.write(value, 0, length);
   }
 
   boolean isFull() {
-    return heldBytes > HELD_BYTES_MAX;
+    long rowBytes = values.size() + (long) ROW_BYTES * rowMetrics.size();
+    return groups.bytes() + spellings.bytes() + rowBytes + listBytes > HELD_BYTES_MAX;
   }
 
   /** Writes the rows out, and forgets every group. */
-  void flush() {
-    for (Row row : rows) {
-      Metrics metrics = row.metrics;
+  void flush(PointWriter points) {
+    byte[] all = values.array();
+    for (int row = 0; row < rowMetrics.size(); row++) {
+      Metrics metrics = rowMetrics.get(row);
       if (metrics.schema == null) {
         metrics.schema = SeriesWriter.schemaOf(metrics.names);
       }
-      points.addRow(metrics.schema, metrics.names.size(), row.key, row.nanos, row.values.slice());
+      rowValues.reset();
+      for (int at = firstValues[row]; at != NONE; at = Bytes.getInt(all, at)) {
+        rowValues.write(all, at + Integer.BYTES + 1, all[at + Integer.BYTES]);
+      }
+      points.addRow(
+          metrics.schema,
+          metrics.names.size(),
+          key(rowGroups[row]),
+          rowNanos[row],
+          rowValues.slice());
     }
-    rows.clear();
-    groups.clear();
-    none = new Metrics(List.of());
-    heldBytes = 0;
+    clear();
+  }
+
+  private int addRow(int group, long nanos, Metrics metrics) {
+    int row = rowMetrics.size();
+    if (row == rowGroups.length) {
+      rowGroups = Arrays.copyOf(rowGroups, 2 * row);
+      rowNanos = Arrays.copyOf(rowNanos, 2 * row);
+      firstValues = Arrays.copyOf(firstValues, 2 * row);
+      lastValues = Arrays.copyOf(lastValues, 2 * row);
+    }
+    rowMetrics.add(metrics);
+    rowGroups[row] = group;
+    rowNanos[row] = nanos;
+    firstValues[row] = values.size();
+    groups.set(group, row);
+    return row;
   }
 
   /** Null if a row with these metrics cannot take that one too. */
@@ -128,7 +162,7 @@ final class OtlpRows {
       names.add(metric);
       longer = new Metrics(names);
       metrics.longer.put(metric, longer);
-      heldBytes += OBJECT_BYTES + metric.length() + Long.BYTES * (long) names.size();
+      listBytes += LIST_BYTES + metric.length() + Long.BYTES * (long) names.size();
     }
     return longer;
   }

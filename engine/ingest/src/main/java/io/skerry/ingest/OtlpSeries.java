@@ -1,12 +1,14 @@
 package io.skerry.ingest;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
-import io.skerry.ingest.OtlpRows.Group;
 import io.skerry.ingest.PointWriter.Flaw;
+import io.skerry.rows.Rows;
 import io.skerry.rows.Values;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the series of OTLP's data points, as Prometheus does when it promotes every attribute of
@@ -21,20 +23,27 @@ final class OtlpSeries {
     }
   }
 
-  private record Attributes(Slice fields, int tag) {}
-
+  /** A bucket's bound or a quantile. */
   private record Bound(String label, double number) {}
 
-  /** What is known of one set of attributes in the current scope. */
-  private record Labelled(LabelSet labels, Group plain, Map<Bound, Group> bounded) {}
+  /** No attributes of this size on the wire have texts that fit a key. */
+  private static final int ATTRIBUTES_BYTES_MAX = 16 * Rows.MAX_KEY_BYTES;
 
+  private final PointWriter points;
   private final OtlpRows rows;
   private final OtlpAttributes attributes;
   private final LabelSet request;
   private final long lookbackNanos;
   private final byte[] value = new byte[Values.MAX_NUMBER_BYTES];
   private final Map<Bound, LabelSet> bounds = new HashMap<>();
-  private Map<Attributes, Labelled> labelled = new HashMap<>();
+  private final ByteWriter spelling = new ByteWriter();
+  private int scopeNumber;
+
+  /** The current point's attributes, and its labels once they have been needed. */
+  private Slice pointAttributes = Slice.EMPTY;
+
+  private int attributeTag;
+  private @Nullable LabelSet pointLabels;
 
   /** The service's {@code job} and {@code instance}. */
   private LabelSet service = LabelSet.NONE;
@@ -47,7 +56,13 @@ final class OtlpSeries {
 
   private int timeCount;
 
-  OtlpSeries(OtlpRows rows, OtlpAttributes attributes, LabelSet request, long lookbackNanos) {
+  OtlpSeries(
+      PointWriter points,
+      OtlpRows rows,
+      OtlpAttributes attributes,
+      LabelSet request,
+      long lookbackNanos) {
+    this.points = points;
     this.rows = rows;
     this.attributes = attributes;
     this.request = request;
@@ -66,11 +81,11 @@ final class OtlpSeries {
     if (scopeAndResource.size() > Limits.LABELS) {
       throw new Flaw(Output.TOO_MANY_LABELS);
     }
-    labelled = new HashMap<>();
+    scopeNumber++;
   }
 
   void addNumber(Names names, OtlpPoint point) throws Flaw {
-    Group group = begin(point, OtlpPoint.NUMBER_ATTRIBUTES).plain;
+    int group = begin(point, OtlpPoint.NUMBER_ATTRIBUTES);
     if (point.isInteger) {
       add(group, names.plain, point, Values.putInteger(value, 0, point.value));
     } else if (point.hasValue || point.stale) {
@@ -85,28 +100,28 @@ final class OtlpSeries {
     if (!point.stale && point.amounts.count() != count + 1 && point.amounts.count() + count > 0) {
       throw new Flaw("a histogram must have one bucket more than it has bounds");
     }
-    Labelled series = begin(point, OtlpPoint.HISTOGRAM_ATTRIBUTES);
-    addCount(series.plain, names.count, point, point.count);
+    int plain = begin(point, OtlpPoint.HISTOGRAM_ATTRIBUTES);
+    addCount(plain, names.count, point, point.count);
     // A point without a recorded value need not have a sum, and must end that series all the same.
     if (point.hasValue || point.stale) {
-      addFloat(series.plain, names.sum, point, point.value);
+      addFloat(plain, names.sum, point, point.value);
     }
     long cumulative = 0;
     for (int index = 0; index < count; index++) {
       cumulative += point.stale ? 0 : point.amounts.get(index);
-      Group bucket = bounded(series, new Bound("le", point.bounds.getFloat(index)));
+      int bucket = pointGroup(new Bound("le", point.bounds.getFloat(index)));
       addCount(bucket, names.bucket, point, cumulative);
     }
-    Group last = bounded(series, new Bound("le", Double.POSITIVE_INFINITY));
+    int last = pointGroup(new Bound("le", Double.POSITIVE_INFINITY));
     addCount(last, names.bucket, point, point.count);
   }
 
   void addSummary(Names names, OtlpPoint point) throws Flaw {
-    Labelled series = begin(point, OtlpPoint.SUMMARY_ATTRIBUTES);
-    addCount(series.plain, names.count, point, point.count);
-    addFloat(series.plain, names.sum, point, point.value);
+    int plain = begin(point, OtlpPoint.SUMMARY_ATTRIBUTES);
+    addCount(plain, names.count, point, point.count);
+    addFloat(plain, names.sum, point, point.value);
     for (int index = 0; index < point.bounds.count(); index++) {
-      Group quantile = bounded(series, new Bound("quantile", point.bounds.getFloat(index)));
+      int quantile = pointGroup(new Bound("quantile", point.bounds.getFloat(index)));
       addFloat(quantile, names.plain, point, point.amounts.get(index));
     }
   }
@@ -137,51 +152,65 @@ final class OtlpSeries {
   private void addTargetInfo(long nanos) {
     flushIfFull();
     try {
-      rows.add(groupOf(resource), "target_info", nanos, value, Values.putDouble(value, 0, 1));
+      store(groupOf(resource), "target_info", nanos, Values.putDouble(value, 0, 1));
     } catch (Flaw _) {
       // Only its own retention can refuse it. It is no point of the sender's, so none is lost.
     }
   }
 
-  private Labelled begin(OtlpPoint point, int attributeTag) throws Flaw {
+  /** Starts a data point, and returns the group of its labels. */
+  private int begin(OtlpPoint point, int tag) throws Flaw {
     if (point.nanos <= 0 || point.nanos == Limits.TIMESTAMP) {
       throw new Flaw(point.nanos == 0 ? "a point has no timestamp" : Output.TIME_OUT_OF_RANGE);
     } else if (point.bounds.count() > Limits.BUCKETS) {
       throw new Flaw("a point has over " + Limits.BUCKETS + " bounds or quantiles");
     }
-    flushIfFull();
-    Attributes own = new Attributes(point.attributes(), attributeTag);
-    Labelled series = labelled.get(own);
-    if (series == null) {
-      attributes.read(own.fields, attributeTag);
-      LabelSet labels = attributes.labels().over(scopeAndResource);
-      series = new Labelled(labels, groupOf(labels), new HashMap<>());
-      labelled.put(own, series);
+    if (point.attributes().length() > ATTRIBUTES_BYTES_MAX) {
+      throw new Flaw(Output.KEY_TOO_LARGE);
     }
-    return series;
+    pointAttributes = point.attributes();
+    attributeTag = tag;
+    pointLabels = null;
+    return pointGroup(null);
   }
 
   private void flushIfFull() {
     if (rows.isFull()) {
-      rows.flush();
-      labelled = new HashMap<>();
+      rows.flush(points);
       bounds.clear();
     }
   }
 
-  private Group bounded(Labelled series, Bound bound) throws Flaw {
-    Group group = series.bounded.get(bound);
-    if (group == null) {
-      LabelSet label =
-          bounds.computeIfAbsent(
-              bound, _ -> LabelSet.of(bound.label, OtlpAttributes.text(bound.number)));
-      group = groupOf(label.over(series.labels));
-      series.bounded.put(bound, group);
+  /**
+   * The group of the current point, or of one of its buckets or quantiles. It holds until the next
+   * call.
+   */
+  private int pointGroup(@Nullable Bound bound) throws Flaw {
+    flushIfFull();
+    spelling.reset();
+    spelling.writeInt(scopeNumber);
+    spelling.writeByte(attributeTag);
+    spelling.writeByte(bound == null ? 0 : 1);
+    spelling.writeLong(bound == null ? 0 : Double.doubleToLongBits(bound.number));
+    spelling.write(pointAttributes);
+    TextTable known = rows.spellings();
+    int entry = known.entryOf(spelling.slice());
+    if (known.get(entry) == TextTable.ABSENT) {
+      if (pointLabels == null) {
+        attributes.read(pointAttributes, attributeTag);
+        pointLabels = attributes.labels().over(scopeAndResource);
+      }
+      known.set(entry, groupOf(bound == null ? pointLabels : labelOf(bound).over(pointLabels)));
     }
-    return group;
+    return known.get(entry);
   }
 
-  private Group groupOf(LabelSet labels) throws Flaw {
+  private LabelSet labelOf(Bound bound) {
+    return bounds.computeIfAbsent(
+        bound, _ -> LabelSet.of(bound.label, OtlpAttributes.text(bound.number)));
+  }
+
+  private int groupOf(LabelSet labels) throws Flaw {
     LabelSet own = service.over(labels);
     if (own.size() > Limits.LABELS) {
       throw new Flaw(Output.TOO_MANY_LABELS);
@@ -189,22 +218,27 @@ final class OtlpSeries {
     return rows.group(request.over(own).key());
   }
 
-  private void addCount(Group group, String name, OtlpPoint point, long count) throws Flaw {
+  private void addCount(int group, String name, OtlpPoint point, long count) throws Flaw {
     add(group, name, point, Values.putUnsigned(value, 0, count));
   }
 
-  private void addFloat(Group group, String name, OtlpPoint point, long bits) throws Flaw {
+  private void addFloat(int group, String name, OtlpPoint point, long bits) throws Flaw {
     add(group, name, point, Values.putDouble(value, 0, Double.longBitsToDouble(bits)));
   }
 
-  private void add(Group group, String name, OtlpPoint point, int valueLength) throws Flaw {
+  private void add(int group, String name, OtlpPoint point, int valueLength) throws Flaw {
     int length = point.stale ? Values.putDouble(value, 0, PointWriter.STALE) : valueLength;
-    rows.add(group, name, point.nanos, value, length);
+    store(group, name, point.nanos, length);
     if (timeCount == 0 || times[timeCount - 1] != point.nanos) {
       if (timeCount == times.length) {
         times = Arrays.copyOf(times, 2 * timeCount);
       }
       times[timeCount++] = point.nanos;
     }
+  }
+
+  private void store(int group, String name, long nanos, int valueLength) throws Flaw {
+    points.checkIsTimely(name, rows.key(group), nanos);
+    rows.add(group, name, nanos, value, valueLength);
   }
 }

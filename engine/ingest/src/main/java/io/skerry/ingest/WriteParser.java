@@ -15,6 +15,7 @@ public final class WriteParser {
 
   private final Input input;
   private final Output output;
+  private final OtlpRows otlpRows = new OtlpRows();
   private final LineParser lines;
   private final RemoteWriteParser remoteWrite;
 
@@ -79,7 +80,7 @@ public final class WriteParser {
     } else if (encoding == OtlpEncoding.JSON) {
       load(OtlpJson.toProtobuf(input), false, labels);
     }
-    new OtlpParser(input, new PointWriter(output, labels), lookback.toNanos()).parse();
+    new OtlpParser(input, new PointWriter(output, labels), otlpRows, lookback.toNanos()).parse();
     return output.build();
   }
 

@@ -4,10 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import io.opentelemetry.proto.collector.metrics.v1.ExportMetricsServiceRequest;
+import io.opentelemetry.proto.metrics.v1.ScopeMetrics;
 import io.skerry.base.bytes.Slice;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -278,6 +284,38 @@ class OtlpTest {
   void aJsonValueThatDoesNotFitItsFieldIsNamed(String field) {
     assertThatThrownBy(() -> parse("", gauge("g", "{'timeUnixNano':1," + field + "}")))
         .hasMessageContaining("gauge/dataPoints/0/as");
+  }
+
+  @Test
+  void aLargeRequestKeepsEveryPointAndMakesLittleGarbage() {
+    var scope = ScopeMetrics.newBuilder();
+    for (String name : List.of("a", "b", "c", "d")) {
+      var gauge = scope.addMetricsBuilder().setName(name).getGaugeBuilder();
+      for (int device = 0; device < 30_000; device++) {
+        var point = gauge.addDataPointsBuilder().setTimeUnixNano(1).setAsInt(device);
+        point
+            .addAttributesBuilder()
+            .setKey("device.id")
+            .getValueBuilder()
+            .setStringValue("d" + device);
+      }
+    }
+    var request = ExportMetricsServiceRequest.newBuilder();
+    request.addResourceMetricsBuilder().addScopeMetrics(scope);
+    Slice body = Slice.of(request.build().toByteArray());
+    Supplier<Parsed> parse =
+        () ->
+            parser.otlp(
+                body, false, OtlpEncoding.PROTOBUF, RequestLabels.NONE, Duration.ofMinutes(5));
+    assertThat(Point.all(parse.get()))
+        .allMatch(point -> point.labels().equals(Map.of("device_id", "d" + point.value())))
+        .satisfies(all -> assertThat(Set.copyOf(all)).hasSize(120_000));
+
+    // Decoding into the protobuf library's messages takes several times this.
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    int points = parse.get().rows().points();
+    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / points).isLessThan(1000);
   }
 
   private List<Long> targetInfoSeconds(IntStream seconds) {
