@@ -10,7 +10,7 @@ import java.lang.invoke.MethodHandle;
  * Has a thread give way to those that take writes, in this process and in others on the machine.
  * The JVM ignores its own priorities on Linux, where a nice value belongs to one thread.
  */
-final class LowPriority {
+public final class LowPriority {
   /**
    * A tenth of a normal thread's share. Lower still, and a collection waits long for it to stop.
    */
@@ -32,7 +32,7 @@ final class LowPriority {
   private LowPriority() {}
 
   /** The task lowers its thread's priority for good. */
-  static Runnable of(Runnable task) {
+  public static Runnable of(Runnable task) {
     return () -> {
       try {
         Native.SET_PRIORITY.invokeExact(PRIO_PROCESS, CALLER, NICE);

@@ -1,9 +1,10 @@
 package io.skerry.api.read;
 
 import io.airlift.compress.v3.zstd.ZstdCompressor;
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.promql.model.QueryBudget;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.apache.parquet.bytes.BytesInput;
@@ -137,19 +138,26 @@ final class ParquetStream {
     }
   }
 
+  private static final class Page extends ByteArrayOutputStream {
+    byte[] array() {
+      return buf;
+    }
+  }
+
   /** Compresses with the library that Skerry's own files use. */
   private static final class Zstd implements CompressionCodecFactory.BytesInputCompressor {
     private final ZstdCompressor zstd = ZstdCompressor.create();
+    private final Page plain = new Page();
+    private final ByteWriter packed = new ByteWriter();
 
+    /** The library copies the result before it calls again. */
     @Override
     public BytesInput compress(BytesInput page) throws IOException {
-      ByteBuffer plain = page.toByteBuffer(HeapByteBufferAllocator.getInstance(), _ -> {});
-      byte[] packed = new byte[zstd.maxCompressedLength(plain.remaining())];
-      int start = plain.arrayOffset() + plain.position();
+      plain.reset();
+      page.writeAllTo(plain);
+      byte[] out = packed.reserve(zstd.maxCompressedLength(plain.size()));
       return BytesInput.from(
-          packed,
-          0,
-          zstd.compress(plain.array(), start, plain.remaining(), packed, 0, packed.length));
+          out, 0, zstd.compress(plain.array(), 0, plain.size(), out, 0, out.length));
     }
 
     @Override

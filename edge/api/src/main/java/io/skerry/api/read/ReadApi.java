@@ -8,6 +8,7 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.fanout.ClusterReader;
+import io.skerry.runtime.LowPriority;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
@@ -63,6 +64,12 @@ public final class ReadApi {
   private final Semaphore exports = new Semaphore(EXPORTS_MAX);
   private final Executor threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("read-", 1).factory());
+
+  /** An export keeps a core busy for as long as its client reads, so it gives way to writes. */
+  private final Executor exportThreads =
+      Executors.newCachedThreadPool(
+          task -> Thread.ofPlatform().daemon().name("export").unstarted(LowPriority.of(task)));
+
   private final ScheduledThreadPoolExecutor deadlines =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().daemon().name("read-deadlines").factory());
@@ -170,7 +177,8 @@ public final class ReadApi {
       return;
     }
     long startNanos = context.loop().nowNanos();
-    threads.execute(
+    Executor pool = export ? exportThreads : threads;
+    pool.execute(
         () -> {
           try {
             serve(exchange, job, export);
