@@ -60,7 +60,7 @@ final class JsonLinesParser {
       try (JsonParser json =
           JSON.createParser(ObjectReadContext.empty(), text, start, end - start)) {
         while (json.nextToken() != null) {
-          readSeries(json);
+          readSeries(json, new Slice(text, start, end - start));
           addPoints();
         }
       } catch (JacksonException malformed) {
@@ -81,7 +81,7 @@ final class JsonLinesParser {
     }
   }
 
-  private void readSeries(JsonParser json) throws Flaw {
+  private void readSeries(JsonParser json, Slice line) throws Flaw {
     labels.clear();
     values.reset();
     timestamps.reset();
@@ -89,6 +89,7 @@ final class JsonLinesParser {
     expect(
         json.isExpectedStartObjectToken(), "expected an object with metric, values and timestamps");
     int parts = 0;
+    int valuesOffset = 0;
     wholeIsInteger = false;
     for (String name; (name = json.nextName()) != null; ) {
       json.nextToken();
@@ -97,10 +98,15 @@ final class JsonLinesParser {
         case "metric" -> readLabels(json);
         case "integers" -> {
           expect(json.currentToken().isBoolean(), "integers is not true or false");
-          expect(valueCount == 0, "integers must come before values");
           wholeIsInteger = json.getBooleanValue();
+          if (wholeIsInteger && valueCount > 0) {
+            readValuesAgain(line.slice(valuesOffset, line.length() - valuesOffset));
+          }
         }
-        case "values" -> readValues(json);
+        case "values" -> {
+          valuesOffset = (int) json.currentTokenLocation().getByteOffset();
+          readValues(json);
+        }
         case "timestamps" -> readTimestamps(json);
         default -> throw new Flaw("'" + name + "' is none of metric, values and timestamps");
       }
@@ -125,6 +131,17 @@ final class JsonLinesParser {
     expect(json.isExpectedStartArrayToken(), "values is not an array");
     for (; json.nextToken() != JsonToken.END_ARRAY; valueCount++) {
       JsonValues.read(json, wholeIsInteger, values);
+    }
+  }
+
+  /** For a line that says only after its values that they are integers. */
+  private void readValuesAgain(Slice rest) throws Flaw {
+    values.reset();
+    valueCount = 0;
+    try (JsonParser json =
+        JSON.createParser(ObjectReadContext.empty(), rest.array(), rest.offset(), rest.length())) {
+      json.nextToken();
+      readValues(json);
     }
   }
 

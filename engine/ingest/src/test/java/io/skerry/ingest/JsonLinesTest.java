@@ -65,6 +65,14 @@ class JsonLinesTest {
   }
 
   @Test
+  void aLineMaySayLastThatItHasIntegers() {
+    String line = "{'values':[1,2.0],'timestamps':[1,2],'metric':{'__name__':'m'},'integers':true}";
+    assertThat(Point.all(parse("\uFEFF" + line + "\n " + line, RequestLabels.NONE)))
+        .extracting(Point::value)
+        .containsExactly(1L, 2.0, 1L, 2.0);
+  }
+
+  @Test
   void takesWindowsFilesAndTheRequestsLabels() {
     String line = GOOD.replace("'m'", "'m','db':'own'");
     Parsed parsed =
@@ -88,7 +96,6 @@ class JsonLinesTest {
           [1]               | ['1.5']                | a number in quotes
           [1]               | [' -2e3']              | a number in quotes
           [1]               | [{'integer':1.5}]      | one text or one integer
-          [1],              | [1],'integers':true,   | must come before
           [1]}              | [1.7E12]}              | plain digits
           [1]}              | [1.0000001]}           | finer than a nanosecond
           [1]}              | [1800000000000000000]} | precision

@@ -34,7 +34,7 @@ class ReplicasTest {
   private final Partitioner partitioner = new Partitioner(world.cluster());
   private final List<SimHost> hosts =
       List.of(world.addHost(Role.GATEWAY, "g1"), world.addHost(Role.GATEWAY, "g2"));
-  private final List<Replicas> gateways = List.of(start(0, "replica"), start(1, "replica"));
+  private final List<Replicas> gateways = List.of(start(0), start(1));
   private int writes;
 
   @ParameterizedTest
@@ -146,7 +146,7 @@ class ReplicasTest {
     assertThat(Replicas.labelOf("none", 1)).isEmpty();
   }
 
-  private Replicas start(int index, String label) {
+  private Replicas start(int index) {
     List<Address> others = List.of(hosts.get(1 - index).info().address());
     return hosts
         .get(index)
@@ -155,7 +155,7 @@ class ReplicasTest {
               var link = new GatewayNode(context, GatewaySettings.defaults()).controlLink();
               link.adopt(
                   new ClusterSettings(
-                      1, ClusterSettings.NONE.with(Replicas.LABEL, label).values()));
+                      1, ClusterSettings.NONE.with(Replicas.LABEL, "replica").values()));
               return new Replicas(context, link, others, 1 << 20);
             });
   }
