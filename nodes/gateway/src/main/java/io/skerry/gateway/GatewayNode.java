@@ -192,12 +192,14 @@ public final class GatewayNode implements Node {
     List<Write> admitted = admission.admit(nowNanos, current != null && !superseded);
     if (current != null && !admitted.isEmpty()) {
       int parts = 0;
+      int rows = 0;
       for (Cut cut : cutter.cut(admitted, nowNanos)) {
         parts += cut.parts();
+        rows += cut.firstRow(cut.parts());
         current.retransmitter.send(cut, ticks.timing());
       }
       int nodesReached = destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS);
-      ticks.ticked(nowNanos, writesOpen, nodesReached, parts);
+      ticks.ticked(nowNanos, writesOpen, nodesReached, parts, rows);
     }
   }
 

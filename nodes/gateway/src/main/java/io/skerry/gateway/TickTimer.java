@@ -41,7 +41,15 @@ final class TickTimer {
   private static final int VERY_MANY_PARTS = 6_000;
   private static final int MAX_PERIODS = 4;
 
-  /** The count of parts is smoothed over about this many ticks. */
+  /**
+   * A tick with this many rows for a few nodes has long paid for itself, and only holds up senders
+   * that wait for their answers. The period is then halved, at most twice.
+   */
+  private static final int MANY_ROWS = 12_000;
+
+  private static final int MAX_HALVINGS = 2;
+
+  /** The counts of parts and rows are smoothed over about this many ticks. */
   private static final int SMOOTHING_TICKS = 16;
 
   /** A reading that was slow to arrive moves the shared clock back by at most this much. */
@@ -67,6 +75,8 @@ final class TickTimer {
   private long leadNanos;
 
   private int parts;
+  private int rows;
+  private int halvings;
   private int wantedPeriods = 1;
   private int sharedPeriods;
   private boolean manyNodes;
@@ -121,7 +131,7 @@ final class TickTimer {
   }
 
   /** Ends a tick that began at {@code nowNanos} and has sent something. */
-  void ticked(long nowNanos, long openWrites, int nodesReached, int partsSent) {
+  void ticked(long nowNanos, long openWrites, int nodesReached, int partsSent, int rowsSent) {
     if (timing() == Timing.WAVE) {
       loop.sendAt(dueNanos);
       long stepNanos = Math.max(leadNanos, basePeriodNanos / 16) / LEAD_DIVISOR;
@@ -133,12 +143,24 @@ final class TickTimer {
     int forParts = parts > VERY_MANY_PARTS ? 3 : parts > MANY_PARTS ? 2 : 1;
     wantedPeriods = forNodes == 3 && forParts == 3 ? MAX_PERIODS : Math.max(forNodes, forParts);
     int periods = wantedPeriods == 1 ? 1 : Math.max(wantedPeriods, sharedPeriods);
-    periodNanos = basePeriodNanos * periods;
+    periodNanos = periods > 1 ? basePeriodNanos * periods : basePeriodNanos >> halvings(rowsSent);
     leadNanos = manyNodes ? Math.clamp(leadNanos, 0, periodNanos / 3) : 0;
 
     if (openWrites > 1 || periods > 1) {
-      busyUntilNanos = nowNanos + BUSY_PERIODS * periodNanos;
+      busyUntilNanos = nowNanos + BUSY_PERIODS * basePeriodNanos * periods;
     }
+  }
+
+  private int halvings(int rowsSent) {
+    rows += (rowsSent - rows) / SMOOTHING_TICKS;
+    if (rows > MANY_ROWS && halvings < MAX_HALVINGS) {
+      halvings++;
+      rows /= 2;
+    } else if (rows < MANY_ROWS / 3 && halvings > 0) {
+      halvings--;
+      rows *= 2;
+    }
+    return halvings;
   }
 
   /** When a tick that is asked for now will run. */

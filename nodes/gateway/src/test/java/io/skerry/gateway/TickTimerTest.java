@@ -17,6 +17,7 @@ class TickTimerTest {
   private final SimWorld world = new SimWorld(1, SimWorld.spec(1, 1, 3));
   private TickTimer pacer;
   private int ticks;
+  private int rows = 1;
 
   /** A write arrives every 2 ms for two seconds. */
   @ParameterizedTest
@@ -39,6 +40,24 @@ class TickTimerTest {
   }
 
   @Test
+  void ticksThatCarryManyRowsToFewNodesComeSoonerUntilTheFloodEnds() {
+    SimHost host = world.addHost(Role.GATEWAY, "g1");
+    host.start(context -> start(context, 5, 3, 24));
+    List<Integer> ticksInASecond = new ArrayList<>();
+    for (int flood : List.of(50_000, 50_000, 100, 100)) {
+      rows = flood;
+      ticks = 0;
+      for (int write = 0; write < 1000; write++) {
+        host.post(pacer::request);
+        world.runFor(Duration.ofMillis(1));
+      }
+      ticksInASecond.add(ticks);
+    }
+    assertThat(ticksInASecond.get(1)).isBetween(398, 402);
+    assertThat(ticksInASecond.get(3)).isBetween(98, 102);
+  }
+
+  @Test
   void gatewaysWhoseClocksAndTrafficDifferTickTogether() {
     List<Long> moments = new ArrayList<>();
     for (String id : List.of("g1", "g2")) {
@@ -50,7 +69,7 @@ class TickTimerTest {
                       context.loop(), Duration.ofMillis(10), () -> moments.add(world.nowNanos())));
       host.jumpClock(Duration.ofMillis(id.equals("g1") ? 3 : 7));
       host.post(() -> timer.readClock(1, world.nowNanos(), 4));
-      host.post(() -> timer.ticked(Long.MAX_VALUE / 2, 5, id.equals("g1") ? 150 : 40, 1));
+      host.post(() -> timer.ticked(Long.MAX_VALUE / 2, 5, id.equals("g1") ? 150 : 40, 1, 1));
       host.post(timer::request);
     }
     world.runFor(Duration.ofMillis(50));
@@ -69,7 +88,7 @@ class TickTimerTest {
             context -> {
               Runnable tick = () -> lateness.add(context.loop().nowNanos() - foretold[0]);
               TickTimer busy = new TickTimer(context.loop(), Duration.ofMillis(10), tick);
-              busy.ticked(context.loop().nowNanos(), 5, 150, 1);
+              busy.ticked(context.loop().nowNanos(), 5, 150, 1, 1);
               return busy;
             });
     // The ticks are spaced at first, and later go at once.
@@ -88,7 +107,7 @@ class TickTimerTest {
     Runnable tick =
         () -> {
           ticks++;
-          pacer.ticked(context.loop().nowNanos(), openWrites, nodes, parts);
+          pacer.ticked(context.loop().nowNanos(), openWrites, nodes, parts, rows);
         };
     pacer = new TickTimer(context.loop(), Duration.ofMillis(10), tick);
     return pacer;
