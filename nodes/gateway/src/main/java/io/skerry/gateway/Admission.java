@@ -1,5 +1,6 @@
 package io.skerry.gateway;
 
+import io.skerry.base.Invariant;
 import io.skerry.control.RegionTree;
 import io.skerry.rows.RoutedRows;
 import java.util.ArrayList;
@@ -109,6 +110,7 @@ final class Admission {
   /** Frees memory of admitted writes. */
   void release(long bytes) {
     admittedBytes -= bytes;
+    Invariant.check(admittedBytes >= 0, "no more is released than was admitted");
   }
 
   /**
@@ -242,7 +244,7 @@ final class Admission {
       return region + " has no leader";
     } else if (!peer.reachable
         || destinations.stalled[write.blocker]
-        || peer.doubts(write.blocker)) {
+        || peer.isUnconfirmed(write.blocker)) {
       return region + " is not taking writes at " + peer.address;
     } else if (peer.closes(write.blocker)) {
       return region + " " + Objects.requireNonNull(peer.limitOf(write.blocker)).closure().text();

@@ -1,5 +1,6 @@
 package io.skerry.gateway;
 
+import io.skerry.base.Invariant;
 import io.skerry.control.RegionTree;
 import io.skerry.rows.Digests;
 import io.skerry.rows.HashedRows;
@@ -167,6 +168,7 @@ final class Cut {
    * @param doubt why the part is abandoned; null if it is acknowledged
    */
   void close(int part, @Nullable String doubt, Consumer<Write> onEnd) {
+    Invariant.check(isOpen(part), "a part is closed once");
     bytes[part] = CLOSED;
     openParts--;
     for (int row = firstRow(part); row < endRow(part); row++) {

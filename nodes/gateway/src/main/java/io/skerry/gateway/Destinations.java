@@ -55,7 +55,7 @@ final class Destinations {
   void keepClosed(int region) {
     Peer leader = leaders[region];
     if (leader != null && (!leader.reachable || leader.closes(region))) {
-      leader.doubt(region);
+      leader.unconfirm(region);
     }
   }
 
@@ -64,7 +64,7 @@ final class Destinations {
     Peer last = leaders[region];
     keepClosed(region);
     if (last == null || last.confirm(region)) {
-      next.doubt(region);
+      next.unconfirm(region);
     }
     if (last != null) {
       last.regions--;

@@ -1,5 +1,6 @@
 package io.skerry.gateway;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
@@ -240,12 +241,13 @@ public final class GatewayNode implements Node {
   }
 
   private void endAdmitted(Write write) {
+    Invariant.check(write.openRows == 0, "a sent write ends with its last row");
     admission.release(write.bytes);
     end(write, write.doubt == null ? STORED : new WriteResult.InDoubt(write.doubt));
   }
 
   private void end(Write write, WriteResult result) {
-    writesOpen--;
+    Invariant.check(--writesOpen >= 0, "a write is answered once");
     meters.ended(write, result, loop.nowNanos());
     write.listener.onResult(result);
     if (write.number < stopMark && --openBeforeStop == 0) {

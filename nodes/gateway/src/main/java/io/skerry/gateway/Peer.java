@@ -84,14 +84,14 @@ final class Peer {
   /** Whether the region admits nothing. */
   boolean closes(int region) {
     RegionLimit limit = limits.get(region);
-    return doubts(region) || (limit != null && limit.closed());
+    return isUnconfirmed(region) || (limit != null && limit.closed());
   }
 
   @Nullable RegionLimit limitOf(int region) {
     return limits.get(region);
   }
 
-  boolean doubts(int region) {
+  boolean isUnconfirmed(int region) {
     return unconfirmed.contains(region);
   }
 
@@ -99,7 +99,7 @@ final class Peer {
     return unconfirmed.stream().mapToInt(Integer::intValue).toArray();
   }
 
-  void doubt(int region) {
+  void unconfirm(int region) {
     unconfirmed.add(region);
     restricts = true;
   }

@@ -1,5 +1,6 @@
 package io.skerry.gateway;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.NodeContext;
@@ -86,7 +87,7 @@ final class Retransmitter {
 
   /** Sends a new cut. */
   void send(Cut cut, TickTimer.Timing timing) {
-    cuts.put(cut.number, cut);
+    Invariant.check(cuts.put(cut.number, cut) == null, "a cut is new when it is first sent");
     for (int part = 0; part < cut.parts(); part++) {
       int region = cut.region(part);
       if (openParts[region]++ == 0) {
@@ -113,8 +114,8 @@ final class Retransmitter {
     Cut cut = null;
     Peer timed = null;
     for (receipts.reset(records); receipts.next(); ) {
-      if (cut == null || cut.number != receipts.part()) {
-        cut = cuts.get(receipts.part());
+      if (cut == null || cut.number != receipts.cut()) {
+        cut = cuts.get(receipts.cut());
         timed = null;
       }
       int part = cut == null ? -1 : partOf(cut, receipts.region());
@@ -141,7 +142,7 @@ final class Retransmitter {
 
   private void close(Cut cut, int part, @Nullable String doubt) {
     int region = cut.region(part);
-    openParts[region]--;
+    Invariant.check(--openParts[region] >= 0, "a region counts its open parts");
     destinations.stalled[region] = false;
     destinations.hold(region, -cut.bytes(part));
     cut.close(part, doubt, onEnd);

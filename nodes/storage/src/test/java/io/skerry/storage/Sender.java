@@ -192,12 +192,12 @@ final class Sender {
     ReceiptRecords done = new ReceiptRecords();
     for (done.reset(reply.done()); done.next(); ) {
       Stream stream = stream(done.region());
-      if (done.part() > stream.acknowledged) {
+      if (done.cut() > stream.acknowledged) {
         long now = context.loop().nowNanos();
         stream.longestWaitNanos = Math.max(stream.longestWaitNanos, now - stream.waitingSinceNanos);
         stream.waitingSinceNanos = now;
-        stream.acknowledged = done.part();
-        stream.held.headMap(done.part(), true).clear();
+        stream.acknowledged = done.cut();
+        stream.held.headMap(done.cut(), true).clear();
       }
     }
     for (WriteMessage.Notice notice : reply.notices()) {

@@ -62,7 +62,7 @@ final class BatchQueue {
   private int records;
   private boolean answerWanted;
   private @Nullable Recipient runRecipient;
-  private long runPart;
+  private long runCut;
   private int runStart;
 
   private long sentBytes;
@@ -85,9 +85,9 @@ final class BatchQueue {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  void add(Writer writer, long sequence, Slice entry, @Nullable Recipient recipient, long part) {
-    if (records == 0 || recipient != runRecipient || part != runPart) {
-      beginRun(recipient, part);
+  void add(Writer writer, long sequence, Slice entry, @Nullable Recipient recipient, long cut) {
+    if (records == 0 || recipient != runRecipient || cut != runCut) {
+      beginRun(recipient, cut);
     }
     if (records == writers.length) {
       writers = Arrays.copyOf(writers, 2 * records);
@@ -100,15 +100,15 @@ final class BatchQueue {
     }
   }
 
-  private void beginRun(@Nullable Recipient recipient, long part) {
+  private void beginRun(@Nullable Recipient recipient, long cut) {
     if (records == 0) {
       onUnsent.accept(this);
     } else {
       BatchRuns.end(runs, runStart);
     }
     runRecipient = recipient;
-    runPart = part;
-    runStart = BatchRuns.begin(runs, recipient, part);
+    runCut = cut;
+    runStart = BatchRuns.begin(runs, recipient, cut);
     answerWanted |= recipient == null;
   }
 

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor over the content of a {@link LogMessage.Batch}. A run is the records that came in one
- * frame, so they share the {@link Recipient} of their receipts and the number of their parts.
+ * frame, so they share the {@link Recipient} of their receipts and the number of their cut.
  *
  * <pre>
- * run = recipient:sized part:varint length:u32 records
+ * run = recipient:sized cut:varint length:u32 records
  * </pre>
  *
  * <p>The records are {@link AppendRecords}. A run with an empty recipient asks for no receipts.
@@ -20,16 +20,16 @@ public final class BatchRuns {
   private final ByteReader in;
   private Slice recipient = Slice.EMPTY;
   private Slice records = Slice.EMPTY;
-  private long part;
+  private long cut;
 
   public BatchRuns(Slice runs) {
     in = new ByteReader(runs);
   }
 
   /** Begins a run, and returns where its records start. {@link #end} must follow them. */
-  static int begin(ByteWriter out, @Nullable Recipient recipient, long part) {
+  static int begin(ByteWriter out, @Nullable Recipient recipient, long cut) {
     out.writeSized(recipient == null ? Slice.EMPTY : recipient.bytes());
-    out.writeVarLong(part);
+    out.writeVarLong(cut);
     out.writeInt(0);
     return out.size();
   }
@@ -43,7 +43,7 @@ public final class BatchRuns {
       return false;
     }
     recipient = in.readSized();
-    part = in.readVarLong();
+    cut = in.readVarLong();
     records = in.read(Bytes.getInt(in.array(), in.skip(Integer.BYTES)));
     return true;
   }
@@ -53,8 +53,8 @@ public final class BatchRuns {
     return recipient;
   }
 
-  public long part() {
-    return part;
+  public long cut() {
+    return cut;
   }
 
   public Slice records() {

@@ -106,10 +106,10 @@ public interface Log {
     }
 
     /**
-     * Appends an entry, and has the log tell a recipient that this part of the region is committed.
-     * The writer's own listener may then hear of it up to a second late.
+     * Appends an entry, and has the log tell a recipient that the region's part of this cut is
+     * committed. The writer's own listener may then hear of it up to a second late.
      */
-    long append(Slice entry, @Nullable Recipient recipient, long part);
+    long append(Slice entry, @Nullable Recipient recipient, long cut);
 
     /** Pulls what an append needs into the processor's cache. The caller must keep the result. */
     int touch();

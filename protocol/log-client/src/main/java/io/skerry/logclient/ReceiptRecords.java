@@ -4,15 +4,15 @@ import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 
-/** A cursor over packed acknowledgements, each a region and a part's number as varints. */
+/** A cursor over packed acknowledgements, each a region and a cut's number as varints. */
 public final class ReceiptRecords {
   private final ByteReader in = new ByteReader(Slice.EMPTY);
   private int region;
-  private long part;
+  private long cut;
 
-  public static void write(ByteWriter out, int region, long part) {
+  public static void write(ByteWriter out, int region, long cut) {
     out.writeVarInt(region);
-    out.writeVarLong(part);
+    out.writeVarLong(cut);
   }
 
   public void reset(Slice records) {
@@ -24,7 +24,7 @@ public final class ReceiptRecords {
       return false;
     }
     region = in.readVarInt();
-    part = in.readVarLong();
+    cut = in.readVarLong();
     return true;
   }
 
@@ -32,7 +32,7 @@ public final class ReceiptRecords {
     return region;
   }
 
-  public long part() {
-    return part;
+  public long cut() {
+    return cut;
   }
 }

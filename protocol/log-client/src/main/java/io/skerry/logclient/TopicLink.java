@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Drives one topic's requests to an answer from whichever node leads it. */
 final class TopicLink {
   /** An answer this late starts a search for another leader. */
-  private static final long DOUBT_NANOS = 200_000_000;
+  private static final long SEARCH_AFTER_NANOS = 200_000_000;
 
   /** An answer this late from a live leader was probably lost. */
   private static final long RESEND_NANOS = 500_000_000;
@@ -80,9 +80,9 @@ final class TopicLink {
   }
 
   /** Only an entry that travels in a batch gets its receipt. */
-  void add(Writer writer, long sequence, Slice entry, @Nullable Recipient recipient, long part) {
+  void add(Writer writer, long sequence, Slice entry, @Nullable Recipient recipient, long cut) {
     if (batches != null) {
-      batches.add(writer, sequence, entry, recipient, part);
+      batches.add(writer, sequence, entry, recipient, cut);
       return;
     }
     if (!unsent) {
@@ -177,7 +177,8 @@ final class TopicLink {
     for (Pending pending : calls.values()) {
       lateNanos = Math.max(lateNanos, now - pending.dueNanos);
     }
-    if (leader == null || (lateNanos > DOUBT_NANOS && now - leaderSeenNanos > DOUBT_NANOS)) {
+    if (leader == null
+        || (lateNanos > SEARCH_AFTER_NANOS && now - leaderSeenNanos > SEARCH_AFTER_NANOS)) {
       search.proceed(now);
     }
     if (leader == null || now - leaderSeenNanos > RESEND_NANOS) {

@@ -50,9 +50,9 @@ final class Writer implements Log.RegionWriter {
   }
 
   @Override
-  public long append(Slice entry, @Nullable Recipient recipient, long part) {
+  public long append(Slice entry, @Nullable Recipient recipient, long cut) {
     Invariant.check(listener != null, "only an open writer appends");
-    link.add(this, nextSequence, entry, recipient, part);
+    link.add(this, nextSequence, entry, recipient, cut);
     return nextSequence++;
   }
 

@@ -14,13 +14,20 @@
  * region's mark for that gateway generation, so a resend never undoes a later write.
  *
  * <p>A part is acknowledged by a {@link io.skerry.logclient.Receipts receipt} straight from the
- * log. The storage node acknowledges it instead if the log refused other records, if either is
+ * log. The storage node acknowledges it instead if its entry went outside a batch, if either is
  * short of room, or if the gateway has lately had to repeat a part.
  *
  * <p>Sending again always means <b>all</b> of the region's held parts, oldest first. A gateway does
  * so at once when it learns of a higher epoch (even at the same address), {@link
  * io.skerry.write.WriteMessage#RETRY_AFTER_WAIT} after a wait, and on a timer of its own when a
  * region makes no progress. Extra sendings do no harm.
+ *
+ * <h2>Keys</h2>
+ *
+ * <p>A frame whose rows are mostly keys is {@link io.skerry.write.WriteMessage.Numbered}: it spells
+ * a key once, and then gives the gateway's number for it. The leader turns those into the numbers
+ * of its log entries, so nothing that is stored depends on a gateway. It says wait to a part whose
+ * numbers it lacks, and a part that is sent again always spells its keys out.
  *
  * <h2>Admission</h2>
  *

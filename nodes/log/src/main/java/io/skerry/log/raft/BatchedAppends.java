@@ -77,7 +77,7 @@ final class BatchedAppends {
         if (!refused.isEmpty() && refused.contains(cursor.region())) {
           stretch.batch().fail();
         } else if (receipts != null) {
-          receipts.add(cursor.region(), stretch.part());
+          receipts.add(cursor.region(), stretch.cut());
         }
       }
       if (shortOfRoom >= 0) {

@@ -50,13 +50,13 @@ public final class Batches {
     for (cursor.reset(records); cursor.nextChecked(); end = cursor.end()) {
       int next = cluster.topicOf(cursor.region());
       if (next != topic && end > start) {
-        give(topic, new Stretch(batch, receipts, run.part(), end - start), start);
+        give(topic, new Stretch(batch, receipts, run.cut(), end - start), start);
         start = end;
       }
       topic = next;
     }
     if (end > start) {
-      give(topic, new Stretch(batch, receipts, run.part(), end - start), start);
+      give(topic, new Stretch(batch, receipts, run.cut(), end - start), start);
     }
   }
 

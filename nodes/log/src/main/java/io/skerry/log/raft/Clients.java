@@ -102,12 +102,12 @@ public final class Clients implements Network.Channel<LogMessage> {
       this.recipient = recipient;
     }
 
-    void add(int region, long part) {
+    void add(int region, long cut) {
       if (parts.size() == 0) {
         arrangeTurnEnd();
         filled.add(this);
       }
-      ReceiptRecords.write(parts, region, part);
+      ReceiptRecords.write(parts, region, cut);
     }
   }
 

@@ -7,4 +7,4 @@ import org.jspecify.annotations.Nullable;
  *
  * @param receipts where their receipts go, if any are asked for
  */
-record Stretch(Clients.OpenBatch batch, Clients.@Nullable Outbox receipts, long part, int bytes) {}
+record Stretch(Clients.OpenBatch batch, Clients.@Nullable Outbox receipts, long cut, int bytes) {}

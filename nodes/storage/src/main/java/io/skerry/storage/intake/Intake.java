@@ -1,5 +1,6 @@
 package io.skerry.storage.intake;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
@@ -307,6 +308,8 @@ public final class Intake {
   }
 
   public void onCommitted(long sequence, Slice entry, boolean receiptSent) {
+    Invariant.check(
+        sequence == committed + 1 && sequence <= logged, "logged entries commit in order");
     committed = sequence;
     inFlightBytes -= entry.length();
     memory.addInFlight(-entry.length());

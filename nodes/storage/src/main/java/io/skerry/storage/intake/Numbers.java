@@ -1,5 +1,6 @@
 package io.skerry.storage.intake;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.rows.Numbering;
 import io.skerry.rows.Translation;
@@ -73,10 +74,12 @@ final class Numbers {
 
   /** Writes a part's rows, and the texts that get a number, for an entry that will be logged. */
   void write(FrameParts frame, int part, int slot, ByteWriter definitions, ByteWriter rows) {
-    Numbering numbering = own == null ? new Numbering() : own;
     if (own == null) {
-      own = numbering;
+      Invariant.check(
+          translations.length == 0, "no translation outlives the numbers that it gives");
+      own = new Numbering();
     }
+    Numbering numbering = own;
     int from = frame.firstRow(part);
     int to = frame.endRow(part);
     boolean grew = false;
