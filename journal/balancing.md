@@ -93,3 +93,18 @@ Neither explains the one run above that did not even out, whose load was steady 
 With three idle storage nodes, the controller of 0.3.0 used 15.9 ms of CPU a second with 24 regions and 16.2 with 12,000,
 and a storage node 6.2 and 6.7 (one run each). So little followed the region count. What did was the load meter, which
 read every region each second, and the surveys for regrouping. The meter now reads at most 256 a second, in turn.
+
+## Memory beside write rate
+
+Growing from 3 to 6 nodes left them with 8, 11, 1, 1, 5 and 10 regions, and shrinking left 18, 17 and 1. By write rate that was
+right, since a hot region is a node's whole share. But the other nodes held all the series. Only the last option was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| A fixed weight for each region | It makes rates uneven even where memory is even already |
+| Add the buffer's size to the weight | Each flush would make a node look light |
+| **A second goal, from each region's largest recent buffer** | Chosen (ccd6b8e). The peak outlasts flushes and travels with a move. A move for one goal may not leave the other goal the more uneven |
+
+In `BalanceTest`'s model of the shrinking, each of the three nodes now has 5 to 16 regions. The first version got stuck where a perfect
+answer existed: a node with only large, quiet regions gave them up until it was at the limit for memory, and could then
+take nothing, so the others stayed at 1.2 times the mean rate. A node now always takes regions that are far leaner than its own.

@@ -1,0 +1,73 @@
+# Setting slow machines aside
+
+## The problem
+
+A shuffled request waits for every storage node and topic. In 0.4.0 a machine that limped set everyone's wait for as long as it
+limped: it kept its heartbeats, so nothing reacted, and the balancer gave it more, since it wrote less.
+
+The runs below had three machines as network namespaces on four shared cores, joined by a small user-space router that delays or
+drops what one machine sends, so TCP's own recovery is in the figures. Each machine had one log node and one storage node.
+Beside 30,000 shuffled points/s, a probe wrote to all regions 20 times a second. A fault lasted 20 s. The figures are the probe's
+median and p99 in ms, from 5 s (log) or 10 s (storage) into the fault, in one run each. In calm they were 11 to 15, and 19 to 32.
+
+| Fault | 4e737f9 | 6d03341 | Named after |
+| --- | --: | --: | --: |
+| 300 ms on the log leader's machine | 615, 905 | 14, 27 | 2.5 s |
+| The log leader stopped for 650 ms of each 700 | 343, 677 | 12, 23 | 2.2 s |
+| The log leader's syncs take 450 ms | 15, 28 | 14, 26 | 1.8 s |
+| 300 ms on a storage machine | 322, 344 | 13, 27 | 2.8 s |
+| 10% loss on a storage machine | 16, 839 | 13, 22 | 3.7 s |
+| A storage node stopped for 650 ms of each 700 | 334, 667 | 14, 28 | 3.7 s |
+| 300 ms on a machine with the log leader, a storage node and the active controller | Not run | 12, 23 | 3.0 s |
+| The active controller's whole machine stopped for 650 ms of each 700 | Not run | 13, 26 | 3.5 s |
+
+No write was refused in either release at this light load, and no read of all regions took over 1 s after the change. The slow disk
+did no harm in 0.4.0 either, since two followers make a quorum. It does at a load that fills the leader's tail.
+
+## What is the evidence?
+
+Only the last option was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| The waits of real writes | They are free, and are what matters. But a hot region, a move or a slow topic looks the same as a slow node. A lone log leader has no peer. And the evidence ends with the cure, so only a relapse could show that a node is still slow |
+| The lateness of heartbeats | Also free. But four a second are too few for 10% loss, and the judge would be the controller, which may be the slow one |
+| Ping every node all the time | 24,000 more messages a second at 1,000 nodes, for four samples a second at each of three gateways |
+| TCP's count of retransmissions | Sharp for loss, blind to the other three faults, and unknown to the simulator |
+| **Waits raise a suspicion, and pings decide** | Chosen. Followers and empty nodes answer pings as leaders do. Log nodes are few, so they are always pinged, which saves a second of their five |
+
+In calm, each gateway sends one report a second, and three of them ping each log node five times a second. `SlowNodesTest` counts under
+ten messages a second for 200 storage nodes, a number that does not depend on how many there are.
+
+**One ping at a time.** With pings on a clock, one long pause makes many of them late. With the next one sent only after an answer, a pause
+of any length makes one. So "three late answers" needs no rule about pauses. It also makes loss show: a lost answer has no
+packet behind it to prompt a quick resend, and costs the full 200 ms.
+
+**Busy is not slow.** A node that is late through a hot region, heavy queries or a cold JVM would pass the trouble on with its regions. Each
+answer carries the time that the node's loop has spent running, waiting for a core, or stopped by the collector, and that is not held against it.
+A stopped process does none of the three. The price is that a machine starved of CPU is not set aside.
+
+**The gateway's own faults.** Its pauses are taken off its clock. Its delay or loss makes the witnesses late too, and it then abstains.
+
+## Acting without the slow node
+
+Regions fail over as a sick node's do. Raft's hand-over was no use for topics: the leader stops taking entries until the
+heir has them all, and gives up after 0.5 s, which is less than one slow round trip. So the controller tells a follower to stand,
+as if invited. In the simulator the new leader is elected 2 ms later. Verdicts follow the gateways' messages and not the controller's timer,
+which runs seven times too slowly when the controller itself stutters.
+
+## What was wrong at first
+
+- **A slow network everywhere set a third of the nodes aside.** That took real processes, with ten storage nodes on each machine and
+  gateways on two of them. Such a gateway's witnesses were mostly its own neighbours, which answered at once, while the gateway that
+  could tell abstained. In the simulator every node had a machine of its own. Witnesses now count once for each machine, and the
+  gateway's own not at all (6d2e422). Delay and loss on all machines then set no node aside.
+- **Loss showed late on the last of ten nodes:** the first was named after 3.8 s and the last after 7.5 s, and writes wait for the last.
+  Meanwhile regions went to neighbours that were about to be named. Now the rest follow once half are slow. In two more runs
+  the last was named after 6.0 and 6.9 s, so the gain is small, but it no longer rests on the unluckiest node.
+- **When all disks recovered at once, the last one was named.** Its figure was weighted by time and its peers' by samples.
+- **A node that had recovered held the only place aside,** of three log nodes, for up to 15 minutes. It now makes way.
+- **The P8 checker first failed on waits that no slow node caused.** The simulator's 16 KiB tail drops appends whenever a few large ones
+  meet, and they are sent again up to half a second later. The slow scenarios run with a tail of 1 MiB, and the checker's limit stayed.
+
+Not covered: a link that is slow only between a storage node and the log, and a storage node's slow cache disk.
