@@ -23,6 +23,7 @@ public final class JvmOptions {
   }
 
   private static final long MIB = 1 << 20;
+  private static final String PRE_TOUCH = "-XX:+AlwaysPreTouch";
 
   private static final List<String> SMALL =
       List.of(
@@ -95,8 +96,10 @@ public final class JvmOptions {
     options.add("-Dio.netty.leakDetection.level=disabled");
     options.add("-Xmx" + heapMib + "m");
     options.add("-XX:MaxDirectMemorySize=" + (queueBudgetBytes() / MIB + 256) + "m");
-    // Gateways are few, and stay busy however many storage nodes there are.
-    boolean lean = machine == Machine.CROWDED && role.role() != Role.GATEWAY;
+    // Gateways are few, and stay busy however many storage nodes there are. A heap that is touched
+    // in advance must not grow, since each step would be touched within a pause.
+    boolean lean =
+        machine == Machine.CROWDED && role.role() != Role.GATEWAY && !extra.contains(PRE_TOUCH);
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(small ? List.of("-XX:+UseSerialGC") : G1);
       options.addAll(lean && !small ? G1_LEAN : List.of());
@@ -107,7 +110,7 @@ public final class JvmOptions {
       options.add("-Xms" + (lean ? Math.min(heapMib, 64) : heapMib) + "m");
       if (machine == Machine.OWN) {
         // Touching fresh heap pages stalls collections, and so writes.
-        options.add("-XX:+AlwaysPreTouch");
+        options.add(PRE_TOUCH);
       }
       // A range, so that on slow cores the collector can shrink it to meet its pause goal.
       options.add("-XX:NewSize=" + Math.min(heapMib / 4, 16) + "m");
