@@ -15,7 +15,7 @@ final class AppendSender {
   private static final long PACE_NANOS = 2_000_000;
 
   /** Gateways that tick together are mostly heard within this time. */
-  private static final Duration LINGER = Duration.ofMillis(4);
+  private static final Duration LINGER = Duration.ofMillis(6);
 
   /** With fewer entries in hand, the other gateways may well have none for this node. */
   private static final int MIN_RECORDS_TO_LINGER = 8;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The gateways that write to this node, and its replies to them. */
 public final class Gateways {
   private static final long REPLY_NANOS = WriteMessage.REPLY_INTERVAL.toNanos();
-  private static final long TICK_SPREAD_NANOS = 6_000_000;
+  private static final long TICK_SPREAD_NANOS = 9_000_000;
   private static final long DISTRUST_NANOS = 3_000_000_000L;
   private static final long ACTIVE_NANOS = 2_000_000_000L;
   private static final long FORGET_NANOS = 600_000_000_000L;
