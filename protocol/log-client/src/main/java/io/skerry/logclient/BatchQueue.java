@@ -104,7 +104,7 @@ final class BatchQueue {
     if (records == 0) {
       onUnsent.accept(this);
     } else {
-      BatchRuns.end(runs, runStart);
+      BatchRuns.end(runs, runStart, writers[records - 1].region());
     }
     runRecipient = recipient;
     runPart = part;
@@ -121,7 +121,7 @@ final class BatchQueue {
     if (records == 0) {
       return;
     }
-    BatchRuns.end(runs, runStart);
+    BatchRuns.end(runs, runStart, writers[records - 1].region());
     unsent.add(
         new Batch(
             nodes.nextRequestId(),
