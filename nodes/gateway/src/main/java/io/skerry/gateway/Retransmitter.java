@@ -113,10 +113,6 @@ final class Retransmitter {
     Cut cut = null;
     Peer timed = null;
     for (receipts.reset(records); receipts.next(); ) {
-      if (receipts.part() < 0) {
-        acknowledgeFrame(nowNanos);
-        continue;
-      }
       if (cut == null || cut.number != receipts.part()) {
         cut = cuts.get(receipts.part());
         timed = null;
@@ -133,26 +129,6 @@ final class Retransmitter {
         if (cut.isDone()) {
           cuts.remove(cut.number);
         }
-      }
-    }
-  }
-
-  private void acknowledgeFrame(long nowNanos) {
-    int first = receipts.region();
-    receipts.next();
-    Cut cut = cuts.get(receipts.part());
-    if (cut != null) {
-      leaderOf(first).acknowledged(cut.number, nowNanos);
-      int found = partOf(cut, first);
-      for (int part = found < 0 ? ~found : found;
-          part < cut.parts() && cut.region(part) <= receipts.region();
-          part++) {
-        if (cut.isOpen(part)) {
-          close(cut, part, null);
-        }
-      }
-      if (cut.isDone()) {
-        cuts.remove(cut.number);
       }
     }
   }

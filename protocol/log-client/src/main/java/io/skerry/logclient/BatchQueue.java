@@ -104,7 +104,7 @@ final class BatchQueue {
     if (records == 0) {
       onUnsent.accept(this);
     } else {
-      BatchRuns.end(runs, runStart, writers[records - 1].region());
+      BatchRuns.end(runs, runStart);
     }
     runRecipient = recipient;
     runPart = part;
@@ -121,7 +121,7 @@ final class BatchQueue {
     if (records == 0) {
       return;
     }
-    BatchRuns.end(runs, runStart, writers[records - 1].region());
+    BatchRuns.end(runs, runStart);
     unsent.add(
         new Batch(
             nodes.nextRequestId(),

@@ -21,7 +21,6 @@ public final class BatchRuns {
   private Slice recipient = Slice.EMPTY;
   private Slice records = Slice.EMPTY;
   private long part;
-  private int lastRegion;
 
   public BatchRuns(Slice runs) {
     in = new ByteReader(runs);
@@ -32,12 +31,10 @@ public final class BatchRuns {
     out.writeSized(recipient == null ? Slice.EMPTY : recipient.bytes());
     out.writeVarLong(part);
     out.writeInt(0);
-    out.writeInt(0);
     return out.size();
   }
 
-  static void end(ByteWriter out, int start, int lastRegion) {
-    Bytes.putInt(out.array(), start - 2 * Integer.BYTES, lastRegion);
+  static void end(ByteWriter out, int start) {
     Bytes.putInt(out.array(), start - Integer.BYTES, out.size() - start);
   }
 
@@ -47,7 +44,6 @@ public final class BatchRuns {
     }
     recipient = in.readSized();
     part = in.readVarLong();
-    lastRegion = Bytes.getInt(in.array(), in.skip(Integer.BYTES));
     records = in.read(Bytes.getInt(in.array(), in.skip(Integer.BYTES)));
     return true;
   }
@@ -55,10 +51,6 @@ public final class BatchRuns {
   /** Still coded, and empty if there is none. */
   public Slice recipient() {
     return recipient;
-  }
-
-  public int lastRegion() {
-    return lastRegion;
   }
 
   public long part() {

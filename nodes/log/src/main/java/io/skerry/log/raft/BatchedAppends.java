@@ -70,13 +70,15 @@ final class BatchedAppends {
     }
     Proposal proposal = proposals.removeFirst();
     cursor.reset(proposal.records);
-
+    int end = 0;
     for (Stretch stretch : proposal.stretches) {
-      cursor.next();
-      if (refused.contains(cursor.region())) {
-        stretch.batch().fail();
-      } else {
-        stretch.batch().sendReceipts(cursor.entry());
+      Clients.Outbox receipts = shortOfRoom < 0 ? stretch.receipts() : null;
+      for (end += stretch.bytes(); cursor.end() < end && cursor.next(); ) {
+        if (!refused.isEmpty() && refused.contains(cursor.region())) {
+          stretch.batch().fail();
+        } else if (receipts != null) {
+          receipts.add(cursor.region(), stretch.part());
+        }
       }
       if (shortOfRoom >= 0) {
         stretch.batch().withholdReceipts(shortOfRoom);

@@ -1,6 +1,7 @@
 package io.skerry.log.raft;
 
-import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.Address;
 import io.skerry.logclient.AppendRecords;
@@ -8,9 +9,12 @@ import io.skerry.logclient.BatchRuns;
 import io.skerry.logclient.LogMessage;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Deals a batch's records out to the topics that this node leads, a stretch at a time. */
 public final class Batches {
+  private static final Logger LOG = LoggerFactory.getLogger(Batches.class);
 
   private final ClusterSpec cluster;
   private final Clients clients;
@@ -25,20 +29,44 @@ public final class Batches {
 
   public void onBatch(Address client, LogMessage.Batch message) {
     Clients.OpenBatch batch = clients.open(client, message);
-    // The whole batch is one record, under the first region's epoch and with no sequence.
-    BatchRuns run = new BatchRuns(message.runs());
-    run.next();
-    cursor.reset(run.records());
-    cursor.next();
-    ByteWriter bundle = new ByteWriter(message.runs().length() + 32);
-    AppendRecords.write(bundle, cursor.region(), cursor.epoch(), 0, message.runs());
-    Replica replica = replicas.apply(cluster.topicOf(cursor.region()));
-    Requests requests = replica == null ? null : replica.requests();
-    if (requests == null) {
+    try {
+      for (BatchRuns run = new BatchRuns(message.runs()); run.next(); ) {
+        deal(batch, run);
+      }
+    } catch (MalformedException e) {
+      LOG.warn("dropping the rest of a malformed batch from {}: {}", client, e.getMessage());
       batch.fail();
-    } else {
-      requests.onStretch(new Stretch(batch, null, 0, bundle.size()), bundle.array(), 0);
     }
     batch.settle();
+  }
+
+  /** A frame's parts are in the order of their regions, so those of a topic lie together. */
+  private void deal(Clients.OpenBatch batch, BatchRuns run) {
+    Clients.Outbox receipts = clients.outboxOf(run.recipient());
+    Slice records = run.records();
+    int topic = -1;
+    int start = records.offset();
+    int end = start;
+    for (cursor.reset(records); cursor.nextChecked(); end = cursor.end()) {
+      int next = cluster.topicOf(cursor.region());
+      if (next != topic && end > start) {
+        give(topic, new Stretch(batch, receipts, run.part(), end - start), start);
+        start = end;
+      }
+      topic = next;
+    }
+    if (end > start) {
+      give(topic, new Stretch(batch, receipts, run.part(), end - start), start);
+    }
+  }
+
+  private void give(int topic, Stretch stretch, int offset) {
+    Replica replica = replicas.apply(topic);
+    Requests requests = replica == null ? null : replica.requests();
+    if (requests == null) {
+      stretch.batch().fail();
+    } else {
+      requests.onStretch(stretch, cursor.array(), offset);
+    }
   }
 }

@@ -6,8 +6,6 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
-import io.skerry.logclient.AppendRecords;
-import io.skerry.logclient.BatchRuns;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.logclient.Receipts;
@@ -79,20 +77,6 @@ public final class Clients implements Network.Channel<LogMessage> {
         holdBack(client, id, number <= client.hurried);
       } else {
         send(client.address, new LogMessage.Committed(new long[] {id}, false));
-      }
-    }
-
-    /** One for each frame: its first region, and its last with the complement of the part. */
-    void sendReceipts(Slice runs) {
-      AppendRecords first = new AppendRecords();
-      for (BatchRuns run = new BatchRuns(runs); run.next(); ) {
-        Outbox outbox = outboxOf(run.recipient());
-        if (outbox != null) {
-          first.reset(run.records());
-          first.next();
-          outbox.add(first.region(), ~run.part());
-          outbox.add(run.lastRegion(), run.part());
-        }
       }
     }
 

@@ -128,8 +128,7 @@ public final class TopicState {
     while (cursor.next()) {
       int place = regions.placeOf(cursor.region());
       long epoch = place < 0 ? 0 : epochs[place];
-      // A bundle has the sequence 0. Its parts are neither judged nor indexed.
-      if (epoch == 0 || cursor.epoch() != epoch) {
+      if (epoch == 0 || cursor.epoch() != epoch || cursor.sequence() > nextSequences[place]) {
         refused = refused == null ? new TreeSet<>() : refused;
         refused.add(cursor.region());
         fenced += cursor.epoch() < epoch ? 1 : 0;
