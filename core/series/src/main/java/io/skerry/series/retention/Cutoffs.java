@@ -131,6 +131,10 @@ public final class Cutoffs {
     return false;
   }
 
+  boolean namesMetrics() {
+    return compiled().stream().anyMatch(policy -> policy.rules.namesMetrics());
+  }
+
   int stepsPerKey() {
     return compiled().stream().mapToInt(policy -> policy.rules.stepsPerKey()).sum();
   }

@@ -46,6 +46,11 @@ public record Erasure(
         || (deleted != null && deleted.index().singlesOutMetric(metric));
   }
 
+  /** Whether {@link #of} can differ between series with one key. */
+  public boolean namesMetrics() {
+    return cutoffs.namesMetrics() || (deleted != null && deleted.index().namesMetrics());
+  }
+
   /** See {@link SelectorIndex#stepsPerKey}. */
   public int stepsPerKey() {
     return cutoffs.stepsPerKey() + (deleted == null ? 0 : deleted.index().stepsPerKey());

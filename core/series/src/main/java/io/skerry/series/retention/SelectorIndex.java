@@ -37,6 +37,7 @@ public final class SelectorIndex {
   /** What is left of each selector without its anchor, compiled when first needed. */
   private final @Nullable Selection[] rests;
 
+  private final boolean namesMetrics;
   private final LabelFilter[] labels;
   private final @Nullable LabelFilter metrics;
   private final Map<String, int[]> byMetric = new ConcurrentHashMap<>();
@@ -54,6 +55,8 @@ public final class SelectorIndex {
     for (Selector selector : selectors) {
       selector.conditions().forEach(condition -> sharers.merge(condition, 1, Integer::sum));
     }
+    namesMetrics =
+        sharers.keySet().stream().anyMatch(each -> each.label().equals(Labels.METRIC_NAME));
     Comparator<Condition> narrowestFirst =
         Comparator.comparing(SelectorIndex::isNegated)
             .thenComparing(condition -> sharers.getOrDefault(condition, 0))
@@ -104,6 +107,11 @@ public final class SelectorIndex {
   /** Whether any selector can match a series whose key is not singled out. */
   public boolean singlesOutMetrics() {
     return metrics != null;
+  }
+
+  /** Whether two series with one key can match different selectors. */
+  public boolean namesMetrics() {
+    return namesMetrics;
   }
 
   /** The numbers of the selectors that match, in any order. */

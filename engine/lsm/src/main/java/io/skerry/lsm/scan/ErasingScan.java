@@ -22,8 +22,8 @@ final class ErasingScan implements SourceScan {
   /** Matching up one key, which is the scan's unit of work, costs as much as this many steps. */
   private static final int STEPS_PER_KEY = 8;
 
-  private static final byte ORDINARY = 1;
-  private static final byte SINGLED_OUT = 2;
+  /** Stands for the times of a key that must be looked up for each of its metrics. */
+  private static final TimeRanges BY_METRIC = TimeRanges.NONE.with(0, 0);
 
   private final SourceScan scan;
   private final ScanGuard guard;
@@ -35,8 +35,10 @@ final class ErasingScan implements SourceScan {
   /** By handle, for those pieces of the current metric that are gone only in part. */
   private final Map<Long, TimeRanges> partlyGone = new HashMap<>();
 
-  /** For each key of the batch: 0 until it is judged, which is done for all metrics at once. */
-  private byte[] verdicts = {};
+  private final boolean namesMetrics;
+
+  /** For each key of the batch, what is gone under any ordinary metric; null until it is needed. */
+  private @Nullable TimeRanges[] byKey = {};
 
   private int batchStart;
   private boolean ordinaryMetric;
@@ -47,6 +49,7 @@ final class ErasingScan implements SourceScan {
   ErasingScan(SourceScan scan, Erasure erasure, Selection selection, ScanGuard guard) {
     this.guard = guard;
     ordinary = erasure.ordinary();
+    namesMetrics = erasure.namesMetrics();
     this.scan = scan;
     this.erasure = erasure;
     this.selection = selection;
@@ -71,7 +74,7 @@ final class ErasingScan implements SourceScan {
   public void startBatch(int from, int to) {
     scan.startBatch(from, to);
     batchStart = from;
-    verdicts = new byte[to - from];
+    byKey = new TimeRanges[to - from];
     long work = (long) (to - from) * erasure.stepsPerKey() / STEPS_PER_KEY;
     guard.admitKeys(Math.clamp(work, 0, Integer.MAX_VALUE));
   }
@@ -93,17 +96,11 @@ final class ErasingScan implements SourceScan {
     // A listing of labels reads no points, but must not name a series whose points were deleted.
     boolean mustLook = selection.need() == Selection.Need.LABELS && erasure.deleted() != null;
     List<Piece> doubtful = new ArrayList<>();
-    boolean ordinaryIsWhole =
-        ordinaryMetric && !ordinary.overlaps(selection.minNanos(), selection.maxNanos());
     scan.listPieces(
         (keyNumber, handle, maxNanos) -> {
-          if (ordinaryIsWhole && isOrdinary(keyNumber)) {
-            sink.accept(keyNumber, handle, maxNanos);
-            return;
-          }
           TimeRanges gone = goneOf(keyNumber);
           long last = Math.min(maxNanos, selection.maxNanos());
-          if (!gone.overlaps(selection.minNanos(), last)) {
+          if (gone.isEmpty() || !gone.overlaps(selection.minNanos(), last)) {
             sink.accept(keyNumber, handle, maxNanos);
           } else if (!gone.covers(selection.minNanos(), last)) {
             partlyGone.put(handle, gone);
@@ -121,18 +118,22 @@ final class ErasingScan implements SourceScan {
     }
   }
 
-  private boolean isOrdinary(int keyNumber) {
-    int place = keyNumber - batchStart;
-    if (verdicts[place] == 0) {
-      scan.key(keyNumber, metric, key);
-      verdicts[place] = erasure.singlesOutKey(key) ? SINGLED_OUT : ORDINARY;
-    }
-    return verdicts[place] == ORDINARY;
+  private TimeRanges judge(int keyNumber) {
+    scan.key(keyNumber, metric, key);
+    return !erasure.singlesOutKey(key) ? ordinary : namesMetrics ? BY_METRIC : erasure.of(key);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private TimeRanges goneOf(int keyNumber) {
-    if (ordinaryMetric && isOrdinary(keyNumber)) {
-      return ordinary;
+    if (ordinaryMetric) {
+      TimeRanges gone = byKey[keyNumber - batchStart];
+      if (gone == null) {
+        gone = judge(keyNumber);
+        byKey[keyNumber - batchStart] = gone;
+      }
+      if (gone != BY_METRIC) {
+        return gone;
+      }
     }
     if (keyNumber != lastKeyNumber) {
       lastKeyNumber = keyNumber;
