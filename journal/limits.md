@@ -57,3 +57,13 @@ loops, and 2.3 and 2.8 s to the storage nodes', over about 5M rows and the warm-
 - **One probe a second is free.** The first two rows lost 3 to 8% to it. A probe matches on every label, so it made
   each buffer index them all, and took the index's eight places from real queries. Probes now skip the index. The
   last row also counts the final flush, so it does not say how much that change gained by itself.
+
+## Storing the known series (ba530db)
+
+"Known series go on" held only for requests with no new series at all. A real Prometheus mixes them, repeats a 503 for
+ever, and so stopped altogether: 15 s after a leak began, its one old series was 15.2 s behind. Now it is 0.8 s behind.
+
+Leaders answer with a bit for each field, and the gateway takes those points out. A sample of hashes could count new
+series but name only one in 2, 4 or 8 of them, and the others would have been stored. So a table that outgrows its memory
+now becomes a Bloom filter, which halves by folding. Admitting as many of a request's new series as still fit was not
+built: it would store some buckets of a histogram without the others.
