@@ -24,6 +24,9 @@ median and p99 in ms, from 5 s (log) or 10 s (storage) into the fault, in one ru
 No write was refused in either release at this light load, and no read of all regions took over 1 s after the change. The slow disk
 did no harm in 0.4.0 either, since two followers make a quorum. It does at a load that fills the leader's tail.
 
+At 6d2e422, five minutes of flat-out writing from a cold start set no node aside. Two fifths of it went to one region, beside 100 site
+queries a second and three clients that counted every series, at 3.6 s a query.
+
 ## What is the evidence?
 
 Only the last option was built.
