@@ -60,7 +60,8 @@ public sealed interface WriteMessage {
    *     whoever leads the regions by now
    * @param clockNanos the node's monotonic clock, for {@link NodeClock}
    * @param periods the most that an active gateway would like, so that all can tick together
-   * @param takesNumbers whether the node reads {@link Numbered} frames
+   * @param takesNumbers whether the node reads {@link Numbered} frames, and has the memory to give
+   *     notice before it forgets their numbers
    */
   @Tag(2)
   record Reply(

@@ -227,7 +227,7 @@ public final class Gateways {
               room,
               context.loop().nowNanos(),
               periods,
-              true));
+              memory.mayFlushAtLeisure()));
       session.done.reset();
       session.notices.clear();
       session.owed = false;

@@ -289,7 +289,7 @@ public final class Intake {
                 retry.run();
               });
     }
-    return renumbering == null || memory.used() >= memory.slowLevel();
+    return renumbering == null || !memory.mayFlushAtLeisure();
   }
 
   private void dropNumbers() {

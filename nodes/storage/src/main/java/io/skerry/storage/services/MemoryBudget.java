@@ -164,6 +164,11 @@ public final class MemoryBudget {
     return used() < slowLevel() && inFlightBytes < Math.min(limit / 32, MAX_UNHEARD_BYTES);
   }
 
+  /** Whether a flush may wait a moment, for the gateways that number their keys to hear of it. */
+  public boolean mayFlushAtLeisure() {
+    return used() < slowLevel();
+  }
+
   /** How much of the log one read asks for. */
   public int pageBytes() {
     return Math.clamp(limit / 128, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
