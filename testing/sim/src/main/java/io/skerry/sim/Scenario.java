@@ -75,7 +75,11 @@ public enum Scenario {
 
   /** Whether messages are delayed or lost at random, so that any node may really be slow. */
   boolean chaotic() {
-    return this == CHAOS || this == REMOVALS || this == VOTER_CHURN;
+    return this == ROLLED_BACK_LOG
+        || this == RESTORE
+        || this == CHAOS
+        || this == REMOVALS
+        || this == VOTER_CHURN;
   }
 
   LogSettings log() {

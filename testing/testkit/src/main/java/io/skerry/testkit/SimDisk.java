@@ -44,7 +44,7 @@ public final class SimDisk {
   private long nanosPerWrite;
   private long reads;
 
-  /** When the calls begun so far will have ended, by the world's clock. */
+  /** When the reads begun so far will have ended, by the world's clock. */
   private long freeAtNanos;
 
   SimDisk(RandomGenerator random) {
@@ -62,7 +62,10 @@ public final class SimDisk {
     readBytesPerSecond = bytesPerSecond;
   }
 
-  /** Sets what each write and each sync costs from now on. They queue with the reads. */
+  /**
+   * Sets what each write and each sync costs from now on. They do not queue, since a job is charged
+   * as it runs, and a queue would outlast the fault by minutes.
+   */
   public void setWriteCost(Duration perCall) {
     nanosPerWrite = perCall.toNanos();
   }
@@ -74,15 +77,10 @@ public final class SimDisk {
 
   private void chargeRead(SimProcess process, int bytes) {
     reads++;
-    charge(process, nanosPerRead + bytes * 1_000_000_000L / readBytesPerSecond);
-  }
-
-  private void charge(SimProcess process, long nanos) {
-    if (nanos > 0) {
-      long now = process.worldNanos();
-      freeAtNanos = Math.max(freeAtNanos, now) + nanos;
-      process.prolongJob(freeAtNanos - now);
-    }
+    long now = process.worldNanos();
+    freeAtNanos =
+        Math.max(freeAtNanos, now) + nanosPerRead + bytes * 1_000_000_000L / readBytesPerSecond;
+    process.prolongJob(freeAtNanos - now);
   }
 
   public long usedBytes() {
@@ -273,7 +271,7 @@ public final class SimDisk {
     @Override
     public void write(long position, byte[] from, int offset, int length) throws IOException {
       enter();
-      charge(process, nanosPerWrite);
+      process.addToJob(nanosPerWrite);
       long limit = file.size() + Math.max(0, capacityBytes - usedBytes());
       int fits = Math.clamp(limit - position, 0, length);
       if (fits > 0) {
@@ -293,7 +291,7 @@ public final class SimDisk {
     @Override
     public void sync() throws IOException {
       enter();
-      charge(process, nanosPerWrite);
+      process.addToJob(nanosPerWrite);
       file.sync();
     }
 

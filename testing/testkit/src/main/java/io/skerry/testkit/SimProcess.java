@@ -135,6 +135,10 @@ final class SimProcess implements Loop {
     jobNanos = Math.max(jobNanos, nanos);
   }
 
+  void addToJob(long nanos) {
+    jobNanos += nanos;
+  }
+
   /** Runs one turn of the loop now, or when the process wakes. */
   void run(Runnable task) {
     if (paused) {
