@@ -278,6 +278,11 @@ public final class ReplayCost implements Loop, LogStore.Listener {
     return nowNanos;
   }
 
+  /** Release 0.4.0 has no such method, so this is not marked as overriding it. */
+  public long busyNanos() {
+    return 0;
+  }
+
   @Override
   public long wallMillis() {
     return nowNanos / 1_000_000;
