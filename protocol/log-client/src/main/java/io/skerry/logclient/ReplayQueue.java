@@ -3,7 +3,6 @@ package io.skerry.logclient;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.LogMessage.Unserved;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,15 +29,6 @@ final class ReplayQueue {
 
   private static final int TICKS_AFTER_REFUSAL = 1;
   private static final int TICKS_AFTER_GAP = 6;
-
-  /** So many regions wait only in a failover. Fewer are replayed flat out, as a move needs. */
-  private static final int MANY_PAGES = 4;
-
-  /** After a page, writes have the processor for this many times as long as it took to apply. */
-  private static final int REST_PER_WORK = 2;
-
-  /** A pause of the process is not work. */
-  private static final long LONGEST_REST_NANOS = 500_000_000;
 
   /** A page that is wanted. */
   private static final class Wanted {
@@ -80,7 +70,6 @@ final class ReplayQueue {
   private final Map<Address, Source> busy = new LinkedHashMap<>();
   private boolean dispatchDue;
   private long ticks;
-  private long restNanos;
 
   ReplayQueue(Loop loop, LogNodes nodes) {
     this.loop = loop;
@@ -133,9 +122,7 @@ final class ReplayQueue {
     }
     if (page != null && reply instanceof LogMessage.Entries entries) {
       wanted.remove(reply.id());
-      long startNanos = loop.nowNanos();
       page.listener.onPage(Log.Page.of(entries));
-      restNanos += REST_PER_WORK * (loop.nowNanos() - startNanos);
     } else if (page != null) {
       onDeclined(page, from, reply);
     }
@@ -197,12 +184,6 @@ final class ReplayQueue {
   }
 
   private void dispatch() {
-    long rest = wanted.size() < MANY_PAGES ? 0 : Math.min(restNanos, LONGEST_REST_NANOS);
-    restNanos = 0;
-    if (rest > 0) {
-      loop.after(Duration.ofNanos(rest), this::dispatch);
-      return;
-    }
     dispatchDue = false;
     BitSet topicsWithNoFreeNode = new BitSet();
     for (Wanted page : new ArrayList<>(wanted.values())) {
