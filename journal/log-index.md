@@ -1,5 +1,7 @@
 # Replay by region: extents and slots, and no Raft log on disk to read
 
+Small entries are now [regrouped by region](replay.md), which this page rejects. Large ones still have slots.
+
 ## The problem
 
 200 regions share a topic, entries are often one row, and a move must cost the region's own bytes.

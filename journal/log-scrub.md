@@ -32,7 +32,7 @@ Three details came from thinking through what a restart or a repair would do:
 
 The storage node, not the log, closes a region that cannot be read. It alone knows that its replay
 is stuck, whatever the cause. It also gives up the page after 3 s, because three such regions
-would otherwise hold all of a topic's replay slots.
+would otherwise hold all of a topic's replay slots. (That made a recovery [feed itself](replay.md), and is gone.)
 
 ## Planted bugs
 
