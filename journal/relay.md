@@ -57,3 +57,7 @@ JVMs, and the first minute's waits reached 20 to 45 s. Seen from outside, the la
   Of that, cutting and packing rows took 32%, coding and decoding relayed messages 19%, receipts 10%, and the kernel's sends 14%.
 - **We feared storage nodes × log leaders.** With ten moves a second over 80,000 regions, a node writes few topics for the first
   hours. No run was long enough to scatter them.
+
+## Removed
+
+It never won a measured run against direct sending, and it wrapped every send, so bb8326f removed it. [Waves](flat-ticks.md) bring a node's frames closer together without the hop.

@@ -1,0 +1,117 @@
+# A tick's cost: flat parts against bundles
+
+## Problem
+
+At the full shape, remote write cost nearly four times as much as grouped lines, and the target was three times 0.4.0's points per
+CPU-second. Two designs were proposed: *flat parts*, which keep the protocol and make a part cheap, and *bundles*, which log a node's
+tick as one record. [Numbers at the gateway](gateway-numbers.md) are the other half of this work.
+
+Steps were measured on a *slice*: 25 storage nodes with the full shape's load each, all 14 log nodes and 3 gateways, on one virtual
+machine of 8 cores, in minute 6 of the load. Two such machines differed by up to 2.5 times, and one machine by a fifth from run to
+run. Counts of messages and wake-ups are exact; read a difference of under 15% in cores as none. [The manual](../docs/benchmarks.md) has the
+figures that count.
+
+## Roofline
+
+A storage loop runs for about a millisecond and then sleeps for thirty, among 170 other processes. So every tick begins cold, and
+what it costs is the number of cache lines that it must fetch one after another.
+
+| On those machines | Cost |
+| --- | --: |
+| A load that waits for the one before, in 512 MB | 190 to 360 ns |
+| The same loads when they do not depend on each other | 7 to 18 ns |
+| 1,000 independent loads after a sleep of 30 ms | 14 to 28 ns each |
+| Arithmetic after that sleep | As when hot |
+| A wake-up of 0.4.0's storage loop with next to no rows: its time under grouped lines over its wake-ups | 250 µs, or a thousand such misses |
+
+0.4.0's loop took 1 ms a tick under remote write:
+
+| Share | What |
+| --: | --- |
+| 23% | The kernel: 3.2 wake-ups, 3 receives and 5.5 sends a tick |
+| 18% | Netty's loop, buffers and timers |
+| 10% | The message codec |
+| 14% | Hashing, looking up and writing 600 rows |
+| 11% | Applying rows, with the moves' replays |
+| 15% | Parts, and appends for 40 topics |
+| 9% | Heartbeats, replies and the review of memory |
+
+A node got 154 parts a tick, not 240, and they cost about 1 µs each, not 5. No frame of the profile was over 8%.
+
+The kernel's part alone is 1.15 cores at 150 nodes and 33 ticks, and with Netty's it is 2.0. Decompressing and parsing 3M samples takes
+1.2 more, and three synced copies about 1. That is 4.2 cores, which is the whole of the target, before a row is numbered, stored, flushed or
+compiled for. **So three times lies beyond any design that keeps the leader on the path, a JVM for each node and a p99 of 70 ms.**
+
+## Flat parts, step by step
+
+Cores of the slice's 25 storage loops, for remote write at 0.5M samples/s. Six times that is the full shape.
+
+| Change | Commit | By itself |
+| --- | --- | --- |
+| One *batch* for each log node, with nothing kept for each topic | 490de5f | 0.837 to 0.750 on one machine. Sealing appends fell from 6.8% of the loop to 1.0, and 15% fewer bytes go to the log |
+| *Waves*: a gateway packs all frames, then sends them back to back at an agreed moment | 60999f5 | Two machines, on and off in turn: wake-ups 1,764 to 1,503 and 1,914 to 1,557; loops 0.269 to 0.221 and 0.716 to 0.607. The median wait rose 3 ms on one and fell 1 on the other |
+| Warming in steps, one pointer for all parts at a time | 0666aee | Warming fell from 6.7% to 4.5% of the loop |
+| Longer ticks where they reach many regions | c59880a, a663c53 | From 30 to 48 ms: wake-ups 2,326 to 1,435 and syncs 1,160 to 641 a second. Loops 0.76 to 0.59, on different machines. The median wait rose from 38 to 52 ms |
+| Timers that run early when the loop is awake anyway | 3c586e8 | Not measured apart. It removes up to 7.5 wake-ups a second from each node |
+| A calm node reviews its memory every 0.8 s. 0.4.0 did so ten times a second once buffers were a quarter full | e488c0e | A review takes 290 µs. Not measured apart |
+| Generated code in place of reflection in the codec | 5dcb0d1 | No gain that a profile could show: decoding was 4.4 to 4.8% of the loop before, and 4.2% after |
+| One Raft entry for each topic and tick, released once every node has come | 640a8ad | Not measured apart |
+
+The tick stayed at 30 ms for lines and became 40 for remote write, not 48, to keep the p99 near its target. `--coalesce 12ms` gives 48.
+
+**A batch knows no recovery.** Resends, redirects, gaps and refusals were already handled for each topic, and tested. So a batch serves only while
+all goes well, and at any trouble *spills* into those queues. That let the log drop its old receipts, and it is also how a new storage node talks to an old
+log node. The alternative was one queue for each region with cumulative answers. It is tidier, but would have needed the old path anyway, for the upgrade.
+The price is that a spill resends, which fed itself on a starved log leader until its patience was made to follow the leader's pace.
+
+## Bundles
+
+Commit 3bb7872, removed by 501c1a8. A batch is one record under one epoch, the log neither judges nor indexes its parts, and a gateway gets one
+receipt for each frame. Nothing can be flushed, moved or replayed, so it is an upper bound. Both designs ran without moves or flushes, so that each node's regions
+lay on one or two log leaders, as bundles need. Each ran once on each of three machines, in a different order, for 50 s after 170.
+
+| Cores | Flat parts | Bundles |
+| --- | --- | --- |
+| Log | 0.89, 1.23, 1.40 | 0.91, 0.97, 1.12 |
+| Storage loops | 0.34, 0.46, 0.47 | 0.42, 0.47, 0.50 |
+| All | 2.02, 2.71, 2.94 | 2.25, 2.45, 2.71 |
+
+Bundles saved at most a fifth of the log and a tenth of the whole, and an index for replay would take most of that back. What counts is their
+premise. With four moves a second to random nodes and leaders on all 14 log nodes, the same machines took 3.3, 3.5 and 3.9 cores: storage nodes sent four times the
+messages. A cluster gets that gain from placement alone, by leaving a move's target to the controller, which prefers nodes that have the region's topic.
+Changing a region's topic as it moves would give it under random moves too. That hands authority between two Raft groups, and touches manifests' keys, the
+rollback guard and restores, for about half a core in ten.
+
+## A flood of a few nodes
+
+On one gateway and three nodes, 32 senders that wait for their answers got 3.7M samples/s with most cores idle: each waited two ticks. A tick of over
+12,000 rows now halves the period, at most twice (7a1e1cc). Flat out on 8 cores, one run each, 0.4.0 and then this:
+
+| | M points/s | M points per CPU-second | p50, ms |
+| --- | --- | --- | --- |
+| Remote write, 24 regions | 1.46, 1.96 | 0.43, 0.48 | 36, 25 |
+| Grouped lines, 24 regions | 12.6, 16.5 | 3.9, 3.6 | 24, 17 |
+| Remote write, 12,000 regions | 0.96, 0.81 | 0.13, 0.11 | 63, 71 |
+| Grouped lines, 12,000 regions | 7.0, 5.8 | 1.23, 1.22 | 44, 54 |
+
+With 12,000 regions the longer tick slows such senders. At a fixed 0.75M samples/s, which 0.4.0 could not keep up with, it was 0.15M against 0.10M. What stays is
+flushing: 4,000 regions share 128 MiB, so a flush has 32 KB, there are 800 a second, and each writes and syncs two objects for 2.3 ms. That is half of the storage nodes'
+time. Only a file that many regions share would remove it, and that was not built.
+
+## Wrong guesses
+
+- **That parts were half of the loop.** They were a seventh. Removing nearly all of their objects gained a tenth.
+- **That waves would give one wake-up a tick.** They gave 2.7 in place of 3.2. Senders' requests bunch on one gateway after another, so gateways need different
+  times to pack, and some have nothing. On separate machines the network spreads a wave over several milliseconds, and log nodes still sync four times a tick.
+- **That longer ticks only save.** Code that runs once a tick reaches C2 after 5,000 calls, which moved from minute 3 into the measured minutes: 0.14 cores became 0.26
+  to 0.36. See [the JVM's footprint](jvm-footprint.md).
+- **That moves caused a p99 of 200 ms.** It was collections that touched fresh pages, in both releases.
+
+## Not built
+
+| Idea | Worth, by the profile | Why not |
+| --- | --: | --- |
+| A node sends its whole batch to one log node, which forwards it | 0.5 cores | A hop, a second wait for the burst, and one more machine whose pauses stop everything |
+| An event loop of our own in place of Netty's | 0.5 | We would own TLS, back pressure and connection handling |
+| Sending to the third replica every fourth tick | 0.15 | That replica is what hides another's slow sync |
+| One log entry for all gateways' parts of a region | 0.15 | A new stored format, for 2% |
