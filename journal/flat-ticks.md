@@ -48,7 +48,7 @@ Cores of the slice's 25 storage loops, for remote write at 0.5M samples/s. Six t
 
 | Change | Commit | By itself |
 | --- | --- | --- |
-| One *batch* for each log node, with nothing kept for each topic | 490de5f | 0.837 to 0.750 on one machine. Sealing appends fell from 6.8% of the loop to 1.0, and 15% fewer bytes go to the log |
+| One *batch* for each log node, with nothing kept for each topic | 490de5f | 0.837 to 0.750 on one machine. Sealing and queueing appends fell from 6.8% of the loop to 1.9, and 15% fewer bytes go to the log |
 | *Waves*: a gateway packs all frames, then sends them back to back at an agreed moment | 60999f5 | Two machines, on and off in turn: wake-ups 1,764 to 1,503 and 1,914 to 1,557; loops 0.269 to 0.221 and 0.716 to 0.607. The median wait rose 3 ms on one and fell 1 on the other |
 | Warming in steps, one pointer for all parts at a time | 0666aee | Warming fell from 6.7% to 4.5% of the loop |
 | Longer ticks where they reach many regions | c59880a, a663c53 | From 30 to 48 ms: wake-ups 2,326 to 1,435 and syncs 1,160 to 641 a second. Loops 0.76 to 0.59, on different machines. The median wait rose from 38 to 52 ms |

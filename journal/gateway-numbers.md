@@ -3,7 +3,7 @@
 ## Problem
 
 Remote write brings a sample's labels with every sample. A gateway sent 76 bytes for each, or 306 with 15 labels, of which the leader logged 12. The
-leader then hashed and looked up each key with cold caches, at 245 ns a row where a hot loop needs 70. On separate machines those bytes set the wait.
+leader then hashed and looked up each key with cold caches, at about 240 ns a row. On separate machines those bytes set the wait.
 [Series numbers](series-numbers.md) had left this as the next thing to try.
 
 ## Options
@@ -49,7 +49,7 @@ help. Since acc6ae8 the parser makes a *digest* of 32 bytes while the row is in 
 
 With six labels on one machine the CPU is about even: the storage loops gain what the gateways lose. The gain is with long labels, where storage nodes now cost what they do with short ones (0.49 cores,
 against 0.4.0's 0.88 at 30 ms ticks), and on a real network, which carries a sixth to a sixteenth of the bytes. We had expected the leader's share of a row to fall by two thirds, and it fell by
-a quarter: the rest is the same cold misses, on other objects.
+a sixth: the rest is the same cold misses, on other objects.
 
 ## What it costs
 

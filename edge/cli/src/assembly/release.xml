@@ -26,6 +26,7 @@
         <include>LICENSE</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
   </fileSets>

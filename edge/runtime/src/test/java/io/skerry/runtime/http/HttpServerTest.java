@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +58,21 @@ class HttpServerTest {
                 "/stream",
                 Access.OPEN,
                 exchange -> Thread.startVirtualThread(() -> stream(exchange)))));
+  }
+
+  /** Returns once a condition holds. One that never does meets the test's time limit. */
+  private static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(1);
+    }
+  }
+
+  private static int answered(List<Socket> sockets) throws IOException {
+    int answered = 0;
+    for (Socket socket : sockets) {
+      answered += socket.getInputStream().available() > 0 ? 1 : 0;
+    }
+    return answered;
   }
 
   private static void echo(HttpExchange exchange) {
@@ -112,9 +128,7 @@ class HttpServerTest {
                 + (post("/echo", 3) + CLOSE + "xyz"));
     assertThat(answer).containsSubsequence(" 204 ", " 200 ", "abc", " 204 ", " 200 ", "xyz");
     // A body is freed when its handler returns, which is after the answer. A leak times out.
-    while (server.bodyBytes() != 0) {
-      Thread.sleep(1);
-    }
+    await(() -> server.bodyBytes() == 0);
   }
 
   @Test
@@ -203,12 +217,17 @@ class HttpServerTest {
     for (int count = 0; count < 20; count++) {
       slow.add(send(server, post("/echo", 200_000) + "\r\n" + "x".repeat(100_000)));
     }
-    Thread.sleep(500);
-    assertThat(server.bodyBytes()).isLessThanOrEqualTo(1 << 20);
+    // No more than ten fit, so the rest are turned away.
+    await(() -> answered(slow) >= 10 && server.bodyBytes() <= 1 << 20);
     String prompt = post("/echo", 150_000) + CLOSE + "y".repeat(150_000);
-    ask(server, prompt);
-    Thread.sleep(200);
-    assertThat(ask(server, prompt)).startsWith("HTTP/1.1 200");
+    await(() -> ask(server, prompt).startsWith("HTTP/1.1 200"));
+    assertThat(server.bodyBytes()).isLessThanOrEqualTo(1 << 20);
+    for (Socket socket : slow) {
+      if (socket.getInputStream().available() > 0) {
+        assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+            .isEqualTo("HTTP/1.1 503");
+      }
+    }
     for (Socket socket : slow) {
       socket.close();
     }
@@ -224,9 +243,7 @@ class HttpServerTest {
             new HttpServer(
                 options, List.of(Route.post("/echo", Access.WRITE, HttpServerTest::echo)));
         Socket slow = send(full, post("/echo", 100_000) + CLOSE + "x".repeat(90_000))) {
-      while (full.bodyBytes() < 100_000) {
-        Thread.sleep(1);
-      }
+      await(() -> full.bodyBytes() >= 100_000);
       assertThat(ask(full, post("/echo", 2000) + CLOSE + "y".repeat(2000)))
           .startsWith("HTTP/1.1 200");
       assertThat(new String(slow.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 503");
