@@ -35,8 +35,7 @@ public final class JvmOptions {
 
   /**
    * G1 reuses the memory of flushed buffers, where the serial collector copies survivors to ever
-   * new pages and stalls on their faults. What outlives two collections here lives long. Nodes
-   * change few references, so a pause can look at those itself, with no thread to prepare them.
+   * new pages and stalls on their faults. What outlives two collections here lives long.
    */
   private static final List<String> G1 =
       List.of(
@@ -44,13 +43,12 @@ public final class JvmOptions {
           "-XX:ParallelGCThreads=2",
           "-XX:ConcGCThreads=1",
           "-XX:MaxGCPauseMillis=10",
-          "-XX:MaxTenuringThreshold=1",
-          "-XX:-G1UseConcRefinement");
+          "-XX:MaxTenuringThreshold=1");
 
   /**
    * Keeps the heap little larger than what lives in it, so that its pages are reused. That takes
-   * frequent marking, which need not pause to look for unused classes, since nodes have none. A
-   * busy node's heap grows all the same, so this is for crowded machines only.
+   * frequent marking, which need not pause to look for unused classes, since nodes have none. It
+   * can cost a node that runs flat out a third of its rate, so it is for crowded machines only.
    */
   private static final List<String> G1_LEAN =
       List.of(
@@ -103,6 +101,10 @@ public final class JvmOptions {
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(small ? List.of("-XX:+UseSerialGC") : G1);
       options.addAll(lean && !small ? G1_LEAN : List.of());
+      if (role.role() == Role.STORAGE && !small) {
+        // It changes few references, so a pause can look at them with no thread to prepare them.
+        options.add("-XX:-G1UseConcRefinement");
+      }
     }
     if (small) {
       options.addAll(SMALL);
