@@ -21,6 +21,9 @@ public final class Simulate {
     }
   }
 
+  /** One failure shows that a planted bug is caught, and the other seeds would take minutes. */
+  private static final boolean STOPS_AT_FIRST = Boolean.getBoolean("skerry.stopAtFirstFailure");
+
   private final List<Failure> failures = new ArrayList<>();
   private Tally total = Tally.ZERO;
 
@@ -68,6 +71,10 @@ public final class Simulate {
   private synchronized void failed(Failure failure) {
     System.err.println("seed " + failure.seed + " failed");
     failures.add(failure);
+    if (STOPS_AT_FIRST) {
+      report();
+      System.exit(1);
+    }
   }
 
   private void report() {
