@@ -15,59 +15,81 @@ import io.skerry.systemtests.history.Recorder;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 
 /**
- * The clients of a promise check: the recorder, and beside it a bulk load with moves that makes the
- * cluster flush, trim and compact. Neither retries, so that every refusal can be checked.
+ * The clients of a promise check: the recorder, and beside it bulk loads with moves that make the
+ * cluster flush, trim and compact. None retries, so that every refusal can be checked.
  */
 final class Audit {
   static final int WRITERS = 8;
 
   private final Archive archive;
-  private final Bench bench;
-  private final Future<Report> load;
+  private final List<Bulk> loads = new ArrayList<>();
   private final Recorder recorder;
+
+  private record Bulk(Bench bench, Future<Report> writing) {}
 
   interface Epilogue {
     void run() throws IOException, InterruptedException;
   }
 
-  Audit(List<URI> urls, String loadOptions, long seed) throws IOException, InterruptedException {
-    this(urls, loadOptions, seed, WRITERS);
-  }
-
-  Audit(List<URI> urls, String loadOptions, long seed, int writers)
+  /** Each load has its options of {@code skerry bench}. The first also makes the archive. */
+  Audit(List<URI> urls, List<String> loadOptions, long seed, int writers)
       throws IOException, InterruptedException {
     String gateways = urls.stream().map(URI::toString).collect(Collectors.joining(","));
-    String options = "--url " + gateways + " --no-flush --seed " + seed + " " + loadOptions;
-    this.archive = new Archive(bench(options + " --duration 3s --check-threads 1"));
-    this.bench = bench(options + " --duration 24h --no-retry");
-    this.load = Background.call(bench::write);
+    String options = "--url " + gateways + " --no-flush --seed " + seed + " ";
+    this.archive =
+        new Archive(bench(options + loadOptions.getFirst() + " --duration 3s --check-threads 1"));
+    for (String load : loadOptions) {
+      Bench bench =
+          bench(options + load + " --duration 24h --no-retry --name bulk" + System.nanoTime());
+      loads.add(new Bulk(bench, Background.call(bench::write)));
+    }
     this.recorder = new Recorder(urls, System.getenv("SKERRY_TOKEN"), seed, writers);
   }
 
   /** Reads all that the stopped clients wrote from a cluster that was restored from the store. */
   void checkRestored(StoreClient restored) throws IOException, InterruptedException {
     recorder.readAll(Promise.RESTORABLE, restored);
-    Verdict verdict = bench.check(restored);
-    System.out.println("restored: " + verdict.text());
     History history = recorder.history();
-    history.add(
-        new Event.Ruling(history.now(), Promise.RESTORABLE, verdict.passed(), verdict.text()));
+    for (Bulk load : loads) {
+      Verdict verdict = load.bench.check(restored);
+      System.out.println("restored: " + verdict.text());
+      history.add(
+          new Event.Ruling(history.now(), Promise.RESTORABLE, verdict.passed(), verdict.text()));
+    }
   }
 
   private static Bench bench(String options) throws IOException {
     return Bench.of(options.split("\\s+", -1));
   }
 
-  /** How the bulk load's writes have been answered so far. */
+  /** How the bulk loads' writes have been answered so far. */
   Map<String, Long> loadStatuses() {
-    return bench.tally().statuses();
+    Map<String, Long> all = new TreeMap<>();
+    for (Bulk load : loads) {
+      load.bench.tally().statuses().forEach((status, count) -> all.merge(status, count, Long::sum));
+    }
+    return all;
+  }
+
+  /** Runs an action, during which every write of the bulk loads must be acknowledged. */
+  void refusingNothing(Scenario.Action action) throws Exception {
+    Map<String, Long> before = loadStatuses();
+    action.run();
+    Map<String, Long> after = loadStatuses();
+    before.remove("204");
+    after.remove("204");
+    if (!after.equals(before)) {
+      throw new AssertionError("the bulk loads' failures rose from " + before + " to " + after);
+    }
   }
 
   Recorder recorder() {
@@ -82,17 +104,21 @@ final class Audit {
   /** The same, with one more step once the clients have stopped and read everything. */
   boolean finish(Path historyFile, Epilogue epilogue)
       throws IOException, InterruptedException, ExecutionException {
-    bench.stop();
+    loads.forEach(load -> load.bench.stop());
     History history;
     try {
       history = recorder.finish();
     } finally {
       recorder.history().save(historyFile);
     }
-    System.out.println(load.get().text());
-    Verdict verdict = bench.check();
-    System.out.println(verdict.text());
-    boolean archiveIntact = archive.finish();
+    boolean intact = true;
+    for (Bulk load : loads) {
+      System.out.println(load.writing.get().text());
+      Verdict verdict = load.bench.check();
+      System.out.println(verdict.text());
+      intact &= verdict.passed() && verdict.points() > 0;
+    }
+    intact &= archive.finish();
     try {
       epilogue.run();
     } finally {
@@ -103,6 +129,6 @@ final class Audit {
         checker.describe(new Event.Fault("whole run", 0, history.now(), Expectation.OUTAGE)));
     Findings findings = checker.check();
     System.out.println(findings.text());
-    return archiveIntact && verdict.passed() && verdict.points() > 0 && findings.broken().isEmpty();
+    return intact && findings.broken().isEmpty();
   }
 }

@@ -22,6 +22,7 @@ final class ChoreScenarios {
           "moves",
           "kill-storage",
           "freeze-storage",
+          "stutter-storage",
           "kill-log",
           "kill-controller",
           "kill-everything",

@@ -52,9 +52,9 @@ final class Deletions {
         "/api/v1/admin/tsdb/delete_series?match%5B%5D="
             + StoreClient.escape("chore_n{round=\"%d\",doomed=\"true\"}".formatted(round)));
     expected.removeIf(point -> point.round == round && point.doomed());
-    check(selector, point -> point.round == round);
+    check(cluster, selector, point -> point.round == round);
     write(round, 1, DEVICES / 2);
-    check(selector, point -> point.round == round);
+    check(cluster, selector, point -> point.round == round);
     return true;
   }
 
@@ -63,7 +63,11 @@ final class Deletions {
   }
 
   void checkAll() throws InterruptedException {
-    check("chore_n", _ -> true);
+    checkAllIn(cluster);
+  }
+
+  void checkAllIn(LocalCluster copy) throws InterruptedException {
+    check(copy, "chore_n", _ -> true);
   }
 
   private void write(int round, long second, int devices) throws InterruptedException {
@@ -88,14 +92,15 @@ final class Deletions {
         });
   }
 
-  private void check(String selector, Predicate<Point> selected) throws InterruptedException {
+  private void check(LocalCluster from, String selector, Predicate<Point> selected)
+      throws InterruptedException {
     long start = history.now();
     List<Point> shown = new ArrayList<>();
     Await.until(
         selector + " is read",
         () -> {
           shown.clear();
-          try (ExportReader export = cluster.export(selector)) {
+          try (ExportReader export = from.export(selector)) {
             while (export.next()) {
               addPoints(export, shown);
             }

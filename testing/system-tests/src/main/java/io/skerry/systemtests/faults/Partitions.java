@@ -57,6 +57,14 @@ final class Partitions {
     }
   }
 
+  /** Loses some of the packets that a node sends to the others, so that TCP sends them again. */
+  void lose(NodeProcess sender, int percent) throws IOException, InterruptedException {
+    long mask = nodes.stream().filter(r -> !r.equals(sender)).mapToLong(this::bit).sum();
+    addRule(
+        "cuts meta skgid %d ct mark and %d != 0 numgen random mod 100 < %d meta mark set 1"
+            .formatted(group(sender), mask, percent));
+  }
+
   void heal() throws IOException, InterruptedException {
     Programs.run("nft", "flush chain inet skerry cuts");
   }

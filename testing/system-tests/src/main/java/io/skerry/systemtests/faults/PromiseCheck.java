@@ -40,6 +40,21 @@ public final class PromiseCheck implements Callable<Integer> {
   private static final String LOAD =
       "--series 100k --rate 200k --batch 200 --shuffled --moves-per-second 3";
 
+  /**
+   * Its rows are mostly labels, so gateways number the keys of the ticks that have one of its
+   * requests. The other ticks spell theirs out, and each region gets both kinds in turn.
+   */
+  private static final String REMOTE_WRITE =
+      "--remote-write --labels 12 --series 20k --rate 20k --batch 500 --shuffled";
+
+  private static final String UP_FOR_DEEP_LOG =
+      "--log 3 --storage 9 --gateways 2 --controllers 2 --regions 1200 --topics 6"
+          + " --auto-split off --partition-by device";
+
+  /** About a row for each region in each tick. */
+  private static final String LOAD_FOR_DEEP_LOG =
+      "--remote-write --series 500k --rate 100k --batch 1000 --shuffled --connections 1000";
+
   /** A small heap splits merges, a slow store draws them out, and nothing moves unasked. */
   private static final String UP_FOR_FILES =
       "--small --storage 3 --gateways 2 --regions 8 --followers 1 --balance off"
@@ -103,6 +118,11 @@ public final class PromiseCheck implements Callable<Integer> {
   private boolean neighbours;
 
   @Option(
+      names = "--deep-log",
+      description = "Fail and slow nodes with minutes of tiny entries left to replay, instead.")
+  private boolean deepLog;
+
+  @Option(
       names = "--upgrade-from",
       description = "Start with this bin/skerry of an earlier release, and upgrade first.")
   private @Nullable String earlierRelease;
@@ -145,9 +165,15 @@ public final class PromiseCheck implements Callable<Integer> {
     return passed ? 0 : 1;
   }
 
-  private String load() {
-    return Objects.requireNonNullElse(
-        load, fullDisks ? LOAD_FOR_FULL_DISKS : files || neighbours ? LOAD_FOR_FILES : LOAD);
+  private List<String> loads() {
+    if (load != null) {
+      return List.of(load);
+    } else if (fullDisks) {
+      return List.of(LOAD_FOR_FULL_DISKS);
+    } else if (deepLog) {
+      return List.of(LOAD_FOR_DEEP_LOG);
+    }
+    return files || neighbours ? List.of(LOAD_FOR_FILES) : List.of(LOAD, REMOTE_WRITE);
   }
 
   private String up() {
@@ -155,14 +181,14 @@ public final class PromiseCheck implements Callable<Integer> {
       String reserve = " --disk-reserve " + (FullDiskScenarios.RESERVE_BYTES >> 20) + "MiB";
       return Objects.requireNonNullElse(up, UP_FOR_FULL_DISKS) + reserve;
     }
-    if (neighbours) {
-      return Objects.requireNonNullElse(up, UP_FOR_NEIGHBOURS);
+    if (neighbours || deepLog) {
+      return Objects.requireNonNullElse(up, deepLog ? UP_FOR_DEEP_LOG : UP_FOR_NEIGHBOURS);
     }
     return Objects.requireNonNullElse(up, files ? UP_FOR_FILES : spares ? UP_FOR_SPARES : UP);
   }
 
   private boolean watchOtherCluster(Path dir) throws Exception {
-    Audit audit = new Audit(urls, load(), seed);
+    Audit audit = new Audit(urls, loads(), seed, Audit.WRITERS);
     Thread.sleep(Duration.ofSeconds(seconds));
     audit
         .recorder()
@@ -178,7 +204,7 @@ public final class PromiseCheck implements Callable<Integer> {
       if (fullDisks) {
         return fillDisks(cluster, dir);
       }
-      if (!isolated || files || spares || neighbours) {
+      if (!isolated || files || spares || neighbours || deepLog) {
         System.out.println("partitions and power loss are left out");
         return audit(cluster, dir, (_, _) -> List.of());
       }
@@ -192,13 +218,15 @@ public final class PromiseCheck implements Callable<Integer> {
         return audit(
             cluster,
             dir,
-            (recorder, random) -> {
+            (audit, random) -> {
+              Recorder recorder = audit.recorder();
               List<Scenario> more = new ArrayList<>(disks.scenarios());
               more.addAll(new NodeScenarios(cluster, recorder, random).ofNetwork(network));
               more.add(
                   new Scenario(
                       "storm", Expectation.FROZEN_GATEWAY, new Storm(cluster, network, random)));
               more.add(new StallScenarios(cluster, recorder).ofNetwork(network));
+              more.addAll(new SlowScenarios(cluster, audit, random).ofNetwork(network));
               return more;
             });
       } finally {
@@ -217,26 +245,30 @@ public final class PromiseCheck implements Callable<Integer> {
       return audit(
           cluster,
           dir,
-          (recorder, random) -> new FullDiskScenarios(cluster, disks, recorder, random).all());
+          (audit, random) -> new FullDiskScenarios(cluster, disks, audit.recorder(), random).all());
     }
   }
 
   private boolean audit(
-      LocalCluster cluster, Path dir, BiFunction<Recorder, Random, List<Scenario>> privileged)
+      LocalCluster cluster, Path dir, BiFunction<Audit, Random, List<Scenario>> privileged)
       throws Exception {
     cluster.awaitHealthy();
     Await.until("writes are taken", () -> cluster.write("started n=1").statusCode() == 204);
-    Audit audit = new Audit(cluster.client().urls(), load(), seed);
+    Audit audit = new Audit(cluster.client().urls(), loads(), seed, Audit.WRITERS);
     Recorder recorder = audit.recorder();
     recorder.awaitWrites();
 
     Random random = new Random(seed);
     List<Scenario> scenarios = new ArrayList<>();
     if (earlierRelease != null) {
+      var mixes =
+          new MixedReleaseScenarios(cluster, recorder, earlierRelease, Programs.skerry(), dir);
+      scenarios.addAll(mixes.beforeUpgrade());
       scenarios.addAll(
           new UpgradeScenarios(
                   cluster, recorder, earlierRelease, Programs.skerry(), Duration.ofSeconds(10))
               .all());
+      scenarios.addAll(mixes.afterUpgrade());
     }
     if (files) {
       ExportScenarios exports = new ExportScenarios(cluster, recorder, random);
@@ -249,16 +281,20 @@ public final class PromiseCheck implements Callable<Integer> {
       scenarios.addAll(new LogLossScenarios(cluster, recorder).withSpares());
     } else if (neighbours) {
       scenarios.addAll(new NeighbourScenarios(cluster).all());
+    } else if (deepLog) {
+      scenarios.addAll(new DeepLogScenarios(cluster, audit).all());
+      scenarios.addAll(new SlowScenarios(cluster, audit, random).ofProcesses());
     } else if (!fullDisks) {
       scenarios.addAll(new MoveScenarios(cluster, recorder, random).all());
       scenarios.addAll(new NodeScenarios(cluster, recorder, random).ofProcesses());
       scenarios.addAll(new LogLossScenarios(cluster, recorder).ofRestarts());
       scenarios.addAll(new OutageScenarios(cluster).all());
     }
-    scenarios.addAll(privileged.apply(recorder, random));
-    boolean mainSuite = !(files || spares || neighbours || fullDisks);
+    scenarios.addAll(privileged.apply(audit, random));
+    boolean mainSuite = !(files || spares || neighbours || fullDisks || deepLog);
     if (mainSuite) {
       scenarios.addAll(new StallScenarios(cluster, recorder).ofProcesses());
+      scenarios.addAll(new SlowScenarios(cluster, audit, random).ofProcesses());
       scenarios.addAll(new RogueScenarios(cluster, recorder, random).all());
       // Last, since they change the regions and topics that the others choose from.
       scenarios.addAll(new SplitScenarios(cluster, recorder, random).all());

@@ -65,7 +65,7 @@ final class UpgradeScenarios {
     restart(cluster.nodes(role), later);
   }
 
-  private static void restart(List<NodeProcess> nodes, String release)
+  static void restart(List<NodeProcess> nodes, String release)
       throws IOException, InterruptedException {
     for (NodeProcess node : nodes) {
       node.terminate();

@@ -13,6 +13,7 @@ import io.skerry.systemtests.harness.Scale;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -40,7 +41,11 @@ class RollingUpgradeTest {
             shape
                 + " --topics 2 --gateways 2 --controllers 2 --followers 1 --partition-by device")) {
       Audit audit =
-          new Audit(cluster.client().urls(), load + " --shuffled", 1, Scale.pick(1, Audit.WRITERS));
+          new Audit(
+              cluster.client().urls(),
+              List.of(load + " --shuffled"),
+              1,
+              Scale.pick(1, Audit.WRITERS));
       audit.recorder().awaitWrites();
       Duration mixed = Duration.ofSeconds(Scale.pick(1, 10));
       for (Scenario step :
