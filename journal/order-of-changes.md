@@ -56,3 +56,20 @@ A backup has each region from its own moment and the settings from the end, so a
 list. The new cluster's leaders applied it at their first survey, after their first writes. All that such a manifest holds
 came before the delete, so the restore now adds the tombstone itself and marks the delete as applied. A region with no
 manifest in the backup has nowhere to note that, so storage nodes also never begin a delete that is marked so.
+
+## In the simulator
+
+`CROSSED_CHORES` gives the operator a client that times out, and a mishap for most of its calls. A chain of repeats counts as one delete
+that ends with the first 204, so a copy that wakes later shows as a lost write. The earlier scenario never repeated a delete, and let one
+without an answer hide anything for good, which is why it saw none of this.
+
+The first 1,190 runs had 8 failures, all in the harness: a mishap restarted a controller of a cluster that was being replaced by its
+restore. The next 2,152 passed. `restore-skips-deletes` and `finished-delete-begun-again` survived at first. The checker now holds a restored cluster to the deletes
+that its backup's settings list, and more deletes are aimed at backups.
+
+| Planted bug | Runs that failed |
+| --- | --: |
+| `caller-taken-to-wait`; `change-unconfirmed`; `settings-unfenced` | 22; 19; 13 of 148 |
+| `change-keeps-no-place`; `gateway-ignores-its-pause`; `place-before-claim` | 8; 7; 3 of 148 |
+| `restore-skips-deletes`; `undo-writes-nothing`; `finished-delete-begun-again` | 10; 2; 1 of 287 |
+| `purge-keeps-removed-rules`; `purge-skips-the-log`; `wipe-reuses-segments`; `purge-skips-the-caches` | 32; 18; 11; 3 of 57 |
