@@ -99,6 +99,7 @@ public final class ControllerNode implements Node {
   private void activate(Log.ClaimResult.Won claim) {
     LOG.info("now the active controller, at epoch {}", claim.state().epoch());
     duty.stop();
+    around.liveness().doubtMassDeath();
     duty = new ActiveController(around, state, claim);
     activeGauge.set(1);
   }

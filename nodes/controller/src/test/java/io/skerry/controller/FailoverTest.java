@@ -95,6 +95,28 @@ class FailoverTest {
   }
 
   @Test
+  void aStandbyThatWasCutOffDoesNotActOnWhatItMissed() {
+    var cluster = ModelCluster.running(5, 24, 8, STILL);
+    long epochs = cluster.epochs();
+    String standby = cluster.activeController().id().equals("c3") ? "c2" : "c3";
+    cluster.world.network().isolate(standby);
+    cluster.run(30_000);
+
+    // Its links to the log and to one storage node are the first to come back.
+    cluster.world.network().heal();
+    cluster.controllers.keySet().forEach(other -> cluster.world.network().cut(other, standby));
+    for (int node = 2; node <= 8; node++) {
+      cluster.world.network().cut("s" + node, standby);
+    }
+    cluster.run(3_000);
+    cluster.world.network().heal();
+    cluster.run(10_000);
+
+    assertThat(cluster.activeController().id()).isEqualTo(standby);
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+  }
+
+  @Test
   void changingControllerMovesNothing() {
     var cluster = ModelCluster.running(6, 12, 3, STILL.withFollowers(1).withSnapshotEvery(2));
     long epochs = cluster.epochs();

@@ -7,6 +7,7 @@ import io.skerry.control.ControlLink;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -27,6 +28,7 @@ public final class Liveness {
   private static final class Pulse {
     NodeInfo node;
     long heardAt;
+    long excusedUntil;
     int breaks;
     boolean alive = true;
 
@@ -63,8 +65,25 @@ public final class Liveness {
       noteGap(ticks.since(pulse.heardAt));
     }
     pulse.heardAt = ticks.now();
+    pulse.excusedUntil = 0;
     pulse.breaks = 0;
     pulse.alive = true;
+  }
+
+  /**
+   * Call on taking over. A standby that has lost most nodes was probably cut off itself, and its
+   * claim got through with the first packets after that. So they get time to be heard again. One
+   * that is dead and refuses connections is still found at once.
+   */
+  public void doubtMassDeath() {
+    List<Pulse> lost = pulses.values().stream().filter(pulse -> !pulse.alive).toList();
+    if (2 * lost.size() > pulses.size()) {
+      for (Pulse pulse : lost) {
+        pulse.excusedUntil = ticks.now() + MASS_SILENCE_FACTOR * timeoutTicks;
+        pulse.breaks = 0;
+        pulse.alive = true;
+      }
+    }
   }
 
   /** Starts the clock for a node that should be there, unless it is known already. */
@@ -119,7 +138,7 @@ public final class Liveness {
     // When most nodes go quiet together, the likelier cause is this controller's own network.
     long limit = patience() * (3 * quiet > 2 * alive ? MASS_SILENCE_FACTOR : 1);
     for (Pulse pulse : pulses.values()) {
-      pulse.alive &= ticks.since(pulse.heardAt) <= limit;
+      pulse.alive &= ticks.since(pulse.heardAt) <= limit || ticks.now() < pulse.excusedUntil;
     }
   }
 
