@@ -101,6 +101,19 @@ class TopicKeeperTest {
   }
 
   @Test
+  void leavesLeadersAloneForAWhileAfterALoss() {
+    cluster.run(30_000);
+    cluster.world.host("a1").kill();
+    for (int topic = 0; topic < TOPICS; topic++) {
+      topics.get(topic).leader = topic % 2 == 0 ? "b1" : "c0";
+    }
+    cluster.run(8_000);
+    assertThat(topicsByLeader()).containsExactly(3L, 3L);
+    cluster.run(10_000);
+    assertThat(topicsByLeader()).containsExactly(6L);
+  }
+
+  @Test
   void spreadsLeadersWhileWritingIsHeavy() {
     cluster.run(30_000);
     bytesPerSecond = 20_000_000;

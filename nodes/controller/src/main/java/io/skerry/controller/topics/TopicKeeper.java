@@ -64,7 +64,7 @@ public final class TopicKeeper {
     goals.forEach((topic, goal) -> expect(topics, topic, goal));
     List<Member> usable = roster.usable(Role.LOG);
     @Nullable Member[] planned = plan(topics);
-    transfersLeft = TRANSFERS_PER_REVIEW;
+    transfersLeft = settled() ? TRANSFERS_PER_REVIEW : 0;
     for (int topic = 0; topic < topics.count(); topic++) {
       Member leader = topics.leader(topic);
       if (leader == null || leader.process == null) {
@@ -99,6 +99,18 @@ public final class TopicKeeper {
         }
       }
     }
+  }
+
+  /**
+   * Each hand-over makes every storage node send its entries for that log node again. The plan also
+   * shifts with each replica that moves. So leaders are not rearranged while the log recovers.
+   */
+  private boolean settled() {
+    return goals.isEmpty()
+        && roster.withRole(Role.LOG).stream()
+            .noneMatch(
+                node ->
+                    node.down() && around.ticks().since(node.presenceChangedAt) <= STABLE_TICKS);
   }
 
   public boolean anySlowLeader() {
