@@ -2,9 +2,13 @@ package io.skerry.runtime;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /**
  * Has a thread give way to those that take writes, in this process and in others on the machine.
@@ -18,6 +22,7 @@ public final class LowPriority {
 
   private static final int PRIO_PROCESS = 0;
   private static final int CALLER = 0;
+  private static final Path THREADS = Path.of("/proc/self/task");
 
   /** Linked by the first such thread, and so not by the loop. */
   private static final class Native {
@@ -34,12 +39,41 @@ public final class LowPriority {
   /** The task lowers its thread's priority for good. */
   public static Runnable of(Runnable task) {
     return () -> {
-      try {
-        Native.SET_PRIORITY.invokeExact(PRIO_PROCESS, CALLER, NICE);
-      } catch (Throwable impossible) {
-        throw new AssertionError(impossible);
-      }
+      lower(CALLER);
       task.run();
     };
+  }
+
+  /**
+   * Lowers the optimizing compiler's threads, on Linux. A failover runs code that no node has
+   * compiled yet, so every node's compiler wants a whole core just when the loops need it.
+   */
+  public static void lowerCompiler() throws IOException {
+    if (!Files.isDirectory(THREADS)) {
+      return;
+    }
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
+      for (Path thread : threads) {
+        if (nameOf(thread).startsWith("C2 Compiler")) {
+          lower(Integer.parseInt(thread.getFileName().toString()));
+        }
+      }
+    }
+  }
+
+  private static String nameOf(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm"));
+    } catch (IOException ended) {
+      return "";
+    }
+  }
+
+  private static void lower(int thread) {
+    try {
+      Native.SET_PRIORITY.invokeExact(PRIO_PROCESS, thread, NICE);
+    } catch (Throwable impossible) {
+      throw new AssertionError(impossible);
+    }
   }
 }

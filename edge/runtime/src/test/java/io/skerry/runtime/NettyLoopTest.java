@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -29,6 +30,22 @@ class NettyLoopTest {
             .isEqualTo(givesWay ? Math.max(own, LowPriority.NICE) : own);
       }
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theOptimizingCompilerGivesWay() throws Exception {
+    int own = nice();
+    // A stand-in, since the tests' own JVM may run without that compiler.
+    var compiler =
+        new FutureTask<>(
+            () -> {
+              LowPriority.lowerCompiler();
+              return nice();
+            });
+    Thread.ofPlatform().name("C2 CompilerThread9").start(compiler);
+    assertThat(compiler.get()).isEqualTo(Math.max(own, LowPriority.NICE));
+    assertThat(nice()).isEqualTo(own);
   }
 
   private static int nice() throws IOException {

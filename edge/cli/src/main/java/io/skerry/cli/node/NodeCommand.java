@@ -11,6 +11,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.FormatLevel;
 import io.skerry.cli.options.HostPort;
 import io.skerry.cli.options.StoreLocation;
+import io.skerry.runtime.LowPriority;
 import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.PrometheusMetrics;
 import io.skerry.runtime.StartupException;
@@ -127,6 +128,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     Disk disk = folder.claim(cluster.id(), self.role(), id);
     folder.checkUsedWith(objects, self);
 
+    LowPriority.lowerCompiler();
     NettyLoop loop = new NettyLoop(new SecureRandom().nextLong(), NodeProcess::crash);
     TcpNetwork network =
         new TcpNetwork(
