@@ -64,6 +64,21 @@ final class SlowNodesTest {
   }
 
   @Test
+  void workInShortTurnsDoesNotHideASlowNetwork() {
+    start(3);
+    workInShortTurns(cluster.world.host("s1"));
+    cluster.run(10_000);
+    assertThat(slow()).isEmpty();
+    delay(1);
+    cluster.await("s1 to be empty", 5_000, () -> cluster.ledBy("s1").isEmpty());
+  }
+
+  private void workInShortTurns(SimHost node) {
+    node.work(Duration.ofMillis(7));
+    cluster.world.after(Duration.ofMillis(10), () -> workInShortTurns(node));
+  }
+
+  @Test
   void aSlowNodeIsNamedEmptiedAndGivenNothing() {
     start(3);
     delay(1);

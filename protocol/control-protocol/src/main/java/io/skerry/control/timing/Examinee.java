@@ -49,7 +49,7 @@ final class Examinee {
     // Time in which the node worked is not held against it: its load would follow its regions. A
     // first answer does not count, since it may have waited for a connection.
     long workedNanos = pong.busyNanos() - busyNanos;
-    long idleWaitNanos = nowNanos - pong.sentNanos() - workedNanos;
+    long idleWaitNanos = unexplained(nowNanos - pong.sentNanos(), workedNanos);
     if (workedNanos >= 0 && idleWaitNanos > LATE_NANOS) {
       lateAnswers.addLast(new Sample(nowNanos, idleWaitNanos));
     }
@@ -58,6 +58,16 @@ final class Examinee {
     awaited = false;
     answeredNanos = nowNanos;
     busyNanos = pong.busyNanos();
+  }
+
+  /**
+   * Work that fills a round trip explains it. Work that leaves the loop idle for much of it comes
+   * in short turns, each of which would have let the ping through, so it explains far less than its
+   * length. The cube is a smooth step between the two.
+   */
+  private static long unexplained(long roundTripNanos, long workedNanos) {
+    double share = Math.min(1, (double) workedNanos / (double) Math.max(1, roundTripNanos));
+    return (long) ((double) roundTripNanos * (1 - share * share * share));
   }
 
   void forgetOld(long nowNanos) {
