@@ -213,7 +213,7 @@ final class ActiveController implements ControllerNode.Duty {
       roster.reviewLogContact(topics.allLed());
       rollCall.everySecond();
       storeChecks.everySecond();
-      slowNodes.everySecond();
+      slowNodes.everySecond(topics);
       quarantine.everySecond();
     }
     act();

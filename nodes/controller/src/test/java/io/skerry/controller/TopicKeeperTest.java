@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,8 @@ class TopicKeeperTest {
   private final List<Topic> topics = new ArrayList<>();
   private final ModelCluster cluster;
   private int steps;
+  private String lagging = "";
+  private boolean handsOver = true;
   private long bytesPerSecond;
 
   TopicKeeperTest() {
@@ -125,6 +128,35 @@ class TopicKeeperTest {
     bytesPerSecond = 5_000_000;
     cluster.run(60_000);
     assertThat(topicsByLeader()).containsExactly(6L);
+  }
+
+  @Test
+  void aLeaderLosesItsTopicsIfAllOfThemLagForSeconds() {
+    cluster.addStorage(1);
+    handsOver = false;
+    for (int topic = 0; topic < TOPICS; topic++) {
+      topics.get(topic).leader = topic < 3 ? "a1" : "b1";
+    }
+    writeWithDelay(10, topic -> topic == 0);
+    writeWithDelay(10, _ -> true);
+    writeWithDelay(2, topic -> topic < 3);
+    writeWithDelay(10, _ -> false);
+    assertThat(cluster.stateOf("a1")).isEqualTo("up");
+
+    lagging = "a1";
+    writeWithDelay(7, topic -> topic < 3);
+    assertThat(cluster.stateOf("a1")).isEqualTo("slow");
+    assertThat(topics).noneMatch(topic -> topic.leader.equals(lagging));
+  }
+
+  private void writeWithDelay(int seconds, IntPredicate delayed) {
+    var node = cluster.world.host("s1").info().address();
+    for (int tenth = 0; tenth < 10 * seconds; tenth++) {
+      for (int topic = 0; topic < TOPICS; topic++) {
+        cluster.gateway.waits().record(node, topic, delayed.test(topic) ? 900_000_000 : 50_000_000);
+      }
+      cluster.run(100);
+    }
   }
 
   private Collection<Long> topicsByLeader() {
@@ -229,7 +261,10 @@ class TopicKeeperTest {
 
     @Override
     public void onTakeLead(int topic, long term) {
-      throw new AssertionError("no node is slow");
+      assertThat(lagging).as("the slow node").isNotEmpty();
+      topics.get(topic).leader = id;
+      steps++;
+      link.statusChanged();
     }
 
     @Override
@@ -278,7 +313,7 @@ class TopicKeeperTest {
 
     @Override
     public void onTransferLeader(int number, String to) {
-      if (topics.get(number).leader.equals(id)) {
+      if (handsOver && topics.get(number).leader.equals(id)) {
         topics.get(number).leader = to;
         steps++;
         link.statusChanged();

@@ -7,6 +7,7 @@ import io.skerry.control.timing.TimingMessage.Findings;
 import io.skerry.control.timing.TimingMessage.Watch;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.cluster.Topics;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ public final class SlowNodes {
   private final Roster roster;
   private final WaitBoard board;
   private final Suspects suspects;
+  private final LaggingLeaders leaders = new LaggingLeaders();
   private final Consumer<Member> onChange;
   private final Map<Address, Vote> votes = new HashMap<>();
   private List<Member> examiners = List.of();
@@ -79,13 +81,14 @@ public final class SlowNodes {
     }
   }
 
-  public void everySecond() {
+  public void everySecond(Topics topics) {
     votes.values().removeIf(vote -> around.ticks().since(vote.tick) > VOTE_TICKS);
     judged()
         .filter(node -> node.pace.slow() && node.pace.rested(around.ticks().now()))
         .forEach(this::takeBack);
     board.review();
     suspects.review(board);
+    leaders.everySecond(topics, board, this::setAside);
     direct(true);
   }
 
@@ -105,13 +108,21 @@ public final class SlowNodes {
         evidence.add(vote.evidence.get(node.address()));
       }
     }
-    boolean wasSlow = node.pace.slow();
-    if (2 * evidence.size() <= voters || !node.up() || (!wasSlow && !makeRoom(node.role()))) {
+    if (2 * evidence.size() > voters) {
+      setAside(node, evidence.getFirst());
+    } else {
       // The other examiners may not have been looking.
+      suspects.add(node);
+    }
+  }
+
+  private void setAside(Member node, String evidence) {
+    boolean wasSlow = node.pace.slow();
+    if (!node.up() || (!wasSlow && !makeRoom(node.role()))) {
       suspects.add(node);
       return;
     }
-    node.pace.onSlow(evidence.getFirst(), around.ticks().now());
+    node.pace.onSlow(evidence, around.ticks().now());
     if (!wasSlow) {
       LOG.warn("{} node {} is slow: {}", node.role().label(), node.id(), node.pace.evidence());
       onChange.accept(node);
