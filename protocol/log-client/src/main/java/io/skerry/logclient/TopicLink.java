@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives one topic's requests to an answer from whichever node leads it. */
 final class TopicLink {
-  /** An answer this late starts a search for another leader. */
-  private static final long SEARCH_AFTER_NANOS = 200_000_000;
+  /**
+   * An answer this late starts a search for another leader. None is elected sooner, unless a
+   * connection breaks, and the search is more work for a leader that is only slow.
+   */
+  private static final long SEARCH_AFTER_NANOS = 500_000_000;
 
   /** An answer this late from a live leader was probably lost. */
   private static final long RESEND_NANOS = 500_000_000;
