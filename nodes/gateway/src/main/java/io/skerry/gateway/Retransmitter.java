@@ -57,6 +57,11 @@ final class Retransmitter {
   private int[] newestParts = {};
   private @Nullable Delay[] delays = {};
 
+  /** By topic, the newest cut of which a part has been acknowledged. */
+  private long[] acknowledgedCuts = {};
+
+  private long newestAcknowledgedCut;
+
   /** These regions send nothing until they send everything again. */
   private final BitSet paused = new BitSet();
 
@@ -122,9 +127,11 @@ final class Retransmitter {
       if (cut != null && part >= 0 && cut.isOpen(part)) {
         Peer leader = leaderOf(receipts.region());
         leader.acknowledged(cut.number, nowNanos);
+        int topic = cluster.topicOf(receipts.region());
+        noteProgress(topic, cut);
         if (!leader.equals(timed)) {
           timed = leader;
-          waits.record(leader.address, cluster.topicOf(receipts.region()), nowNanos - cut.nanos);
+          waits.record(leader.address, topic, nowNanos - cut.nanos);
         }
         close(cut, part, null);
         if (cut.isDone()) {
@@ -132,6 +139,24 @@ final class Retransmitter {
         }
       }
     }
+  }
+
+  private void noteProgress(int topic, Cut cut) {
+    if (topic >= acknowledgedCuts.length) {
+      acknowledgedCuts = Arrays.copyOf(acknowledgedCuts, topic + 1);
+    }
+    acknowledgedCuts[topic] = Math.max(acknowledgedCuts[topic], cut.number);
+    newestAcknowledgedCut = Math.max(newestAcknowledgedCut, cut.number);
+  }
+
+  /**
+   * Whether other topics have got past this cut, and the region's has not. Then the part most
+   * likely waits in the log, with all of that topic's, and sending them again only adds work.
+   */
+  private boolean topicLags(int region, Cut cut) {
+    int topic = cluster.topicOf(region);
+    long acknowledged = topic < acknowledgedCuts.length ? acknowledgedCuts[topic] : 0;
+    return acknowledged <= cut.number && newestAcknowledgedCut > cut.number;
   }
 
   /** A receipt is nearly always for the region's newest part, which saves a search. */
@@ -244,8 +269,9 @@ final class Retransmitter {
     }
     long ageNanos = nowNanos - cut.nanos;
     destinations.stalled[region] = ageNanos >= settings.admissionDeadline().toNanos() / 2;
+    int doublings = topicLags(region, cut) ? MAX_DOUBLINGS : Math.min(delay.resends, MAX_DOUBLINGS);
     long patienceNanos =
-        (settings.resendAfter().toNanos() << Math.min(delay.resends, MAX_DOUBLINGS))
+        (settings.resendAfter().toNanos() << doublings)
             + destinations.heldBytes(region) * NANOS_PER_HELD_BYTE;
     long silentNanos = leaderOf(region).nanosWithoutProgressTo(cut, nowNanos);
     if (Math.min(silentNanos, nowNanos - delay.resentNanos) >= patienceNanos) {

@@ -31,6 +31,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   private final Network.Channel<WriteMessage> channel;
   private Room room;
   int frames;
+  int framesWithRows;
   int periods;
   boolean supersedes;
 
@@ -53,6 +54,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   @Override
   public void onMessage(Address from, WriteMessage message) {
     frames++;
+    framesWithRows += message instanceof WriteMessage.Frame ? 1 : 0;
     if (nanosPerMessage == 0) {
       answer(from, message);
     } else {

@@ -42,6 +42,17 @@ class GatewayNodeTest {
   }
 
   @Test
+  void aTopicThatLagsBehindTheOthersIsNotSentItsPartsAgain() {
+    rig.nodes.getFirst().nanosPerMessage = ofSeconds(1).toNanos();
+    Sent slow = rig.write(0);
+    rig.world.runFor(ofMillis(50));
+    rig.await(rig.write(Rig.REGIONS - 1));
+    rig.world.runFor(ofMillis(900));
+    assertThat(rig.await(slow)).isInstanceOf(Stored.class);
+    assertThat(rig.nodes.getFirst().framesWithRows).isOne();
+  }
+
+  @Test
   void aMoveCostsTheClientOnlyARoundTrip() {
     rig.move(0, 1);
     Sent sent = rig.write(0, 2);

@@ -48,7 +48,7 @@ final class Rig {
 
   /** Prepares the storage nodes before the gateway is ready. */
   Rig(long seed, GatewaySettings settings, Consumer<FakeStorage> prepare) {
-    world = new SimWorld(seed, SimWorld.spec(REGIONS, 1, 3));
+    world = new SimWorld(seed, SimWorld.spec(REGIONS, 2, 3));
     host = world.addHost(Role.GATEWAY, "g1");
     gateway =
         host.start(
