@@ -24,7 +24,7 @@ public record GatewaySettings(
 
   public static GatewaySettings defaults() {
     return new GatewaySettings(
-        256 << 20,
+        512 << 20,
         32 << 10,
         Duration.ofMillis(10),
         Duration.ofSeconds(4),
