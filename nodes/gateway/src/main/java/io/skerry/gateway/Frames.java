@@ -101,13 +101,16 @@ final class Frames {
     } else {
       warmed += cut.warm();
     }
-    flush(cut, timing, numbered);
+    flush(cut, timing, numbered, timing == TickTimer.Timing.WAVE);
     numbers.end();
   }
 
-  /** Sends the parts that were added, of an earlier cut. They depend on no numbers. */
+  /**
+   * Sends the parts that were added, of an earlier cut. They depend on no numbers. A failover
+   * resends dozens of cuts to every node, so a node's frames leave together, at the turn's end.
+   */
   void resend(Cut cut) {
-    flush(cut, TickTimer.Timing.AT_ONCE, false);
+    flush(cut, TickTimer.Timing.AT_ONCE, false, true);
   }
 
   /** The leader may have missed some of the region's numbers, or be another node. */
@@ -115,7 +118,7 @@ final class Frames {
     numbers.forget(region);
   }
 
-  private void flush(Cut cut, TickTimer.Timing timing, boolean numbered) {
+  private void flush(Cut cut, TickTimer.Timing timing, boolean numbered, boolean together) {
     if (schemaFrames.length < cut.schemas.length) {
       schemaFrames = new long[cut.schemas.length];
       schemaNumbers = new int[cut.schemas.length];
@@ -124,14 +127,15 @@ final class Frames {
     begun.sort(Peer.SENDING_ORDER);
     for (Peer peer : begun) {
       while (peer.firstPart != END) {
-        sendFrame(peer, cut, timing, numbered && peer.takesNumbers);
+        sendFrame(peer, cut, timing, numbered && peer.takesNumbers, together);
       }
     }
     begun.clear();
   }
 
   /** Takes as many of the node's parts as fit. */
-  private void sendFrame(Peer peer, Cut cut, TickTimer.Timing timing, boolean numbered) {
+  private void sendFrame(
+      Peer peer, Cut cut, TickTimer.Timing timing, boolean numbered, boolean together) {
     int count = 0;
     for (long bytes = 0; peer.firstPart != END && bytes < FULL_FRAME_BYTES; count++) {
       int part = peer.firstPart;
@@ -152,7 +156,7 @@ final class Frames {
             timing != TickTimer.Timing.AT_ONCE,
             wantedPeriods.getAsInt());
     WriteMessage message = numbered ? new WriteMessage.Numbered(content) : content;
-    if (timing == TickTimer.Timing.WAVE) {
+    if (together) {
       channel.send(peer.address, message);
     } else {
       // The network carries one frame while the next is packed.

@@ -10,6 +10,7 @@ import io.skerry.control.RegionTree;
 import io.skerry.control.timing.WaitMeter;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.write.WriteMessage;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ final class Retransmitter {
   private static final long NANOS_PER_HELD_BYTE = 64;
 
   private static final int MAX_DOUBLINGS = 2;
+  private static final long MAX_REST_NANOS = 50_000_000;
 
   /** A region whose parts were slow, or were sent again. */
   private static final class Delay {
@@ -68,6 +70,7 @@ final class Retransmitter {
   private final BitSet waiting = new BitSet();
   private final BitSet due = new BitSet();
   private long sweeps;
+  private long restUntilNanos;
 
   Retransmitter(
       NodeContext context,
@@ -83,6 +86,7 @@ final class Retransmitter {
     this.waits = waits;
     cluster = context.cluster();
     this.onEnd = onEnd;
+    restUntilNanos = loop.nowNanos();
     resize(destinations.regions());
     resends =
         context
@@ -222,9 +226,23 @@ final class Retransmitter {
     if (openParts[region] > 0) {
       paused.set(region);
       if (due.isEmpty()) {
-        loop.atTurnEnd(() -> resendAll(due));
+        arrangeResend();
       }
       due.set(region);
+    }
+  }
+
+  /**
+   * A resend looks at every open cut, however few its regions. During a failover news of leaders
+   * comes at every turn, so resends wait for twice as long as the last took, and leave the loop
+   * free.
+   */
+  private void arrangeResend() {
+    long waitNanos = restUntilNanos - loop.nowNanos();
+    if (waitNanos > 0) {
+      loop.after(Duration.ofNanos(waitNanos), () -> resendAll(due));
+    } else {
+      loop.atTurnEnd(() -> resendAll(due));
     }
   }
 
@@ -315,5 +333,7 @@ final class Retransmitter {
       frames.resend(cut);
     }
     regions.clear();
+    long endNanos = loop.nowNanos();
+    restUntilNanos = endNanos + Math.min(MAX_REST_NANOS, 2 * (endNanos - nowNanos));
   }
 }
