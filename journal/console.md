@@ -49,3 +49,12 @@ Replacing each table every 2 s dropped focus and selection, and lost a click who
 met different elements. Updating cells in place is not enough, because rows are sorted by load and
 moving a row also drops its focus. So rows are matched by key, others move around the one that is in
 use, the order holds while the pointer moves over a table, and nothing changes while a button is down.
+
+## A freeze must not hide an outage
+
+That rule was too wide. A selection anywhere froze every text it touched, so after "select all" the page
+never showed an outage. Now only a table's figure stands still, and only for 10 s after it is selected.
+
+The banner had two faults of its own, both in the controller. A first split takes a topic that has no leader yet, which
+counted as blocked: a topic now counts only once its first region has been led. And a log node that had started but
+not yet reported made the controller unsure for 2 s, which it showed as health: a blocked topic now stays so until it serves.

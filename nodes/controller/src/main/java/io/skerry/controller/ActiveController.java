@@ -120,7 +120,8 @@ final class ActiveController implements ControllerNode.Duty {
     settings = new SettingsKeeper(around, roster);
     retention = new RetentionKeeper(around, roster, settings);
     deletes = new DeleteKeeper(around, roster, regions, settings);
-    splitter = new Splitter(around, roster, regions, settings, surveys, views::topics);
+    splitter =
+        new Splitter(around, roster, regions, settings, surveys, views::topics, moves::remember);
     splitPolicy = new SplitPolicy(around, roster, regions, surveys, splitter);
     admin =
         new Admin(

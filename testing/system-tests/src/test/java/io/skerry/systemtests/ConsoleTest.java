@@ -1,6 +1,7 @@
 package io.skerry.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.skerry.api.console.ConsoleApi;
 import io.skerry.bench.store.StoreClient;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +70,7 @@ class ConsoleTest {
       findsMovesAndDrains(browser, cluster);
       namesAFailingStore(browser, cluster);
       namesALostQuorum(browser, cluster);
+      keepsTheOutageWhileALogNodeStarts(cluster);
 
       cluster.node("g1").kill();
       browser.awaitText("#problem", "cannot be reached. Check that it runs");
@@ -92,6 +95,17 @@ class ConsoleTest {
         .as("room for twelve digits")
         .isGreaterThan(85);
 
+    browser.click("#find-metric");
+    browser.awaitText("#metric-note", "of 2 metrics");
+    browser.fill("#metric-filter", "volt");
+    browser.click("#metrics button");
+    browser.awaitText(".u-legend", "feeder_voltage{");
+    assertThat(browser.text(EDITOR)).isEqualTo("feeder_voltage");
+
+    browser.type(EDITOR, "rate(feeder_votlage[5m])");
+    browser.awaitText(
+        "#query-note",
+        "No metric named feeder_votlage has points in this range. Did you mean feeder_voltage?");
     browser.fill(EDITOR, "sum(feeder_v");
     browser.awaitText("#query >> .cm-tooltip", "feeder_voltage");
     browser.fill(EDITOR, "feeder_voltage{site=\"<");
@@ -104,6 +118,10 @@ class ConsoleTest {
 
   private static void keepsTimesAndLinks(Browser browser, URI url, long now) throws Exception {
     assertThat(linked(browser, "end")).isGreaterThanOrEqualTo(now);
+    browser.evaluate("window.unreloaded = true; location.reload()");
+    browser.await("!window.unreloaded && document.querySelector('.u-legend') !== null");
+    browser.awaitText("#summary", "Regions served");
+    assertThat(browser.value("#from") + " to " + browser.value("#to")).isEqualTo("now-1h to now");
     browser.mouse("mousePressed", ".u-over", 0.5);
     browser.mouse("mouseMoved", ".u-over", 0.6);
     browser.mouse("mouseMoved", ".u-over", 0.75);
@@ -151,6 +169,7 @@ class ConsoleTest {
     browser.click("#confirm-yes");
     browser.awaitText("#action-note", to + " leads region " + region);
     browser.awaitText("#moves", from + to + "operatordone");
+    browser.awaitText("#locate-note", "Region " + region + ", on " + to);
     browser.type("#locate", "nothing_stored");
     browser.awaitText("#locate-note", "no such series is stored");
     browser.screenshot(Path.of("target/console-small.png"));
@@ -199,6 +218,7 @@ class ConsoleTest {
 
   private static void namesALostQuorum(Browser browser, LocalCluster cluster) throws Exception {
     cluster.awaitHealthy();
+    browser.evaluate("getSelection().selectAllChildren(document.body)");
     cluster.node("l1").sendKill();
     cluster.node("l2").kill();
     // Nothing can be recorded now, so this move stays under way.
@@ -221,6 +241,35 @@ class ConsoleTest {
     }
   }
 
+  private static void keepsTheOutageWhileALogNodeStarts(LocalCluster cluster) throws Exception {
+    cluster.node("l1").start();
+    Await.until(
+        "the controller has heard l1's replicas",
+        () -> {
+          assertThat(cluster.client().get("/admin/problems").toString()).contains("are blocked");
+          return cluster.client().get("/admin/topics").toString().contains("l1: recovering");
+        });
+  }
+
+  @Test
+  void aFirstSplitIsNoOutageAndIsListed() throws Exception {
+    try (var cluster = LocalCluster.start(dir, "--small --storage 1 --regions 2");
+        var browser = new Browser(dir)) {
+      var split =
+          CompletableFuture.runAsync(
+              () ->
+                  assertThatNoException()
+                      .isThrownBy(() -> cluster.client().post("/admin/regions/0/split")));
+      while (!split.isDone()) {
+        assertThat(cluster.client().get("/admin/problems").toString())
+            .doesNotContain("\"blocking\":true");
+      }
+      split.join();
+      browser.open(cluster.url());
+      browser.awaitText("#moves", "into 3 and 4, since an operator asked");
+    }
+  }
+
   @Test
   void staysUsableAtFullSizeBehindAToken() throws Exception {
     var local = HttpServer.Options.local();
@@ -234,6 +283,9 @@ class ConsoleTest {
       browser.awaitText("#summary", "12,000 of 12,000");
       assertThat(browser.text("#problem")).isEmpty();
       assertThat(browser.count("#storage tbody tr")).isEqualTo(150);
+      assertThat(browser.text("#storage tbody tr:nth-child(2)"))
+          .startsWith("s78")
+          .contains("slow", "340 ms");
       assertThat(browser.count("*")).isLessThan(10_000);
       assertThat(browser.text("#storage tbody tr")).startsWith("s77" + MARKUP + "down");
       assertThat(browser.evaluate("document.documentElement.scrollWidth <= innerWidth").asBoolean())
@@ -244,6 +296,13 @@ class ConsoleTest {
       assertThat(browser.count("#regions tbody tr")).isEqualTo(80);
       browser.type("#region-filter", "11999");
       assertThat(browser.text("#regions tbody")).startsWith("11999actives149");
+
+      browser.evaluate(
+          "window.unreloaded = true; location.href = '/?again#query=vector(7)&range=600'");
+      browser.await("!window.unreloaded && document.querySelector('#storage canvas') !== null");
+      browser.await(
+          "scrollY > 0 && document.querySelector('#query-section').getBoundingClientRect().bottom"
+              + " <= innerHeight");
       assertThat(browser.count("img")).isZero();
       assertThat(browser.exceptions()).isEmpty();
     }
@@ -263,7 +322,7 @@ class ConsoleTest {
         .isEqualTo(selected);
     assertThat(browser.evaluate("document.activeElement.textContent").asString()).isEqualTo("s5");
 
-    String button = "#storage tbody tr:nth-child(2) button";
+    String button = "#storage tbody tr:nth-child(3) button";
     browser.mouse("mouseMoved", button, 0.5);
     browser.mouse("mousePressed", button, 0.5);
     String pressed = browser.text(button);
@@ -313,9 +372,21 @@ class ConsoleTest {
 
   private static AdminReply.NodeView storageNode(int number, long rate) {
     String zone = number == 77 ? MARKUP : "zone-" + number % 3;
-    String state = number == 77 ? "down" : "up";
+    String state = number == 77 ? "down" : number == 78 ? "slow" : "up";
+    long bytes = number == 78 ? 0 : rate + 1;
     return new AdminReply.NodeView(
-        "s" + number, "storage", state, zone, "host:1", 80, 0, rate, rate * 900, 2L << 30, "", 0);
+        "s" + number,
+        "storage",
+        state,
+        zone,
+        "host:1",
+        80,
+        0,
+        bytes,
+        rate * 900,
+        2L << 30,
+        "",
+        number == 78 ? 340_000 : 21_000);
   }
 
   private static Route listing(String name, Supplier<List<?>> items) {

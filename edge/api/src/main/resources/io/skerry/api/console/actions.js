@@ -60,15 +60,27 @@ export async function drain(id) {
 export const undrain = (id) =>
   change(`nodes/${encodeURIComponent(id)}/undrain`, `Undraining ${id}`, () => `${id} takes work again.`);
 
+/** The answer to the last search, while it is shown. */
+let located = null;
+
+/** Says where that region is now, since it may have moved or been split. */
+export function showLocated({ regions }) {
+  if (!located) return;
+  const { region: id, warning } = located;
+  const region = regions.find((each) => each.id === id);
+  const place = region ? `, on ${region.leader || "no node"}, in topic ${region.topic}`
+    : regions.length ? ", which is no longer listed. Find the series again" : "";
+  note("locate-note", `Region ${id}${place}.${warning ? ` But ${warning}.` : ""}`, Boolean(warning));
+}
+
 /** Says where a series lives, and returns its region's id if that is known. */
 export async function locate(series, cluster) {
+  located = null;
   note("locate-note", "Looking…");
   try {
-    const { region: id, warning } = await call(`admin/locate?${new URLSearchParams({ series })}`);
-    const region = cluster.regions.find((each) => each.id === id);
-    const place = region ? `, on ${region.leader || "no node"}, in topic ${region.topic}` : "";
-    note("locate-note", `Region ${id}${place}.${warning ? ` But ${warning}.` : ""}`, Boolean(warning));
-    return id;
+    located = await call(`admin/locate?${new URLSearchParams({ series })}`);
+    showLocated(cluster);
+    return located.region;
   } catch (error) {
     note("locate-note", error.message.replace('invalid parameter "series":', "Cannot place it:"), true);
   }

@@ -43,7 +43,7 @@ function cell(content, className) {
 }
 
 const GOOD = new Set(["up", "standby", "active", "done"]);
-const BAD = new Set(["down", "unassigned", "blocked", "held", "sick", "aborted"]);
+const BAD = new Set(["down", "unassigned", "blocked", "held", "sick", "slow", "aborted"]);
 
 export function state(name, reason = "") {
   const className = GOOD.has(name) ? "good" : BAD.has(name) ? "bad" : "warn";
@@ -66,5 +66,8 @@ export const count = (number) => number.toLocaleString("en");
 
 export const millis = (amount) =>
   amount >= 10000 ? `${Math.round(amount / 1000)} s` : `${amount.toFixed(amount < 100 ? 1 : 0)} ms`;
+
+/** The mean wait of the writes that go through a node or topic; empty if there are none. */
+export const wait = ({ wait_micros }) => (wait_micros ? millis(wait_micros / 1000) : "");
 
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);

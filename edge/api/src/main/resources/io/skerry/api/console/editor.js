@@ -51,8 +51,12 @@ export function createEditor(host, range, onRun) {
   return {
     text: () => view.state.doc.toString().trim(),
     set: (insert) => view.dispatch({ changes: { from: 0, to: view.state.doc.length, insert } }),
+    /** Puts a metric in place of the selection, and of any name that touches it. */
     insert(text) {
-      view.dispatch(view.state.replaceSelection(text));
+      const { from, to } = view.state.selection.main;
+      const start = from - /(?:\{"[^{}]*"\}|[\w:]*)$/.exec(view.state.sliceDoc(0, from))[0].length;
+      const end = to + /^[\w:]*/.exec(view.state.sliceDoc(to))[0].length;
+      view.dispatch({ changes: { from: start, to: end, insert: text }, selection: { anchor: start + text.length } });
       view.focus();
     },
   };

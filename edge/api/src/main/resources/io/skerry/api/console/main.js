@@ -1,6 +1,6 @@
 // Refreshes the cluster's state and wires up its half of the page.
 
-import { drain, locate, move, undrain } from "./actions.js";
+import { drain, locate, move, showLocated, undrain } from "./actions.js";
 import { Refused, call, hasToken, setToken } from "./client.js";
 import { byId, note, onSubmit } from "./dom.js";
 import { showStorage } from "./nodes.js";
@@ -26,6 +26,7 @@ function render() {
   showSummary(cluster);
   showStorage(cluster.nodes.filter((node) => node.role === "storage"), cluster.regions);
   showRegions(cluster.regions);
+  showLocated(cluster);
   showMoves(cluster.moves);
   showTopics(cluster.topics);
   showOthers(cluster.nodes.filter((node) => node.role !== "storage"));

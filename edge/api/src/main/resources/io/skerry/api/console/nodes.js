@@ -1,7 +1,7 @@
 // The storage nodes, each with a strip of its regions. A strip is one canvas, so that 12,000
 // regions cost 150 elements.
 
-import { action, byId, bytes, count, element, fillTable, state, sum, urgency } from "./dom.js";
+import { action, byId, bytes, count, element, fillTable, state, sum, urgency, wait } from "./dom.js";
 
 const STRIP_PIXELS = 800;
 const COLORS = { active: "#3b82c4", changing: "#e8a02e", blocked: "#7d8793", hot: "#d64545" };
@@ -30,6 +30,7 @@ export function showStorage(nodes, regions) {
     ["Leads", (node) => count(node.leads), "number"],
     ["Follows", (node) => count(node.follows), "number"],
     ["Writes", (node) => `${bytes(node.bytes_per_second)}/s`, "number"],
+    ["Wait", wait, "number"],
     ["Regions by load", () => element("canvas", { width: STRIP_PIXELS, height: 1 }), "strip"],
     ["Write buffer", pressure],
     ["", drainButton],

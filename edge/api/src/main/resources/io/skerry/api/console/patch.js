@@ -13,6 +13,15 @@ function selected(node) {
   return !selection.isCollapsed && selection.containsNode(node, true);
 }
 
+/** A figure that has just been selected stands still, so that it can be copied. Nothing else ever does. */
+const COPYING_MILLIS = 10000;
+
+let selectedAt = 0;
+document.addEventListener("selectionchange", () => { selectedAt = performance.now(); });
+
+const beingCopied = (text) =>
+  text.parentElement.matches("td.number") && selected(text) && performance.now() - selectedAt < COPYING_MILLIS;
+
 const keyOf = (node, index) => node.dataset?.key ?? `at ${index}`;
 
 /** Makes the parent's children like the fresh ones. Those with a data-key are matched by it. */
@@ -44,7 +53,7 @@ function update(node, fresh) {
     return node;
   }
   if (node.nodeType === Node.TEXT_NODE) {
-    if (!selected(node)) node.data = fresh.data;
+    if (!beingCopied(node)) node.data = fresh.data;
     return node;
   }
   node.getAttributeNames().filter((name) => !fresh.hasAttribute(name)).forEach((name) => node.removeAttribute(name));

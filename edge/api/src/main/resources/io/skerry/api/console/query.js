@@ -5,6 +5,7 @@ import { names, selectorOf } from "./completion.js";
 import { byId, count, element, note, onSubmit } from "./dom.js";
 import { createEditor } from "./editor.js";
 import { clearGraph, drawGraph } from "./graph.js";
+import { explainNothing } from "./misspelling.js";
 import { LOCAL_ZONE, ZONES, formatTime, parseTime } from "./times.js";
 
 const SERIES_SHOWN = 50;
@@ -48,8 +49,8 @@ async function run() {
   }
   try {
     const { start, end } = range();
-    // The address shows this very graph to whoever opens it later.
-    history.replaceState(null, "", `#${new URLSearchParams({ query, range: end - start, end, zone })}`);
+    // The address shows this very graph to whoever opens it later. This tab keeps the times as they were typed.
+    history.replaceState({ from: byId("from").value, to: byId("to").value }, "", `#${new URLSearchParams({ query, range: end - start, end, zone })}`);
     note("query-note", "Running…");
     // Steps are counted back from the end, so that the newest value is among them.
     const step = Math.max(1, Math.round((end - start) / POINTS));
@@ -60,6 +61,8 @@ async function run() {
     const shown = result.length > SERIES_SHOWN ? `, the first ${SERIES_SHOWN} shown` : "";
     note("query-note", [`${count(result.length)} series in ${Math.round(performance.now() - began)} ms${shown}`, ...warnings].join(". "));
     drawGraph(result.slice(0, SERIES_SHOWN), { ...steps, zone }, (from, to) => { setRange(from, to); run(); });
+    const why = result.length ? "" : await explainNothing(query, { start, end });
+    if (why && !signal.aborted) note("query-note", `0 series. ${why}`, true);
   } catch (error) {
     if (!signal.aborted) {
       clearGraph();
@@ -74,20 +77,32 @@ function openLink() {
   const seconds = positive("range") ?? DEFAULT_RANGE_SECONDS;
   byId("zone").value = zone = ZONES.includes(link.get("zone")) ? link.get("zone") : LOCAL_ZONE;
   editor.set(link.get("query") ?? "");
-  if (positive("end")) {
+  if (history.state) {
+    setTyped(history.state);
+  } else if (positive("end")) {
     setRange(positive("end") - seconds, positive("end"));
   } else {
     setLast(seconds % 3600 ? `${seconds}s` : `${seconds / 3600}h`);
   }
+  if (!history.state && link.has("query")) keepGraphInView();
   run();
 }
 
-function setLast(span) {
-  byId("from").value = `now-${span}`;
-  byId("to").value = "now";
-  byId("range").value = span;
+/** The tables above the graph fill in later and push it down, so this goes on until the reader takes over. */
+function keepGraphInView() {
+  const growth = new ResizeObserver(() => byId("query-section").scrollIntoView());
+  growth.observe(document.body);
+  for (const name of ["wheel", "pointerdown", "keydown"]) addEventListener(name, () => growth.disconnect(), { once: true });
+}
+
+function setTyped({ from, to }) {
+  byId("from").value = from;
+  byId("to").value = to;
+  byId("range").value = to === "now" ? from.replace("now-", "") : "";
   if (byId("range").selectedIndex < 0) byId("range").value = "";
 }
+
+const setLast = (span) => setTyped({ from: `now-${span}`, to: "now" });
 
 /** The same moments, written in another zone. */
 function changeZone() {
@@ -124,9 +139,8 @@ async function findMetric() {
 
 function pickMetric(name) {
   byId("finder").close();
-  const whole = editor.text() === "";
   editor.insert(selectorOf(name));
-  if (whole) run();
+  if (editor.text() === selectorOf(name)) run();
 }
 
 byId("zone").append(...ZONES.map((name) => element("option", {}, name)));

@@ -1,6 +1,6 @@
 // The problems, the summary, and the tables of regions, moves, topics and other nodes.
 
-import { action, byId, bytes, count, element, fillTable, millis, note, state, sum, urgency } from "./dom.js";
+import { action, byId, bytes, count, element, fillTable, millis, note, state, sum, urgency, wait } from "./dom.js";
 import { drainButton, fullness } from "./nodes.js";
 import { patch } from "./patch.js";
 
@@ -60,7 +60,7 @@ export function showRegions(regions) {
 }
 
 export function showMoves(moves) {
-  const paused = (move) => move.phase === "done" && move.reason !== "failover";
+  const paused = (move) => move.phase === "done" && !["failover", "split"].includes(move.reason);
   const pauses = moves.filter(paused).map((move) => move.pause_micros / 1000).sort((a, b) => a - b);
   note("move-note", pauses.length === 0 ? "" :
     `write pause of the last ${pauses.length}: median ${millis(pauses[pauses.length >> 1])}, worst ${millis(pauses.at(-1))}`);
@@ -85,6 +85,7 @@ export function showTopics(topics) {
     ["Leader", (topic) => topic.leader || element("span", { className: "bad" }, "none")],
     ["Replicas", replicas],
     ["Retained", (topic) => bytes(topic.retained_bytes), "number"],
+    ["Wait", wait, "number"],
     ["Pinned by regions", (topic) => topic.pinned_by.join(", ")],
     ...(topics.some((topic) => topic.waiting) ? [["Waiting for", (topic) => topic.waiting, "wrap"]] : []),
   ], topics.toSorted((a, b) => inSync(a) - inSync(b) || b.retained_bytes - a.retained_bytes), "No topic");
@@ -98,6 +99,7 @@ export function showOthers(nodes) {
     ["Zone", (node) => node.zone],
     ["Address", (node) => node.address],
     ["Topics led", (node) => (node.role === "log" ? `${node.leads} of ${node.leads + node.follows}` : ""), "number"],
+    ["Wait", wait, "number"],
     ["", drainButton],
   ], nodes.toSorted((a, b) => urgency(b.state) - urgency(a.state) || a.role.localeCompare(b.role)), "None");
 }

@@ -23,6 +23,7 @@ import io.skerry.controller.placement.Quarantine;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.splits.SplitPolicy;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class Views {
   private final WaitBoard waits;
   private final Set<Region> unserved = new HashSet<>();
   private final Set<Region> held = new HashSet<>();
+  private final BitSet blockedTopics = new BitSet();
 
   public Views(Surroundings around, Roster roster, RegionMap regions, WaitBoard waits) {
     this.around = around;
@@ -65,7 +67,20 @@ public final class Views {
   }
 
   public Topics topics() {
-    return new Topics(regions.layout(), roster);
+    return new Topics(regions.layout(), roster, this::inUse, blockedTopics::get);
+  }
+
+  private boolean inUse(int topic) {
+    ClusterSpec cluster = around.cluster();
+    int added = topic - cluster.topics();
+    int first = cluster.firstAddedRegion() + added * ClusterSpec.REGIONS_PER_TOPIC;
+    return added < 0 || (first < regions.layout().idLimit() && !awaitsSeal(first));
+  }
+
+  /** Whether the region is a child that has never been led, so that its parent still serves. */
+  private boolean awaitsSeal(int id) {
+    RegionLayout layout = regions.layout();
+    return layout.parent(id).stream().anyMatch(layout::isLive) && regions.get(id).epoch == 0;
   }
 
   AdminReply listRegions() {
@@ -114,6 +129,7 @@ public final class Views {
 
   /** Tells the gateways of blocked topics, so that their errors name the true cause. */
   public void announceOutage(Topics topics) {
+    topics.ids().forEach(topic -> blockedTopics.set(topic, topics.blocked(topic)));
     if (topics.anyBlocked()) {
       List<NodeView> logNodes =
           roster.withRole(Role.LOG).stream().map(node -> view(node, topics, 0, false)).toList();
@@ -217,6 +233,8 @@ public final class Views {
     String state;
     if (blocked) {
       state = "blocked";
+    } else if (awaitsSeal(region.id)) {
+      state = "splitting";
     } else if (region.placement.leader().isEmpty()) {
       state = "unassigned";
     } else if (region.served()

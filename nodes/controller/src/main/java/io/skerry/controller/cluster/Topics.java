@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** One look at the topics, put together from what each live log node last said. */
 public final class Topics {
   private final RegionLayout layout;
+  private final IntPredicate inUse;
+  private final IntPredicate wasBlocked;
   private final @Nullable TopicStatus[] newest;
   private final @Nullable Member[] leaders;
   private final List<List<String>> waiting = new ArrayList<>();
@@ -27,7 +30,15 @@ public final class Topics {
   private final Set<String> joined = new HashSet<>();
   private final Set<String> unheard = new HashSet<>();
 
-  public Topics(RegionLayout layout, Roster roster) {
+  /**
+   * Takes the look.
+   *
+   * @param inUse false for a topic that a split has added, until it has its first region
+   * @param wasBlocked whether an earlier look found the topic blocked
+   */
+  public Topics(RegionLayout layout, Roster roster, IntPredicate inUse, IntPredicate wasBlocked) {
+    this.inUse = inUse;
+    this.wasBlocked = wasBlocked;
     this.layout = layout;
     newest = new TopicStatus[layout.topics()];
     leaders = new Member[layout.topics()];
@@ -69,7 +80,7 @@ public final class Topics {
 
   /**
    * Whether the topic commits nothing. A controller that has not yet heard every replica cannot
-   * tell.
+   * tell, unless it knew already: a replica that starts does not end an outage.
    */
   public boolean blocked(int topic) {
     if (topic >= count()) {
@@ -79,7 +90,8 @@ public final class Topics {
     TopicStatus status = newest[topic];
     return (status == null || !status.serving())
         && voters(topic).stream().anyMatch(joined::contains)
-        && voters(topic).stream().noneMatch(unheard::contains);
+        && inUse.test(topic)
+        && (wasBlocked.test(topic) || voters(topic).stream().noneMatch(unheard::contains));
   }
 
   public boolean anyBlocked() {

@@ -255,14 +255,19 @@ public final class Moves {
     regions.place(region, outcome, () -> waiters.forEach(waiter -> waiter.accept(reply)));
   }
 
-  private AdminReply end(Region region, Running move, long pauseMicros, String cause) {
-    running.remove(region);
-    String outcome = cause.isEmpty() ? "done" : "aborted";
-    MoveView view = view(region, move, outcome, pauseMicros, cause);
+  /** Adds a move or a split that has ended to those that are listed. */
+  public void remember(MoveView view) {
     history.addFirst(view);
     if (history.size() > HISTORY) {
       history.removeLast();
     }
+  }
+
+  private AdminReply end(Region region, Running move, long pauseMicros, String cause) {
+    running.remove(region);
+    String outcome = cause.isEmpty() ? "done" : "aborted";
+    MoveView view = view(region, move, outcome, pauseMicros, cause);
+    remember(view);
     counter(move.label, outcome).increment();
     LOG.info(
         "region {} epoch {}: move from {} to {} ({}) {} after {} ms {}",

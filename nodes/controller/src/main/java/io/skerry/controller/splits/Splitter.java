@@ -23,6 +23,7 @@ import io.skerry.logclient.Log;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,6 +55,9 @@ public final class Splitter {
 
   private static final Logger LOG = LoggerFactory.getLogger(Splitter.class);
 
+  /** When and why this controller began a split. */
+  private record Start(long wallMillis, String reason) {}
+
   private record Waiter(int region, Consumer<AdminReply> onDone) {}
 
   private final Surroundings around;
@@ -62,8 +66,10 @@ public final class Splitter {
   private final SettingsKeeper settings;
   private final Surveys surveys;
   private final Supplier<Topics> topics;
+  private final Consumer<AdminReply.MoveView> history;
   private final Metrics.Counter finishedSplits;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
+  private final Map<Integer, Start> starts = new HashMap<>();
   private final List<Region> unplaced = new ArrayList<>();
 
   /** The children whose checkpoint the log is being asked for. */
@@ -82,7 +88,9 @@ public final class Splitter {
       RegionMap regions,
       SettingsKeeper settings,
       Surveys surveys,
-      Supplier<Topics> topics) {
+      Supplier<Topics> topics,
+      Consumer<AdminReply.MoveView> history) {
+    this.history = history;
     this.around = around;
     this.roster = roster;
     this.regions = regions;
@@ -165,10 +173,31 @@ public final class Splitter {
             if (reply instanceof AdminReply.Done) {
               LOG.info("regions {} are split", finished);
               finishedSplits.add(finished.size());
+              finished.forEach(this::remember);
             }
           });
     }
     answerWaiters();
+  }
+
+  private void remember(int parent) {
+    long nowMillis = around.loop().wallMillis();
+    Start start =
+        Objects.requireNonNullElse(
+            starts.remove(parent), new Start(nowMillis, "an earlier controller began it"));
+    int child = regions.layout().firstChild(parent);
+    String node = regions.get(child).placement.leader();
+    history.accept(
+        new AdminReply.MoveView(
+            parent,
+            node,
+            node,
+            "split",
+            "done",
+            start.wallMillis,
+            Math.max(0, nowMillis - start.wallMillis),
+            0,
+            "into %d and %d, since %s".formatted(child, child + 1, start.reason)));
   }
 
   public void stop() {
@@ -206,6 +235,7 @@ public final class Splitter {
     List<String> founders = chooseFounders();
     ClusterSpec cluster = around.cluster();
     LOG.info("splitting regions {}, since {}", ids, reason);
+    ids.forEach(id -> starts.put(id, new Start(around.loop().wallMillis(), reason)));
     // A split may found a topic, so the log must answer first. If the log nodes ran on disks that
     // were rolled back, the new topic would be lost when an operator put the right disks back.
     storing++;
