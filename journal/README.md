@@ -6,3 +6,131 @@ with [the main job](main-job.md). Figures here are those of their day, and the
 
 The *starting design* is the outline that was written before any code. *Tidewire* is the example
 workload that Skerry is sized for: a made-up grid operator's 30M series at 5M points/s.
+
+## The job and its measurement
+
+- [The main job, its target, and the shape of the system](main-job.md)
+- [The baseline](baseline.md)
+- [Checking every point without storing any](checking-every-point.md)
+- [Measuring the table](measuring-the-table.md)
+- [Measuring the full shape on one machine](measuring-the-full-shape.md)
+- [Benchmarks of the first write path](benchmarks-at-24-regions.md)
+- [What separate machines showed](separate-machines.md)
+- [Runs on 150 and 1,000 nodes, on the first write path](sizing-runs.md)
+- [Ten times Tidewire](ten-times.md)
+- [The tail at the peak](tail-latency.md)
+
+## The write path
+
+- [The write path at 12,000 regions](write-path.md)
+- [A tick's cost: flat parts against bundles](flat-ticks.md)
+- [Gateways number keys too](gateway-numbers.md)
+- [A slow node's backlog in a gateway](gateway-backlog.md)
+- [The road of the write path's speed](ingest-speed.md)
+- [What a part costs a storage node](cost-of-a-part.md)
+- [Numbers in place of labels](series-numbers.md)
+- [The log acknowledges to the gateway](receipts.md)
+- [Direct fan-out against cells](fan-out.md)
+- [Gateways that relay for each other](relay.md)
+- [Admitting a request whole](admission.md)
+- [A write that was given up must not land later](late-writes.md)
+- [Reading writes just before the tick](http-batching.md)
+- [One row format for the parser and the write buffer](row-format.md)
+- [The transport: one loop, and fewer wake-ups](transport.md)
+- [The codec: records stay, and the bytes become Protocol Buffers](message-codec.md)
+
+## Input
+
+- [Parsing by prediction](parsing.md)
+- [Reading input as its senders mean it](reading-input.md)
+- [The shapes that were slowest](ingest-shapes.md)
+- [Remote write with 15 labels a series](remote-write-labels.md)
+- [Import, OTLP, CSV and Parquet](import-and-export.md)
+- [Which series an OTLP point is in, and an export that copies exactly](otlp-identity-and-exact-copies.md)
+- [OTLP and Parquet without an object for each point](otlp-and-parquet-speed.md)
+- [One replica of an HA pair at a time](ha-pairs.md)
+- [Limiting a sender](limits.md)
+- [Charging what input can grow](heap-charges.md)
+
+## The log
+
+- [One journal for each log node, and what a byte costs there](log-journal.md)
+- [Replay by region: extents and slots, and no Raft log on disk to read](log-index.md)
+- [Replay: regrouping, and a recovery that cannot feed itself](replay.md)
+- [One dead log node and one restart](log-quorum.md)
+- [Log recovery: every start, both peers, the best whole log](log-recovery.md)
+- [Scrubbing the log](log-scrub.md)
+- [A log that is behind the store](log-behind-the-store.md)
+- [Writers as witnesses of a rollback](rollback-witnesses.md)
+- [Closing the door before the log's disks are full](full-log-disks.md)
+- [Pruning a topic's members](pruning-members.md)
+
+## Regions
+
+- [One lifecycle for a region](region-lifecycle.md)
+- [A move has no step-down](moves-without-step-down.md)
+- [A new leader takes writes before it has replayed](writes-before-replay.md)
+- [Splitting regions](splitting.md)
+- [The write buffer: rows in arrival order, not chunks by series](write-buffer.md)
+- [One memory budget, and a hot region that suffers alone](memory-budget.md)
+- [Who waits for a hot region](hot-regions.md)
+- [What flushes cost with 12,000 regions](cost-of-flushes.md)
+- [A flood that light writers do not notice](floods.md)
+
+## Files and the object store
+
+- [The file: by metric, with shared times, read in place](file-format.md)
+- [The dense coding, and why half of VictoriaMetrics is out of reach](dense-coding.md)
+- [Chunks of long strings](long-strings.md)
+- [Compaction merges only neighbours](compaction.md)
+- [A merge writes a file for each range of keys](merge-by-key-range.md)
+- [An S3 client whose deadlines work](s3-client.md)
+- [Cold reads behind a slow store](cold-reads.md)
+
+## Reads
+
+- [Reading each region exactly once](read-protocol.md)
+- [Pushing queries down](query-push-down.md)
+- [Where a query's time goes](query-latency.md)
+- [Long queries queue, and short ones pass](query-admission.md)
+- [What a query's text can cost](query-input-limits.md)
+- [Streaming a series](streaming-exports.md)
+- [Making exports and read-backs faster](export-speed.md)
+- [A small query in a storm of large ones](glances.md)
+
+## Removing and restoring
+
+- [Retention that no flag or clock can advance](retention.md)
+- [Expired points leave oldest file first](expiry-order.md)
+- [Deletes](deletes.md)
+- [What a removal takes](what-a-removal-takes.md)
+- [The order of operators' changes](order-of-changes.md)
+- [Many erasures, and what a purge reaches](erasures.md)
+- [Backup and restore](backup.md)
+- [Damage in a backup, and holds](backup-damage-and-holds.md)
+- [Restoring points, and applying erasures](restore-and-erasures.md)
+- [Matching many selectors](selector-index.md)
+
+## The controller
+
+- [Noticing a dead node in a second, without false alarms](failure-detection.md)
+- [Sick nodes, safe failovers and regions that kill](sick-nodes.md)
+- [Setting slow machines aside](slow-nodes.md)
+- [Balancing without ping-pong, and without looking at every region](balancing.md)
+- [Regions with their topic's neighbours, or spread evenly](region-placement.md)
+- [Telling processes apart](node-identity.md)
+- [The controller of 0.3.0, measured](controller-runs.md)
+- [A burst is not load](bursts.md)
+
+## Operating
+
+- [Rolling upgrades: a format level in the object store](format-level.md)
+- [Security: what is proved, and what it costs](security.md)
+- [Starting and stopping a local cluster](local-cluster.md)
+- [The console: say the cause, and keep still](console.md)
+
+## Testing
+
+- [The simulator, and how we know that it can fail](simulator.md)
+- [The fault suite on real processes](fault-suite.md)
+- [Finding the tests that fail only sometimes](flaky-tests.md)
