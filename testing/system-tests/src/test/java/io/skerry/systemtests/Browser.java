@@ -69,9 +69,13 @@ final class Browser implements AutoCloseable {
     call("Runtime.enable", Map.of());
     call("Log.enable", Map.of());
     call("Network.enable", Map.of());
+    setHeight(1300);
+  }
+
+  void setHeight(int pixels) {
     call(
         "Emulation.setDeviceMetricsOverride",
-        Map.of("width", 1500, "height", 1300, "deviceScaleFactor", 1, "mobile", false));
+        Map.of("width", 1500, "height", pixels, "deviceScaleFactor", 1, "mobile", false));
   }
 
   void open(URI page) throws InterruptedException {
