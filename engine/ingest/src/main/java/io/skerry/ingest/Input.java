@@ -70,7 +70,7 @@ final class Input {
   }
 
   /** Ends the body. */
-  void seal(RequestLabels given) {
+  void finish(RequestLabels given) {
     end = bytes.size();
     Arrays.fill(bytes.reserve(SLACK_BYTES), end, end + SLACK_BYTES, (byte) '\n');
     bytes.setSize(end + SLACK_BYTES);

@@ -55,7 +55,7 @@ public final class WriteParser {
   public Parsed remoteWrite(Slice body, boolean version2, RequestLabels labels) {
     output.reset();
     input.unsnappy(body);
-    input.seal(labels);
+    input.finish(labels);
     remoteWrite.parse(version2);
     return output.build();
   }
@@ -91,6 +91,6 @@ public final class WriteParser {
     } else {
       input.copy(body);
     }
-    input.seal(labels);
+    input.finish(labels);
   }
 }

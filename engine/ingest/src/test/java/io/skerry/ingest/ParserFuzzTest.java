@@ -53,7 +53,7 @@ class ParserFuzzTest {
             .getBytes(UTF_8);
     Input input = new Input(() -> {});
     input.copy(Slice.of(json));
-    input.seal(RequestLabels.NONE);
+    input.finish(RequestLabels.NONE);
     return Stream.of(json, OtlpJson.toProtobuf(input).toArray());
   }
 

@@ -7,16 +7,16 @@ import java.util.concurrent.TimeUnit;
  * before it is full, so that what they have in hand still fits, no parsing is wasted, and the loop
  * gets the cores. Thread-safe.
  */
-final class Backlog {
+final class Handover {
   private final long maxBytes;
   private volatile long bytes;
   private volatile boolean saturated;
 
-  Backlog(long maxBytes) {
+  Handover(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
-  /** Says whether there was room. A write of any size fits unless the backlog is full. */
+  /** Says whether there was room. A write of any size fits unless the handover is full. */
   synchronized boolean add(long moreBytes) {
     if (isFull()) {
       return false;
@@ -30,7 +30,7 @@ final class Backlog {
     notifyAll();
   }
 
-  /** While the gateway can send no more of what it has taken, the backlog counts as long. */
+  /** While the gateway can send no more of what it has taken, the handover counts as long. */
   synchronized void setSaturated(boolean value) {
     saturated = value;
     notifyAll();
@@ -45,7 +45,7 @@ final class Backlog {
     return saturated || bytes >= maxBytes / 4 * 3;
   }
 
-  /** Returns once the backlog is not long, or at a deadline by {@link System#nanoTime}. */
+  /** Returns once the handover is not long, or at a deadline by {@link System#nanoTime}. */
   synchronized void awaitShort(long deadlineNanos) {
     try {
       while (isLong() && deadlineNanos - System.nanoTime() > 0) {

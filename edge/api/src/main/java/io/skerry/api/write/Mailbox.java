@@ -19,16 +19,16 @@ final class Mailbox {
   private final Loop loop;
   private final GatewayNode gateway;
   private final Limiter limiter;
-  private final Backlog backlog;
+  private final Handover handover;
   private List<Letter> letters = new ArrayList<>();
   private boolean watching;
   private volatile long nextTickNanos = System.nanoTime();
 
-  Mailbox(Loop loop, GatewayNode gateway, Limiter limiter, Backlog backlog) {
+  Mailbox(Loop loop, GatewayNode gateway, Limiter limiter, Handover handover) {
     this.limiter = limiter;
     this.loop = loop;
     this.gateway = gateway;
-    this.backlog = backlog;
+    this.handover = handover;
   }
 
   void post(Letter letter) {
@@ -47,7 +47,7 @@ final class Mailbox {
 
   /** Returns how many letters are ahead of this one, or -1 if there is no room. */
   private synchronized int add(Letter letter) {
-    if (!backlog.add(letter.rows.heapBytes())) {
+    if (!handover.add(letter.rows.heapBytes())) {
       return -1;
     }
     letters.add(letter);
@@ -57,7 +57,7 @@ final class Mailbox {
   private synchronized List<Letter> takeAll() {
     List<Letter> taken = letters;
     letters = new ArrayList<>();
-    backlog.clear();
+    handover.clear();
     return taken;
   }
 
@@ -74,7 +74,7 @@ final class Mailbox {
   /** No letters may come while parsers wait, so the end of saturation is polled for. */
   private void watchSaturation() {
     watching = gateway.isSaturated();
-    backlog.setSaturated(watching);
+    handover.setSaturated(watching);
     if (watching) {
       loop.after(SATURATION_POLL, this::watchSaturation);
     }

@@ -97,7 +97,7 @@ final class Parsers {
       Slice copy = Slice.of(body.toArray());
       threads.execute(
           () -> {
-            backlog.awaitShort(arrivedNanos + QUEUE_NANOS);
+            handover.awaitShort(arrivedNanos + QUEUE_NANOS);
             queuedBytes.addAndGet(-copy.length());
             parse(workers.get(), job, copy, arrivedNanos);
           });
@@ -108,15 +108,15 @@ final class Parsers {
 
   private final Partitioner partitioner;
   private final long queueBytes;
-  private final Backlog backlog;
+  private final Handover handover;
   private final Pool ordinary;
 
   /** A large request may need 250 MB for a fraction of a second, so they go one at a time. */
   private final Pool large;
 
   /** Each of the two pools queues up to {@code queueBytes} of bodies. */
-  Parsers(Partitioner partitioner, long queueBytes, Backlog backlog) {
-    this.backlog = backlog;
+  Parsers(Partitioner partitioner, long queueBytes, Handover handover) {
+    this.handover = handover;
     this.partitioner = partitioner;
     this.queueBytes = queueBytes;
     ordinary =
@@ -137,9 +137,9 @@ final class Parsers {
   void submit(Job job, Slice body, long expectedBytes, long arrivedNanos) {
     long startNanos = System.nanoTime();
     Worker self = ordinary.workers.get();
-    int quickBytes = backlog.isLong() ? SMALL_BYTES : QUICK_BYTES;
+    int quickBytes = handover.isLong() ? SMALL_BYTES : QUICK_BYTES;
     if (expectedBytes <= (self.hasTime(startNanos) ? quickBytes : TINY_BYTES)
-        && !backlog.isFull()) {
+        && !handover.isFull()) {
       parse(self, job, body, arrivedNanos);
       self.spentNanos += System.nanoTime() - startNanos;
     } else {

@@ -57,15 +57,15 @@ public final class WriteApi {
 
   public WriteApi(NodeContext context, GatewayNode gateway, Limiter limiter) {
     link = gateway.controlLink();
-    Backlog backlog = new Backlog(gateway.settings().memoryBytes() / 4);
-    mailbox = new Mailbox(context.loop(), gateway, limiter, backlog);
+    Handover handover = new Handover(gateway.settings().memoryBytes() / 4);
+    mailbox = new Mailbox(context.loop(), gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
     update(link.settings());
     link.watchSettings(this::update);
     replicas =
         new Replicas(context, link, limiter.otherGateways(), gateway.settings().memoryBytes() / 4);
     pauses = gateway.pauses();
-    parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4, backlog);
+    parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4, handover);
     partitionWatch = new PartitionWatch(context);
     Metrics metrics = context.metrics();
     rejectedLines =

@@ -15,17 +15,17 @@ import org.junit.jupiter.api.Timeout;
 class ParsersTest {
   private static final int ORDINARY_BYTES = 100_000;
 
-  private final Backlog backlog = new Backlog(1000);
-  private final Parsers parsers = new Parsers(new Partitioner(1, List.of()), 1 << 20, backlog);
+  private final Handover handover = new Handover(1000);
+  private final Parsers parsers = new Parsers(new Partitioner(1, List.of()), 1 << 20, handover);
 
-  /** Completes with the backlog's state when the request was parsed, or with "refused". */
+  /** Completes with the handover's state when the request was parsed, or with "refused". */
   private CompletableFuture<String> submit(int bytes, Duration age) {
     var outcome = new CompletableFuture<String>();
     Parsers.Job job =
         new Parsers.Job() {
           @Override
           public void parse(WriteParser parser, Slice body) {
-            outcome.complete(backlog.isLong() ? "long" : "short");
+            outcome.complete(handover.isLong() ? "long" : "short");
           }
 
           @Override
@@ -39,27 +39,27 @@ class ParsersTest {
 
   @Test
   void whileTheLoopIsBehindOnlySmallRequestsAreParsed() throws Exception {
-    backlog.add(800);
+    handover.add(800);
     // One that arrives in the future cannot run out of time on a slow machine.
     var waiting = submit(ORDINARY_BYTES, Duration.ofHours(-1));
     assertThat(submit(10, Duration.ofHours(-1))).isCompletedWithValue("long");
-    backlog.clear();
+    handover.clear();
     assertThat(waiting.get()).isEqualTo("short");
   }
 
   @Test
   void parsingResumesWhenTheGatewayIsNoLongerSaturated() throws Exception {
-    backlog.setSaturated(true);
+    handover.setSaturated(true);
     var waiting = submit(ORDINARY_BYTES, Duration.ofHours(-1));
-    backlog.clear();
-    assertThat(backlog.isLong()).isTrue();
-    backlog.setSaturated(false);
+    handover.clear();
+    assertThat(handover.isLong()).isTrue();
+    handover.setSaturated(false);
     assertThat(waiting.get()).isEqualTo("short");
   }
 
   @Test
   void aRequestThatOutwaitsTheLoopIsRefusedUnparsed() throws Exception {
-    backlog.add(1000);
+    handover.add(1000);
     assertThat(submit(ORDINARY_BYTES, Duration.ofMillis(1900)).get()).isEqualTo("refused");
     assertThat(submit(10, Duration.ofMillis(1900)).get()).isEqualTo("refused");
   }

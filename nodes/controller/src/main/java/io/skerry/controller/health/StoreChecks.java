@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the storage nodes that cannot use the object store, or use it far more slowly than others.
- * In each round, the nodes in doubt and a few witnesses probe the store together. A node that fails
- * is sick, and is given nothing. Its regions leave only if the witnesses did well, since when the
+ * In each round, the suspects and a few witnesses probe the store together. A node that fails is
+ * sick, and is given nothing. Its regions leave only if the witnesses did well, since when the
  * store itself is at fault they are best off where they are.
  */
 public final class StoreChecks {
@@ -77,8 +77,8 @@ public final class StoreChecks {
   private void begin() {
     List<Member> others = new ArrayList<>();
     for (Member node : roster.withRole(Role.STORAGE)) {
-      boolean inDoubt = node.storage.storeTroubled() || node.health.sick();
-      if (node.up() && inDoubt && node.health.checkAt <= around.ticks().now()) {
+      boolean suspect = node.storage.storeTroubled() || node.health.sick();
+      if (node.up() && suspect && node.health.checkAt <= around.ticks().now()) {
         asked.add(node);
       } else if (node.usable()) {
         others.add(node);
@@ -96,7 +96,7 @@ public final class StoreChecks {
 
   private void finish() {
     asked.removeIf(node -> !node.up());
-    // Nodes in doubt are poor witnesses, since most of them may share one fault, as in a zone.
+    // Suspects are poor witnesses, since most of them may share one fault, as in a zone.
     List<Member> calm =
         asked.stream()
             .filter(node -> !node.health.sick() && !node.storage.storeTroubled())

@@ -68,7 +68,7 @@ final class Leader implements Phase {
     announce();
   }
 
-  /** Owners that were turned away while the state was in doubt may come back at once. */
+  /** Owners that were turned away while the state was unverified may come back at once. */
   private void reviewHighWaterMark() {
     if (replica.rollbackGuard().review(this)) {
       greeted.clear();

@@ -19,7 +19,7 @@ record BatchHeader(long number, int length, int checksum) {
   private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
 
   /** Fills in the header of the batch that lies between two offsets. */
-  static void seal(byte[] array, int from, int to, long number, long generation) {
+  static void stamp(byte[] array, int from, int to, long number, long generation) {
     int length = to - from - BYTES;
     Bytes.putInt(array, from, MAGIC);
     Bytes.putLong(array, from + 4, number);

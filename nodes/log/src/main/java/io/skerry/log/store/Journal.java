@@ -205,7 +205,7 @@ final class Journal {
         () -> {
           long startNanos = loop.nowNanos();
           Slice bytes = batch.bytes;
-          BatchHeader.seal(
+          BatchHeader.stamp(
               bytes.array(), bytes.offset(), bytes.end(), batch.number, batch.segment.generation);
           writer.write(batch.segment, batch.position, bytes);
           return loop.nowNanos() - startNanos;
