@@ -31,6 +31,9 @@ On real processes, three log directories and the note were put back by one ackno
 
 - If the writers have all restarted too, nobody knows. Closing that would put the store on the write path.
 - A witness that is silent for a second is heard late. The topic stops then, but may have answered reads and moved on, and a forced recovery may be the only way out.
+- The rolled-back log asks the owners that it remembers. If a region has since moved, its present leader is asked only when it calls, and that
+  first call is answered. In seed 7111580 the former leader had heard of the move from its successor alone and testified to its own epoch, so the
+  topic served for 0.3 s. A node now also testifies to what its successor told it. After a failover it may have been told nothing.
 
 ## The simulator
 

@@ -73,7 +73,6 @@ public final class StorageNode implements Node {
     NodeContext context = store.monitoredContext();
     loop = context.loop();
     Lineage lineage = new Lineage(context.cluster());
-    regions = new Regions(lineage, context.self().address());
     services =
         new Services(
             context,
@@ -85,6 +84,7 @@ public final class StorageNode implements Node {
             new PartEntry(),
             new Removals(),
             lineage);
+    regions = new Regions(lineage, context.self().address(), services.log());
     snapshots = new Snapshots(services);
     link = new StorageLink(context, store, new Orders());
     link.watchSettings(services.removals()::update);

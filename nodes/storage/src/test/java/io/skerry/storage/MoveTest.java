@@ -2,10 +2,13 @@ package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.LogMessage;
+import io.skerry.logclient.Sighting;
 import io.skerry.storage.region.PeerMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,41 @@ class MoveTest {
     assertThat(rig.log.state(0).checkpoint().version()).isGreaterThan(5);
     assertThat(rig.sender.longestWait(0)).isLessThan(Duration.ofMillis(70));
     assertThat(rig.memory("s2").used()).isZero();
+  }
+
+  /** A log that is rolled back to before a move knows of no other node to ask. */
+  @Test
+  void aFormerLeaderTestifiesThatItWasReplaced() {
+    Rig rig = new Rig(3, 1);
+    rig.write(0, 3, 0);
+    long next = rig.log.state(0).epoch() + 1;
+    // So that it hears of the move only from its successor.
+    rig.world
+        .network()
+        .addFilter((_, to, message) -> !(to.equals("s1") && message instanceof LogMessage.Entries));
+    rig.move(0, "s2");
+    rig.runMillis(100);
+
+    List<Sighting> seen = new ArrayList<>();
+    rig.world
+        .addHost(Role.LOG, "summoner")
+        .start(
+            context -> {
+              context
+                  .network()
+                  .open(
+                      LogMessage.PROTOCOL,
+                      (_, message) -> {
+                        if (message instanceof LogMessage.Testimony testimony) {
+                          seen.addAll(testimony.sightings());
+                        }
+                      })
+                  .send(rig.address("s1"), new LogMessage.Summons(0));
+              return context;
+            });
+    rig.await("a testimony", () -> !seen.isEmpty());
+
+    assertThat(seen).anyMatch(sighting -> sighting.epoch() == next);
   }
 
   @Test

@@ -18,6 +18,12 @@ public interface Log {
   Call describe(int region, Consumer<RegionState> onState);
 
   /**
+   * Notes a committed state, however it was learned, to testify to it. A log that is rolled back
+   * asks the owners that it remembers, so a former owner must be able to say that it was replaced.
+   */
+  void sight(int region, RegionState state);
+
+  /**
    * Tries to take the epoch after {@code expectedEpoch}. A cancelled claim may still take effect. A
    * process is given a writer for an epoch only once.
    */

@@ -173,7 +173,8 @@ public final class LogClient implements Log {
         });
   }
 
-  private void sight(int region, RegionState state) {
+  @Override
+  public void sight(int region, RegionState state) {
     sightings.merge(region, Sighting.of(region, state), Sighting::furthest);
   }
 

@@ -2,6 +2,7 @@ package io.skerry.storage.region;
 
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Address;
+import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import io.skerry.storage.intake.Gateways;
 import io.skerry.storage.services.Lineage;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class Regions {
   private final Address self;
   private final Lineage lineage;
+  private final Log log;
   private @Nullable Region[] byId = {};
   private final Map<Integer, Region> open = new TreeMap<>();
   private final Map<Integer, WriteMessage.Leader> leaders = new HashMap<>();
 
-  public Regions(Lineage lineage, Address self) {
+  public Regions(Lineage lineage, Address self, Log log) {
     this.self = self;
+    this.log = log;
     this.lineage = lineage;
   }
 
@@ -50,6 +53,7 @@ public final class Regions {
   }
 
   void rememberLeader(int id, RegionState state) {
+    log.sight(id, state);
     WriteMessage.Leader before = leaders.get(id);
     if (state.owned() && state.epoch() > (before == null ? 0 : before.epoch())) {
       var owner = state.owner();
