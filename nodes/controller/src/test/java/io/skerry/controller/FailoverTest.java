@@ -6,6 +6,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -56,6 +57,22 @@ class FailoverTest {
       cluster.activeController().losePower();
       cluster.world.host("s1").losePower();
       assertThat(cluster.awaitServed(5_000)).as("seed %d", seed).isLessThan(1_400);
+    }
+  }
+
+  @Test
+  void aNewControllerDoesNotGiveEveryOrphanToTheFirstNodeThatJoinsIt() {
+    for (int seed = 0; seed < 5; seed++) {
+      var cluster = ModelCluster.running(seed, 60, 6, STILL);
+      cluster.run(10_000);
+      for (String late : List.of("s4", "s5", "s6")) {
+        cluster.world.network().slow(late, new SimNetwork.Drag(Duration.ofMillis(60), 0, true));
+      }
+      cluster.activeController().losePower();
+      cluster.world.host("s1").losePower();
+      cluster.world.host("s2").losePower();
+      cluster.awaitServed(3_000);
+      assertThat(cluster.counts()).as("seed %d", seed).allMatch(count -> count <= 17);
     }
   }
 

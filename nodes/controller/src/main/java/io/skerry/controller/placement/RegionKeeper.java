@@ -22,6 +22,9 @@ public final class RegionKeeper {
   /** The least lull before giving up on the missing nodes of a cluster that is starting again. */
   private static final int GATHERING_LULL_TICKS = 3 * Ticks.PER_SECOND;
 
+  /** How long after the first storage node a new controller waits for the other live ones. */
+  private static final int JOINING_TICKS = Ticks.PER_SECOND;
+
   private static final int SETTLE_TICKS = 2 * Ticks.PER_SECOND;
 
   private final Surroundings around;
@@ -33,10 +36,12 @@ public final class RegionKeeper {
   private final Set<Integer> wanting = new TreeSet<>();
 
   /**
-   * Whether the storage nodes are coming back from all being down. Failover waits meanwhile, or the
-   * first one back would be given every region.
+   * Whether the storage nodes are joining a new controller, or coming back from all being down.
+   * Failover waits meanwhile, or the first one back would be given every region.
    */
   private boolean gathering = true;
+
+  private int ticksWithANodeUp;
 
   public RegionKeeper(Surroundings around, Roster roster, RegionMap regions, Moves moves) {
     this.around = around;
@@ -53,14 +58,20 @@ public final class RegionKeeper {
   public void tick() {
     boolean anyUp = false;
     boolean allUp = true;
+    boolean anyJoining = false;
     for (Member node : roster.withRole(Role.STORAGE)) {
       anyUp |= node.up();
       allUp &= node.up() || node.involved.isEmpty();
+      anyJoining |= !node.down() && !(node.up() && node.process != null && node.process.reported());
     }
+    ticksWithANodeUp = anyUp ? Math.min(ticksWithANodeUp + 1, JOINING_TICKS) : 0;
+    boolean joined = !anyJoining || ticksWithANodeUp == JOINING_TICKS;
     long lull = Math.max(GATHERING_LULL_TICKS, Founding.lullTicks(around.cluster()));
     if (!anyUp) {
       gathering = true;
-    } else if (gathering && (allUp || around.liveness().ticksSinceStorageArrived() > lull)) {
+    } else if (gathering
+        && joined
+        && (allUp || around.liveness().ticksSinceStorageArrived() > lull)) {
       gathering = false;
       retryWanting();
     }
