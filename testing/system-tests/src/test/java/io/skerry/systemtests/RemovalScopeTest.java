@@ -230,6 +230,16 @@ class RemovalScopeTest {
   }
 
   @Test
+  void removingARuleThatIsNotThereFails() throws Exception {
+    rule("period=20y&match=" + escape("{kept='long'}"));
+    assertThatThrownBy(() -> skerry("retention", "--remove", "--yes", "--match={kept='lng'}"))
+        .hasMessageContaining("no rule {kept=\"lng\"}");
+    String call = "/admin/retention?confirm=true&remove=true&match=";
+    assertThat(post(call + escape("{kept='lng'}"), "").statusCode()).isEqualTo(404);
+    assertThat(post(call + escape("{kept='long'}"), "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void aRetentionRuleInAFormIsNotTakenForTheDefault() throws Exception {
     JsonNode view =
         JsonMapper.shared()

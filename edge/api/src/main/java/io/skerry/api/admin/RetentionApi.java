@@ -67,7 +67,16 @@ final class RetentionApi {
       ReadApi reads,
       HttpExchange exchange) {
     RetentionView view = RetentionView.of(request.change(), state, Map.of(), null);
-    if (request.dryRun() && !view.drops().isEmpty()) {
+    Optional<Selector> unknown =
+        request
+            .change()
+            .selector()
+            .filter(_ -> request.change().removeRule())
+            .filter(selector -> state.before().policy().periodOf(selector).isEmpty());
+    if (unknown.isPresent()) {
+      // A mistyped selector leaves a rule in force, which goes on dropping points.
+      exchange.fail(404, "retention has no rule " + unknown.get() + ", so none is removed");
+    } else if (request.dryRun() && !view.drops().isEmpty()) {
       reads.inspect(
           exchange,
           false,
