@@ -10,8 +10,14 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.controller.process.ControllerSettings;
+import io.skerry.series.retention.AuditLine;
+import io.skerry.series.retention.AuditLog;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Selector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +65,19 @@ class SettingsTest {
     assertThat(stored.get(SIZE)).isEqualTo(2);
     assertThat(stored.get(COLOUR)).isEqualTo("blue");
     assertThat(store.list("cluster/settings/")).hasSize(1);
+  }
+
+  /** A second line, without the selectors, would stand for the erasure in the next restore. */
+  @Test
+  void anErasureThatARestoreAppliedGetsNoSecondAuditLine() throws IOException {
+    Deletion all = new Deletion(List.of(Selector.of(List.of())), 0, 1);
+    Deletes erased = Deletes.NONE.with(1, 7, all, Deletes.Reach.EVERYWHERE);
+    set(Deletes.SETTING, Deletes.NONE.restored(erased.list(), 7));
+    cluster.send(new AdminRequest.Delete(all, Deletes.Reach.EVERYWHERE));
+    cluster.run(2_000);
+    long latest = SettingsStore.load(store).get(Deletes.SETTING).lastId();
+    assertThat(latest).isGreaterThan(7);
+    assertThat(AuditLog.load(store, 0)).extracting(AuditLine::id).containsExactly(latest);
   }
 
   private <T> void set(Setting<T> setting, T value) {

@@ -28,7 +28,7 @@ final class DeleteBooks {
     deletes = stored.get(Deletes.SETTING);
     backlog = stored.get(DeleteBacklog.SETTING);
     deletes.list().forEach(delete -> calls.add(delete.callId()));
-    // A controller of 0.4.0 records deletes without counting them.
+    // A restore, or a controller of 0.4.0, records deletes without counting them.
     deletes
         .after(Math.max(backlog.countedThrough(), deletes.purgedThrough()))
         .forEach(delete -> count(delete, ""));
@@ -77,6 +77,9 @@ final class DeleteBooks {
 
   private void count(Deletes.Delete delete, String asker) {
     backlog = backlog.with(delete);
-    audit.add(AuditLine.ofDelete(delete, asker, salt));
+    // A restore lists its erasures without selectors, and has stored their true lines.
+    if (!delete.deletion().selectors().isEmpty()) {
+      audit.add(AuditLine.ofDelete(delete, asker, salt));
+    }
   }
 }
