@@ -26,6 +26,9 @@ The alternatives were weighed on paper, and not built.
   the earlier deletes, so a backup of that cluster would lose later writes to the same series. A backup now notes how far deletes had finished when it began.
 - That note was first two new fields of the catalog, and `SchemaTest` refused them. It travels as a setting, and 0.4.0 still restores such a backup.
 - Before format level 2, audit lines stay in the settings. So a restore also reads those of the latest catalog.
+- A restore handed on every audit line that it had seen, those of the mistakes that it undid too. The new cluster's first `--purge` then made
+  erasures of them, and a restore of its backups deleted the rescued points again, with all written since. Review found it, as no test restored twice. Such lines now stay behind.
+- The new cluster's controller gave each restored erasure a second line, with no selectors, which could displace the true one in the next restore.
 
 ## Figures
 

@@ -103,6 +103,50 @@ class RestoredDeletesTest {
     assertThat(AuditLog.erasures(restored)).extracting(AuditLine::id).containsExactly(7L);
   }
 
+  @Test
+  void aDeleteThatARestoreUndidIsNoErasureOnceTheNewClusterPurges() throws IOException {
+    SimStore source = rig.world.store();
+    rig.world.cluster().format(source);
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    SimStore backups = backUp(source);
+    Deletes mistaken = Deletes.NONE.with(1, 7, ALL, Deletes.Reach.EVERYWHERE);
+    AuditLog.store(
+        source,
+        new AuditLog.Page(List.of(AuditLine.ofDelete(mistaken.list().getFirst(), "", "salt"))));
+    SimStore second = restore(backups, source);
+
+    SimStore laterBackups = backUp(second);
+    Deletion elsewhen = new Deletion(ALL.selectors(), -2, -1);
+    Deletes wanted = Deletes.NONE.with(2, 9, elsewhen, Deletes.Reach.EVERYWHERE);
+    AuditLog.store(
+        second,
+        new AuditLog.Page(
+            List.of(
+                AuditLine.ofDelete(wanted.list().getFirst(), "", "salt"),
+                AuditLine.ofPurge(9, 10, ""))));
+    SimStore third = restore(laterBackups, second);
+
+    ManifestKey key = Baseline.load(third, 0).manifests().getFirst();
+    assertThat(Manifest.load(third, 0, key.checkpoint()).tombstones())
+        .isEqualTo(Tombstones.NONE.with(9, elsewhen, 1));
+  }
+
+  private SimStore backUp(SimStore cluster) throws IOException {
+    SimStore backups = emptyStore();
+    new Backup(new Copier(cluster, backups, Workforce.SERIAL)).run(0);
+    return backups;
+  }
+
+  private SimStore restore(SimStore backups, SimStore origin) throws IOException {
+    SimStore restored = emptyStore();
+    var restore =
+        new Restore(new Copier(backups, restored, Workforce.SERIAL), OptionalLong.empty(), false);
+    restore.erasures().learnFrom(origin);
+    restore.run("new", rig.world.cluster().founders());
+    return restored;
+  }
+
   private SimStore emptyStore() {
     return new SimWorld(0, rig.world.cluster()).store();
   }

@@ -112,13 +112,22 @@ public final class LaterErasures {
         delete.reach());
   }
 
-  /** Hands the audit log on, so that the new cluster too keeps the erased out of older backups. */
-  void storeIn(ObjectStore target) throws IOException {
-    if (!allLines.isEmpty()) {
-      AuditLog.store(
-          target,
-          new AuditLog.Page(
-              allLines.stream().sorted(Comparator.comparingLong(AuditLine::id)).toList()));
+  /**
+   * Hands the audit log on, so that the new cluster too keeps the erased out of older backups. The
+   * deletes that the restore undoes are left out, or its first purge would make erasures of them.
+   *
+   * @param copiedThrough the latest delete in the settings that are restored
+   */
+  void storeIn(ObjectStore target, long copiedThrough) throws IOException {
+    List<AuditLine> lines =
+        allLines.stream()
+            .filter(
+                line ->
+                    line.isPurge() || line.id() <= copiedThrough || erasures.containsKey(line.id()))
+            .sorted(Comparator.comparingLong(AuditLine::id))
+            .toList();
+    if (!lines.isEmpty()) {
+      AuditLog.store(target, new AuditLog.Page(lines));
     }
   }
 }

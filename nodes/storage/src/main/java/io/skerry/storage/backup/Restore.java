@@ -129,7 +129,7 @@ public final class Restore {
             settings,
             erasures.afterId(),
             erasures.deletesFor(target, manifests, copier.workforce()));
-    erasures.storeIn(target);
+    erasures.storeIn(target, settings.get(Deletes.SETTING).lastId());
     SettingsStore.update(
         target,
         _ -> placed.has(Splits.SETTING) ? placed.with(Splits.SETTING, layout.splits()) : placed);
