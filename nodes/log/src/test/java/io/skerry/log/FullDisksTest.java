@@ -129,10 +129,12 @@ class FullDisksTest {
       LogCluster small = new LogCluster(seed, 6, 1, FLOODED);
       SimDisk disk = small.host("l3").disk();
       disk.setCapacity(1 << 20);
-      flood(small);
-      small.world.runFor(Duration.ofSeconds(3));
-      assertThat(small.status("l3", 0).orElseThrow().waiting()).doesNotContain("refuses");
-      assertThat((1L << 20) - disk.usedBytes()).isGreaterThan(FLOODED.diskReserveBytes() / 8);
+      Map<Client, Client.Lease> leases = flood(small);
+      for (int step = 0; step < 400; step++) {
+        small.world.runFor(Duration.ofMillis(50));
+        assertThat((1L << 20) - disk.usedBytes()).isGreaterThan(FLOODED.diskReserveBytes() / 8);
+      }
+      assertThat(leases.values()).allMatch(lease -> lease.committed == 20);
     }
   }
 

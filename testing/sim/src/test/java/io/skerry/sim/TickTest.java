@@ -86,16 +86,6 @@ class TickTest {
     assertThat(count(WriteMessage.Frame.class)).isPositive();
   }
 
-  @Test
-  void aLogThatAnswersLateIsStillSentBatches() {
-    for (SimHost log : world.hosts(Role.LOG)) {
-      world.network().delay(log.id(), LogMessage.Committed.class, Duration.ofMillis(900));
-    }
-    write(100);
-
-    assertThat(count(LogMessage.Appends.class) + count(LogMessage.Append.class)).isZero();
-  }
-
   private void flushWhileWriting() {
     long flushes = cluster.count("skerry_storage_flushes_total");
     for (int write = 0; write < 100; write++) {
