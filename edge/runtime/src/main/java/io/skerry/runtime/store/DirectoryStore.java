@@ -136,8 +136,9 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public List<Listed> describe(String prefix) throws IOException {
     List<Listed> objects = new ArrayList<>();
+    Path folder = resolve(prefix.replaceFirst("/$", ""));
     Files.walkFileTree(
-        resolve(prefix.replaceFirst("/$", "")),
+        folder,
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
@@ -158,10 +159,14 @@ public final class DirectoryStore implements ObjectStore {
 
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException cause) throws IOException {
-            if (cause instanceof NoSuchFileException || isForeign(file)) {
-              return FileVisitResult.CONTINUE;
+            if (!(cause instanceof NoSuchFileException) && !isForeign(file)) {
+              throw cause;
+            } else if (!file.equals(folder) && !isForeign(file)) {
+              // It was deleted after its folder was read. Leaving it out would hide both it and
+              // the object that replaced it, and a cluster would seem to have no settings.
+              objects.add(new Listed(root.relativize(file).toString(), 0, 0));
             }
-            throw cause;
+            return FileVisitResult.CONTINUE;
           }
         });
     checkPresent();

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +36,30 @@ class DirectoryStoreTest extends ObjectStoreContract {
     assertThatIOException().isThrownBy(() -> store.list("a/"));
     assertThatIOException().isThrownBy(() -> store.put("b/key", ONE));
     assertThatIOException().isThrownBy(() -> store.delete("a/key"));
+  }
+
+  /** The settings are kept so, and a cluster whose listing of them is empty has none. */
+  @Test
+  void aListingShowsAnObjectOrTheOneThatReplacesIt() throws Exception {
+    ObjectStore store = emptyStore();
+    store.put("a/0", ONE);
+    Path folder = directory.resolve("store/a");
+    var replacing =
+        new FutureTask<>(
+            () -> {
+              for (int version = 1; version <= 5_000; version++) {
+                Files.createFile(folder.resolve(String.valueOf(version)));
+                Files.delete(folder.resolve(String.valueOf(version - 1)));
+              }
+              return true;
+            });
+    Thread.ofPlatform().start(replacing);
+    int empty = 0;
+    while (!replacing.isDone()) {
+      empty += store.list("a/").isEmpty() ? 1 : 0;
+    }
+    assertThat(replacing.get()).isTrue();
+    assertThat(empty).isZero();
   }
 
   @Test
