@@ -63,7 +63,12 @@ public final class WriteApi {
     update(link.settings());
     link.watchSettings(this::update);
     replicas =
-        new Replicas(context, link, limiter.otherGateways(), gateway.settings().memoryBytes() / 4);
+        new Replicas(
+            context,
+            link,
+            gateway.partitioner(),
+            limiter.otherGateways(),
+            gateway.settings().memoryBytes() / 4);
     pauses = gateway.pauses();
     parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4, handover);
     partitionWatch = new PartitionWatch(context);

@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Leaves out the standby's copy of each sample of an HA pair, and takes the replica label off the
  * rest. Each gateway elects by itself and tells the others, so no write waits for another node.
- * Gateways that cannot reach each other may store both copies, which leaves sums right.
+ * Gateways that cannot reach each other may store both copies of a sample, or neither.
  */
 public final class Replicas {
   /** The label in which the senders of a pair differ, or an empty text. */
@@ -43,12 +43,17 @@ public final class Replicas {
   /**
    * Call it on the loop.
    *
+   * @param partitioner the gateway's own, by whose digests it numbers keys
    * @param gateways the other gateways, which the loop keeps up to date
    */
   public Replicas(
-      NodeContext context, ControlLink link, Collection<Address> gateways, long memoryBytes) {
+      NodeContext context,
+      ControlLink link,
+      Partitioner partitioner,
+      Collection<Address> gateways,
+      long memoryBytes) {
     loop = context.loop();
-    partitioner = new Partitioner(context.cluster());
+    this.partitioner = partitioner;
     this.gateways = gateways;
     pairs = new Pairs(memoryBytes);
     channel = context.network().open(ReplicaMessage.PROTOCOL, (_, message) -> receive(message));

@@ -34,6 +34,7 @@ class ReplicasTest {
   private final Partitioner partitioner = new Partitioner(world.cluster());
   private final List<SimHost> hosts =
       List.of(world.addHost(Role.GATEWAY, "g1"), world.addHost(Role.GATEWAY, "g2"));
+  private final List<GatewayNode> nodes = new ArrayList<>();
   private final List<Replicas> gateways = List.of(start(0), start(1));
   private int writes;
 
@@ -146,17 +147,29 @@ class ReplicasTest {
     assertThat(Replicas.labelOf("none", 1)).isEmpty();
   }
 
+  /**
+   * With another seed a key would get two numbers, and with a known one two keys could share one.
+   */
+  @Test
+  void keptRowsHaveTheDigestsOfTheirGateway() {
+    RoutedRows kept = gateways.getFirst().elected(rows("instance=a-rather-long-name,replica=a", 0));
+    long[] own = nodes.getFirst().partitioner().digests().of(kept.bodies(), kept.offsets(), 1);
+    // The first word is half of the key's hash.
+    assertThat(kept.digests()).startsWith(own[0]);
+  }
+
   private Replicas start(int index) {
     List<Address> others = List.of(hosts.get(1 - index).info().address());
     return hosts
         .get(index)
         .start(
             context -> {
-              var link = new GatewayNode(context, GatewaySettings.defaults()).controlLink();
+              nodes.add(new GatewayNode(context, GatewaySettings.defaults()));
+              var link = nodes.getLast().controlLink();
               link.adopt(
                   new ClusterSettings(
                       1, ClusterSettings.NONE.with(Replicas.LABEL, "replica").values()));
-              return new Replicas(context, link, others, 1 << 20);
+              return new Replicas(context, link, nodes.getLast().partitioner(), others, 1 << 20);
             });
   }
 
