@@ -45,3 +45,15 @@ before and 80 ms after, in single tries. A buffer's keys are still read one by o
 
 `status/tsdb` is most needed during a leak, so it counts in bounded tables and with a sketch. Over 20M series it took 5.2 s, and
 put 2,000,000 devices at 1,974,650.
+
+## Turns for a gateway's memory
+
+Storage nodes queued long scans, but a gateway failed whichever query asked for memory next. The fault suite's greedy
+queries were never served, which looked like starvation. That guess was half wrong: `quantile_over_time` over all metrics
+drops their names, so even alone it gets 422 for equal label sets. With a query that can be served
+(`last_over_time`, 10,000 series, 601 steps, 32 clients for 10 s on a busy machine), 8 were answered and 109 got 503 after their scans had run.
+
+Now a large query that is crowded out gives back its memory, queues, and runs again when it is the oldest. Queueing alone
+would not do, since newcomers would crowd it out again, so they leave room for its whole share. Exports do not give way,
+because they cannot begin again. The same 32 clients then got 46 answers and no refusal, in 19 s with the queue's drain.
+Admitting by size beforehand was not tried: a gateway learns a query's size only from its answers.

@@ -2,6 +2,7 @@ package io.skerry.api.read;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.Query;
+import io.skerry.promql.model.Notes;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.Chunks;
@@ -12,14 +13,20 @@ import java.util.List;
 
 /** {@code query} and {@code query_range}. */
 final class QueryEndpoints {
-  private QueryEndpoints() {}
+  private record Evaluated(Result result, Notes notes) {}
 
-  static void instant(Request request, JsonResponse out) throws IOException {
+  private final MemoryTurns turns;
+
+  QueryEndpoints(MemoryTurns turns) {
+    this.turns = turns;
+  }
+
+  void instant(Request request, JsonResponse out) throws IOException {
     long time = request.parameters().millis("time").orElseGet(request::nowMillis);
     serve(request, QueryTimes.instant(time), out);
   }
 
-  static void range(Request request, JsonResponse out) throws IOException {
+  void range(Request request, JsonResponse out) throws IOException {
     Parameters parameters = request.parameters();
     long start = parameters.millis("start").orElseThrow(() -> Parameters.missing("start"));
     long end = parameters.millis("end").orElseThrow(() -> Parameters.missing("end"));
@@ -27,8 +34,7 @@ final class QueryEndpoints {
     serve(request, new QueryTimes(start, end, step), out);
   }
 
-  private static void serve(Request request, QueryTimes times, JsonResponse out)
-      throws IOException {
+  private void serve(Request request, QueryTimes times, JsonResponse out) throws IOException {
     Parameters parameters = request.parameters();
     String text = parameters.text("query").orElseThrow(() -> Parameters.missing("query"));
     long lookback =
@@ -38,19 +44,12 @@ final class QueryEndpoints {
             .orElse(request.defaultLookbackMillis());
     int limit = parameters.limit();
     long startNanos = request.nowNanos();
-    Query query = Query.plan(text, times, lookback, request.budget());
-    List<Slice> chunks = new ArrayList<>();
-    for (ReadTask task : parameters.scope().narrow(ReadTask.Evaluate.of(query.fragments()))) {
-      request.stream(task, chunks::add);
-    }
-    Result result =
-        query.finish(Chunks.readPartials(chunks, query.fragments().size(), request.budget()));
-
+    Evaluated answer = turns.run(request, () -> evaluate(request, text, times, lookback));
     long elapsedNanos = request.nowNanos() - startNanos;
 
     out.beginData().raw("{\"resultType\":");
     boolean truncated = false;
-    switch (result) {
+    switch (answer.result) {
       case Result.Scalar(long millis, double value) ->
           writePoint(millis, value, out.raw("\"scalar\",\"result\":"));
       case Result.Text(long millis, String value) ->
@@ -65,7 +64,20 @@ final class QueryEndpoints {
       out.raw(",\"execTotalTime\":").number(elapsedNanos / 1e9).raw("}}");
     }
     out.raw('}');
-    out.endData(query.notes(), truncated);
+    out.endData(answer.notes, truncated);
+  }
+
+  private static Evaluated evaluate(Request request, String text, QueryTimes times, long lookback)
+      throws IOException {
+    Query query = Query.plan(text, times, lookback, request.budget());
+    List<Slice> chunks = new ArrayList<>();
+    for (ReadTask task :
+        request.parameters().scope().narrow(ReadTask.Evaluate.of(query.fragments()))) {
+      request.stream(task, chunks::add);
+    }
+    Result result =
+        query.finish(Chunks.readPartials(chunks, query.fragments().size(), request.budget()));
+    return new Evaluated(result, query.notes());
   }
 
   /** Returns whether the limit left any out. */

@@ -56,6 +56,7 @@ public final class ReadApi {
   private final GatewayLink link;
   private final ClusterReader reader;
   private final QueryMemory memory;
+  private final QueryEndpoints queryEndpoints;
   private final ExportEndpoint exportEndpoint;
   private final RunningQueries running;
   private final Metrics.Durations inspections;
@@ -84,6 +85,7 @@ public final class ReadApi {
     lookbackMillis = link.settings().get(Lookback.SETTING);
     link.watchSettings(changed -> lookbackMillis = changed.get(Lookback.SETTING));
     memory = new QueryMemory(settings.memoryBytes());
+    queryEndpoints = new QueryEndpoints(new MemoryTurns(memory));
     exportEndpoint = new ExportEndpoint(settings.memoryBytes());
     deadlines.setRemoveOnCancelPolicy(true);
   }
@@ -96,8 +98,8 @@ public final class ReadApi {
     HttpHandler influxQuery = handler("influxql", InfluxQueryEndpoint::serve);
     return List.of(
         route("export", exportEndpoint::serve),
-        route("query", QueryEndpoints::instant),
-        route("query_range", QueryEndpoints::range),
+        route("query", queryEndpoints::instant),
+        route("query_range", queryEndpoints::range),
         route("series", LabelEndpoints::series),
         route("status/tsdb", CardinalityEndpoint::serve),
         route("labels", LabelEndpoints::names),

@@ -96,6 +96,12 @@ final class Request implements AutoCloseable {
     onQueued = action;
   }
 
+  /** Notes that the read waits for its turn at this gateway. */
+  void noteQueued() {
+    progress.onWorking(true, 0, nowNanos());
+    onQueued.run();
+  }
+
   long nowNanos() {
     return context.loop().nowNanos();
   }

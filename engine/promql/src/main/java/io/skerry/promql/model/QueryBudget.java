@@ -7,7 +7,12 @@ import org.jspecify.annotations.Nullable;
 public final class QueryBudget implements ScanGuard, AutoCloseable {
   private final QueryMemory memory;
   private final @Nullable QueryBudget whole;
-  private long reservedBytes;
+
+  /** Read without the lock, since another query asks while it holds its own. */
+  private volatile long reservedBytes;
+
+  private long refusedBytes;
+  private volatile boolean givesWay;
   private volatile boolean closed;
 
   QueryBudget(QueryMemory memory, @Nullable QueryBudget whole) {
@@ -24,8 +29,20 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
     return memory.queryBytesMax();
   }
 
-  public synchronized long reservedBytes() {
+  public long reservedBytes() {
     return reservedBytes;
+  }
+
+  /** Says whether it leaves room for the {@linkplain QueryMemory#favour favoured} query. */
+  public void setGivesWay(boolean givesWay) {
+    this.givesWay = givesWay;
+  }
+
+  /** The size that other queries have kept it from reaching since the last call, or else 0. */
+  public synchronized long takeRefusedBytes() {
+    long bytes = refusedBytes;
+    refusedBytes = 0;
+    return bytes;
   }
 
   @Override
@@ -47,7 +64,8 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
       throw QueryException.execution(
           "the query needs more than its %d MiB of memory: select fewer series, aggregate, or use a larger step"
               .formatted(memory.queryBytesMax() >> 20));
-    } else if (!memory.tryTake(bytes, reservedBytes + bytes)) {
+    } else if (!memory.tryTake(bytes, reservedBytes + bytes, givesWay)) {
+      refusedBytes = reservedBytes + bytes;
       throw new QueryException(
           QueryException.Kind.UNAVAILABLE, "other queries are using all the query memory");
     }

@@ -1,6 +1,7 @@
 package io.skerry.promql.model;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The memory that all the queries of one process share. Thread-safe. */
 public final class QueryMemory {
@@ -11,6 +12,7 @@ public final class QueryMemory {
 
   private final long totalBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private volatile @Nullable QueryBudget favoured;
 
   public QueryMemory(long totalBytes) {
     this.totalBytes = totalBytes;
@@ -34,9 +36,24 @@ public final class QueryMemory {
     return new QueryBudget(this, null);
   }
 
-  boolean tryTake(long bytes, long queryBytes) {
-    long ceiling =
-        totalBytes - (queryBytes > smallQueryBytes() ? totalBytes / HEADROOM_DIVISOR : 0);
+  /** Whether a large query could take so much now. */
+  public boolean hasRoomFor(long bytes) {
+    return usedBytes() + bytes <= largeQueriesBytes();
+  }
+
+  /** Keeps room for one query's whole share from those that give way, or with null for none. */
+  public void favour(@Nullable QueryBudget budget) {
+    favoured = budget;
+  }
+
+  private long largeQueriesBytes() {
+    return totalBytes - totalBytes / HEADROOM_DIVISOR;
+  }
+
+  boolean tryTake(long bytes, long queryBytes, boolean givesWay) {
+    QueryBudget first = givesWay ? favoured : null;
+    long keptBytes = first == null ? 0 : queryBytesMax() - first.reservedBytes();
+    long ceiling = queryBytes > smallQueryBytes() ? largeQueriesBytes() - keptBytes : totalBytes;
     if (usedBytes.addAndGet(bytes) > ceiling) {
       usedBytes.addAndGet(-bytes);
       return false;

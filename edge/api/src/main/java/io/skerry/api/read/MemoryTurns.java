@@ -1,0 +1,82 @@
+package io.skerry.api.read;
+
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.QueryMemory;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Gives turns to the large queries that have crowded each other out of a gateway's memory. Each
+ * lets go of what it holds, and begins again once it is the oldest. Other queries then leave it
+ * room, so one finishes where all would otherwise grow together and fail together.
+ */
+final class MemoryTurns {
+  /** The part of a query that comes before its answer is sent, and so may run again. */
+  @FunctionalInterface
+  interface Attempt<T> {
+    T run() throws IOException;
+  }
+
+  private static final long POLL_MILLIS = 50;
+
+  private final QueryMemory memory;
+  private final Deque<QueryBudget> queue = new ArrayDeque<>();
+
+  MemoryTurns(QueryMemory memory) {
+    this.memory = memory;
+  }
+
+  <T> T run(Request request, Attempt<T> attempt) throws IOException {
+    QueryBudget budget = request.budget();
+    boolean queued = false;
+    budget.setGivesWay(true);
+    try {
+      while (true) {
+        try {
+          return attempt.run();
+        } catch (QueryException failure) {
+          long refusedBytes = budget.takeRefusedBytes();
+          // A small query's client is better off asking again than waiting behind large ones.
+          if (refusedBytes <= (queued ? 0 : memory.smallQueryBytes())) {
+            throw failure;
+          }
+          budget.release(budget.reservedBytes());
+          budget.setGivesWay(false);
+          queued = true;
+          // Doubling keeps the attempts few while slow clients' answers hold the memory.
+          awaitTurn(request, Math.min(2 * refusedBytes, memory.queryBytesMax()));
+        }
+      }
+    } finally {
+      if (queued) {
+        leave(budget);
+      }
+    }
+  }
+
+  private synchronized void awaitTurn(Request request, long roomBytes) throws IOException {
+    QueryBudget budget = request.budget();
+    if (!queue.contains(budget)) {
+      queue.addLast(budget);
+      memory.favour(queue.getFirst());
+    }
+    try {
+      while (!budget.equals(queue.getFirst()) || !memory.hasRoomFor(roomBytes)) {
+        request.noteQueued();
+        budget.check();
+        wait(POLL_MILLIS);
+      }
+    } catch (InterruptedException stopping) {
+      Thread.currentThread().interrupt();
+      throw new IOException(stopping);
+    }
+  }
+
+  private synchronized void leave(QueryBudget budget) {
+    queue.remove(budget);
+    memory.favour(queue.peekFirst());
+    notifyAll();
+  }
+}
