@@ -18,6 +18,7 @@ import io.skerry.storage.files.FileWorkers;
 import io.skerry.storage.files.Flusher;
 import io.skerry.storage.files.Janitor;
 import io.skerry.storage.memory.Governor;
+import io.skerry.storage.region.Failovers;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Peers;
 import io.skerry.storage.region.Region;
@@ -95,7 +96,8 @@ public final class StorageNode implements Node {
             new Peers(context.network(), regions),
             link::report,
             new FileWorkers(
-                new Flusher(services), new Compactor(services), new Janitor(services, snapshots)));
+                new Flusher(services), new Compactor(services), new Janitor(services, snapshots)),
+            new Failovers(context.loop()));
     deleter = new Deleter(services, workers, regions);
     link.onDeleteSurvey(deleter::survey);
     CacheSweeper sweeper = new CacheSweeper(services, regions, snapshots);

@@ -12,6 +12,7 @@ import io.skerry.testkit.SimNetwork;
 import io.skerry.write.Room;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +69,27 @@ class ReplayTest {
         });
     rig.assertWhole(0);
     rig.assertWhole(1);
+  }
+
+  @Test
+  void aReplayWaitsBrieflyForTheNodesOtherFailovers() {
+    Rig rig = new Rig(3, 3);
+    rig.move(2, "s2");
+    rig.write(0, 5, 0);
+    rig.write(1, 5, 0);
+    rig.flush(1);
+    rig.host("s1").losePower();
+    rig.world.store().cutOff("s2", true);
+    rig.order("s2", new RegionOrder.Lead(1, 2, Optional.empty()));
+    rig.lead("s2", 0);
+
+    rig.write(0, 1, 0);
+    rig.runMillis(500);
+    Region claimed = rig.node("s2").regions().get(0);
+    assertThat(claimed.data().applied()).isZero();
+    rig.runMillis(1_500);
+    assertThat(claimed.settled()).isTrue();
+    assertThat(rig.leads("s2", 1)).isFalse();
   }
 
   @Test

@@ -228,6 +228,10 @@ public final class Region {
     return mayReplay && !held() && !data.awaitsParent() && services.memory().mayApply();
   }
 
+  boolean yieldsToFailovers() {
+    return !(role instanceof Role.Following) && workers.failovers().holdUpReplay();
+  }
+
   public void allowReplay(boolean allowed) {
     mayReplay = allowed;
   }
@@ -391,6 +395,7 @@ public final class Region {
     Invariant.check(last.mayBecome(next), "a node leads only by a claim, and never after a drop");
     role = next;
     last.end();
+    workers.failovers().onChange(last, next);
     if (last instanceof Leader) {
       workers.writes().route(id, null);
       workers.writes().gateways().tellAll(redirection());

@@ -63,6 +63,8 @@ final class Replayer {
       if (!(region.role() instanceof Leader)) {
         tail();
       }
+    } else if (region.yieldsToFailovers()) {
+      pause(LEADER_ROOM_POLL, this::proceed);
     } else if (region.mayReplay()) {
       readPage();
     } else {

@@ -6,4 +6,8 @@ import java.util.function.Consumer;
 
 /** The node-wide queues that regions hand work to, and their ways of reaching other nodes. */
 public record Workers(
-    WriteService writes, Peers peers, Consumer<RegionReport> controller, FileWorkers files) {}
+    WriteService writes,
+    Peers peers,
+    Consumer<RegionReport> controller,
+    FileWorkers files,
+    Failovers failovers) {}

@@ -1,0 +1,39 @@
+package io.skerry.storage.region;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.env.Loop;
+
+/**
+ * Counts the regions that are failing over to this node, and take no writes yet. A shuffled write
+ * waits for the last of them, so those that are claimed first do not replay meanwhile: pages and
+ * the flushes that they cause would take the cores, the log and the store that the rest need.
+ */
+public final class Failovers {
+  /** A region that cannot be opened holds up the others' reads for no longer than this. */
+  private static final long LONGEST_NANOS = 1_500_000_000;
+
+  private final Loop loop;
+  private int underWay;
+  private long beganNanos;
+
+  public Failovers(Loop loop) {
+    this.loop = loop;
+  }
+
+  void onChange(Role last, Role next) {
+    if (underWay == 0) {
+      beganNanos = loop.nowNanos();
+    }
+    underWay += count(next) - count(last);
+    Invariant.check(underWay >= 0, "no more failovers end than have begun");
+  }
+
+  boolean holdUpReplay() {
+    return underWay > 0 && loop.nowNanos() - beganNanos < LONGEST_NANOS;
+  }
+
+  private static int count(Role role) {
+    boolean claims = role instanceof Role.Claiming claiming && claiming.from().isEmpty();
+    return claims || role instanceof Role.Loading ? 1 : 0;
+  }
+}
