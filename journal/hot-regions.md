@@ -60,3 +60,14 @@ room for other regions, and reads stopped, for 33 s. Three changes followed, and
 - A leader within 100 entries of level may finish its replay up to 90% of the buffer.
 - What a region has deferred counts toward its share.
 - A target whose catch-up ran out of memory declines the move unless it gets level.
+
+## The next leader's one large flush
+
+`promise-check --neighbours` still failed now and then in `hot-region-move`: light writers got 503 a few seconds after the move. The first
+guess was the burst of waiting requests, which the new leader lets in before it has measured anything. A trace of the nodes' memory
+showed that to be about 1.5 MiB of 24. The cause was that a follower or a replay put all of the region in one buffer. The old leader had
+freed 3 MiB every few seconds. The new one froze 11.6 MiB at once, and freed nothing for over 7 s while the light writers took it to 78%.
+
+Now a node freezes a large buffer where the entries' numbers start again, which is where their leader froze. Closing a slowly growing region later
+was not built: it would only have put the closing off, and uses the room that its neighbours need.
+

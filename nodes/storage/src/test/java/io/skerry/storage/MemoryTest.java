@@ -161,6 +161,25 @@ class MemoryTest {
   }
 
   @Test
+  void aHotRegionsNextLeaderFreesItsMemoryPieceByPiece() {
+    Rig rig = new Rig(13, 2, SETTINGS);
+    rig.world.store().failPuts(_ -> true);
+    while (rig.memory("s1").used() < BUDGET * 4 / 10) {
+      rig.write(0, 1, 10_000);
+      rig.runMillis(20);
+    }
+    rig.move(0, "s2");
+    rig.runMillis(1_000);
+
+    assertThat(rig.node("s2").regions().get(0).data().frozen())
+        .hasSizeGreaterThan(1)
+        .allMatch(piece -> piece.bytes() < BUDGET / 5);
+    rig.world.store().failPuts(_ -> false);
+    rig.runMillis(5_000);
+    rig.assertWhole(0);
+  }
+
+  @Test
   void aFloodWaitsForARegionsReplayAndDoesNotCloseIt() {
     Rig rig = new Rig(12, 1, SETTINGS);
     rig.write(0, 3, 0);

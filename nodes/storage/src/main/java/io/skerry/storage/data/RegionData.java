@@ -154,14 +154,19 @@ public final class RegionData {
   }
 
   public void applyNext(PartEntry part) {
+    if (part.restartsNumbers()) {
+      forgetDefinitions();
+      // The leader froze here. Whoever takes a hot region over must flush it in the same pieces,
+      // or no memory would come back until all of it was stored.
+      if (liveBytes() >= services.memory().chunkBytes() / 2) {
+        freeze();
+      }
+    }
     if (!hasLiveEntries()) {
       Invariant.check(!awaitsParent(), "a child's entries follow its parent's");
       liveSinceNanos = services.loop().nowNanos();
     }
     applied++;
-    if (part.restartsNumbers()) {
-      forgetDefinitions();
-    }
     // A repeat's numbers count all the same, since its leader did not know it for one.
     if (part.defines()) {
       define(part.definitions());
