@@ -20,7 +20,7 @@ public final class LogClient implements Log {
 
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration LAZY_TICK = LogMessage.Committed.DELAY;
-  private static final int TAIL_WAIT_MILLIS = 2_000;
+  private static final int TAIL_WAIT_MILLIS = 750;
 
   /** Longer than a tail waits. Counted in ticks, so that a pause of this process blames nobody. */
   private static final int TICKS_UNTIL_SILENT = 60;
