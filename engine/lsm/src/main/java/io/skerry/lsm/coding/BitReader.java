@@ -115,22 +115,31 @@ public final class BitReader {
   }
 
   /** The next {@link BitWriter#STEP_BITS} bits or more, with zeros for those past the end. */
-  long peek() {
-    long index = position >>> 3;
-    long word = index <= array.length - Long.BYTES ? Bytes.getLong(array, (int) index) : tail();
-    return word >>> (position & 7);
+  private long peek() {
+    return wordAt(position);
+  }
+
+  /** The same from any bit, so that a loop can keep its position in a register. */
+  long wordAt(long bit) {
+    long index = bit >>> 3;
+    long word = index <= array.length - Long.BYTES ? Bytes.getLong(array, (int) index) : tail(bit);
+    return word >>> (bit & 7);
+  }
+
+  void moveTo(long bit) {
+    position = bit;
   }
 
   public void skip(int bits) {
     position += bits;
   }
 
-  private long tail() {
-    if (position < 0 || position > 8L * array.length) {
+  private long tail(long bit) {
+    if (bit < 0 || bit > 8L * array.length) {
       throw new MalformedException("the bits end early");
     }
     long word = 0;
-    for (int index = array.length - 1; index >= position >>> 3; index--) {
+    for (int index = array.length - 1; index >= bit >>> 3; index--) {
       word = word << Byte.SIZE | (array[index] & 0xFF);
     }
     return word;

@@ -230,18 +230,31 @@ public final class IntegerCodec {
 
   private static void readRice(BitReader in, long[] deltas, int from, int to, long step) {
     int shift = in.readAtMost(RICE_SHIFT_MAX);
+    long lowMask = BitReader.mask(shift);
+    // A word holds this many codes even if all are of the longest kind.
+    int codesInWord = BitWriter.STEP_BITS / (RICE_ESCAPE + shift);
+    long bit = in.position();
+    long word = 0;
+    int left = 0;
     for (int index = from; index < to; index++) {
-      long word = in.peek();
+      if (left-- == 0) {
+        word = in.wordAt(bit);
+        left = codesInWord - 1;
+      }
       int zeros = Long.numberOfTrailingZeros(word);
       if (zeros < RICE_ESCAPE) {
-        in.skip(zeros + 1 + shift);
-        long low = word >>> (zeros + 1) & BitReader.mask(shift);
+        long low = word >>> (zeros + 1) & lowMask;
         deltas[index] = step + Bytes.unzigzag((long) zeros << shift | low);
+        word >>>= zeros + 1 + shift;
+        bit += zeros + 1 + shift;
       } else {
-        in.skip(RICE_ESCAPE);
+        in.moveTo(bit + RICE_ESCAPE);
         deltas[index] = step + in.readSigned();
+        bit = in.position();
+        left = 0;
       }
     }
+    in.moveTo(bit);
   }
 
   private static void readSparse(BitReader in, long[] deltas, int from, int to, long step) {

@@ -105,12 +105,15 @@ enum Predictor {
     long level = in.read(fittedCount == 0 ? 0 : LEVEL_BITS) << (FRACTION_BITS - LEVEL_BITS);
     long slope = in.readSigned() << (FRACTION_BITS - slopeBits);
     ResidualCoder.read(in, values, from, to);
+    // Each step waits for the last one's level, so the level carries its rounding, and the error
+    // comes from its fraction alone.
+    long rounded = level + HALF_UNIT;
     for (int index = from; index < to; index++) {
-      long value = ((level + HALF_UNIT) >> FRACTION_BITS) + Bytes.unzigzag(values[index]);
-      values[index] = base + value;
-      long error = (value << FRACTION_BITS) - level;
+      long residual = Bytes.unzigzag(values[index]);
+      values[index] = base + (rounded >> FRACTION_BITS) + residual;
+      long error = (residual << FRACTION_BITS) + HALF_UNIT - (rounded & (2 * HALF_UNIT - 1));
       slope += error >> slopeShift & slopeMask;
-      level += slope + (error >> levelShift & levelMask);
+      rounded += slope + (error >> levelShift & levelMask);
     }
   }
 }

@@ -131,33 +131,26 @@ final class ResidualCoder {
     }
     int[] steps = Distribution.numbered(number).steps;
     int state = (int) in.read(STATE_BITS);
-    long word = 0;
-    int used = 0;
-    int available = 0;
+    long bit = in.position();
     for (int index = from; index < to; index++) {
+      // Each residual loads its own word. Refilling one only when it runs out is a branch that
+      // follows the noise in the data, so the processor cannot predict it.
+      long word = in.wordAt(bit);
       int step = steps[state & (STATES - 1)];
       int stateBits = step & 15;
       int plainBits = (step >>> 4 & 31) + shift;
-      if (used + stateBits + plainBits > available) {
-        in.skip(used);
-        word = in.peek();
-        used = 0;
-        available = BitWriter.STEP_BITS;
-      }
+      bit += stateBits + plainBits;
       state = (step >>> 17) + (int) (word & mask(stateBits));
       long plain = word >>> stateBits & mask(plainBits);
-      word >>>= stateBits + plainBits;
-      used += stateBits + plainBits;
       int symbol = step >>> 9 & 0xFF;
       long high = symbol < DIRECT ? symbol : 1;
       if (symbol == ESCAPE) {
-        in.skip(used);
+        in.moveTo(bit);
         high = in.readNumber();
-        used = 0;
-        available = 0;
+        bit = in.position();
       }
       residuals[index] = high << plainBits | plain;
     }
-    in.skip(used);
+    in.moveTo(bit);
   }
 }
