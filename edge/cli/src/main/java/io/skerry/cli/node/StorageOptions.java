@@ -63,7 +63,12 @@ public final class StorageOptions implements RoleOptions {
   private int scansAmong(int nodes) {
     return queryParallelism != null
         ? queryParallelism
-        : Math.clamp(Runtime.getRuntime().availableProcessors() / 2 / nodes, 1, 12);
+        : scansEach(Runtime.getRuntime().availableProcessors(), nodes);
+  }
+
+  /** Rounds up, or the nodes together could be left with as little as a quarter of the cores. */
+  static int scansEach(int cores, int nodes) {
+    return Math.clamp(Math.ceilDiv(cores / 2, nodes), 1, 12);
   }
 
   @Override

@@ -32,4 +32,15 @@ class StorageOptionsTest {
     assertThat(options.settings(128L << 30).lsm().mergeHeapBytes() / 3)
         .isLessThan(Integer.MAX_VALUE / 2);
   }
+
+  @Test
+  void nodesThatShareAMachineScanOnHalfOfItsCoresAndNoMoreThanTheyNeedForThat() {
+    for (int cores = 2; cores <= 24; cores += 2) {
+      for (int nodes = 1; nodes <= 20; nodes++) {
+        int each = StorageOptions.scansEach(cores, nodes);
+        assertThat(nodes * each).isGreaterThanOrEqualTo(cores / 2);
+        assertThat(nodes * (each - 1)).isLessThan(cores / 2);
+      }
+    }
+  }
 }
