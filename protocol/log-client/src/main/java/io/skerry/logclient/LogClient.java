@@ -20,6 +20,8 @@ public final class LogClient implements Log {
 
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration LAZY_TICK = LogMessage.Committed.DELAY;
+
+  /** A follower whose request or answer is lost falls behind by this and the time to a resend. */
   private static final int TAIL_WAIT_MILLIS = 750;
 
   /** Longer than a tail waits. Counted in ticks, so that a pause of this process blames nobody. */
