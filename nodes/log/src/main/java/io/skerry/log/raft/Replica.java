@@ -272,7 +272,7 @@ public final class Replica {
   }
 
   public boolean ready() {
-    return waiting().isEmpty();
+    return new ReplicaReport(this, phase).waiting().isEmpty();
   }
 
   /** Whether its state is the topic's latest, as far as it knows. */
@@ -280,38 +280,8 @@ public final class Replica {
     return phase.waiting().isEmpty();
   }
 
-  private String waiting() {
-    String reason = phase.waiting();
-
-    if (reason.isEmpty() && (phase.outOfRoom() || host.store().failing())) {
-      return "its disk refuses writes";
-    }
-    List<Integer> damaged = host.store().damagedRegions(log.topic());
-    if (reason.isEmpty() && !damaged.isEmpty()) {
-      return "repairing damaged entries of regions " + damaged;
-    }
-    if (reason.isEmpty() && !backfill.complete()) {
-      return "fetching missing entries";
-    }
-    boolean duePromotion = membership().hasVacancy() && !membership().voters().contains(id());
-    return reason.isEmpty() && duePromotion ? "waiting to become a voter" : reason;
-  }
-
   public TopicStatus status() {
-    Membership shown = orStored(log.state().membership());
-    return new TopicStatus(
-        log.topic(),
-        log.term(),
-        phase instanceof Leader,
-        shown.voters(),
-        shown.learner().stream().toList(),
-        phase instanceof Leader leader
-            ? shown.voters().stream().filter(leader::inSync).toList()
-            : List.of(),
-        host.store().retainedBytes(log.topic()),
-        host.store().pinnedBy(log.topic()),
-        waiting(),
-        phase instanceof Leader && phase.waiting().isEmpty());
+    return new ReplicaReport(this, phase).status(orStored(log.state().membership()));
   }
 
   void become(Phase next) {
