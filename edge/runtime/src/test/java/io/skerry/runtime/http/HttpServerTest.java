@@ -30,7 +30,9 @@ class HttpServerTest {
   private static final String CLOSE = "Connection: close\r\n\r\n";
 
   private final CompletableFuture<String> event = new CompletableFuture<>();
-  private final HttpServer server = start(Tokens.NONE, Duration.ofSeconds(30));
+
+  /** Its patience outlasts a test, so that no wait is ended by its giving up on a silent client. */
+  private final HttpServer server = start(Tokens.NONE, Duration.ofHours(1));
 
   private HttpServer start(Tokens tokens, Duration patience) {
     HttpLimits limits = new HttpLimits(100, 1 << 20, Duration.ofMillis(200), patience, patience);
