@@ -135,6 +135,9 @@ class FullDisksTest {
         assertThat((1L << 20) - disk.usedBytes()).isGreaterThan(FLOODED.diskReserveBytes() / 8);
       }
       assertThat(leases.values()).allMatch(lease -> lease.committed == 20);
+      assertThat((1L << 20) - disk.usedBytes())
+          .as("what it leaves unused")
+          .isLessThan(FLOODED.diskReserveBytes());
     }
   }
 
