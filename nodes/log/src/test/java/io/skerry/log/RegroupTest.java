@@ -72,6 +72,46 @@ class RegroupTest {
     assertThat(client.readAll(1, PAGE_BYTES)).isEqualTo(300);
   }
 
+  /** The last image then has slots of a kept segment, and awaits entries of a regrouped one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void unseenDamageToARegroupedSegmentIsHarmlessAfterAKeptOne(int segmentsOfSmallEntries) {
+    restartAt(2);
+    List<Client.Lease> leases = claimAll();
+    int ticks = 0;
+    for (long until = newestSegment("l1") + 3; newestSegment("l1") < until; ticks++) {
+      write(leases, 1, 2_000);
+    }
+    long until = newestSegment("l1") + segmentsOfSmallEntries;
+    for (; newestSegment("l1") < until; ticks++) {
+      write(leases, 1, 40);
+    }
+    cluster.world.runFor(Duration.ofSeconds(1));
+
+    for (String id : cluster.ids()) {
+      SimDisk disk = cluster.host(id).disk();
+      String closed = "journal-" + (newestSegment(id) - 1);
+      for (int bit = 0; bit < 2_000 && disk.fileNames().contains(closed); bit++) {
+        disk.corrupt(closed);
+      }
+      cluster.world.runFor(Duration.ofSeconds(4));
+      cluster.awaitReady();
+    }
+    restartAt(2);
+
+    for (int region = 0; region < REGIONS; region++) {
+      assertThat(client.readAll(region, PAGE_BYTES)).isEqualTo(ticks);
+    }
+  }
+
+  private long newestSegment(String id) {
+    return cluster.host(id).disk().fileNames().stream()
+        .filter(name -> name.startsWith("index-"))
+        .mapToLong(name -> Long.parseLong(name.replaceAll("\\D", "")))
+        .max()
+        .orElseThrow();
+  }
+
   private List<Client.Lease> claimAll() {
     List<Client.Lease> leases = IntStream.range(0, REGIONS).mapToObj(client::claim).toList();
     leases.forEach(lease -> lease.flushesWhenAsked = false);

@@ -113,13 +113,18 @@ public final class DiskContents implements TopicLog.Recorder {
     imageGeneration = newest.generation;
     segmentsAwaited = image.segmentsAwaited();
     nextBatch = image.nextBatch();
-    if (layout.orElseThrow().runs().isEmpty()) {
-      // These were regrouped, so the scrub has not checked them. The image has the entries too.
-      segments.values().stream()
-          .filter(segment -> segment.generation < imageGeneration)
-          .filter(segment -> segmentsAwaited.contains(segment.generation))
-          .forEach(segment -> segment.regroupedIn = memory);
-    }
+    // A segment with no slots was regrouped, so the scrub has not checked it. The image has the
+    // entries too. One image may await segments of both kinds.
+    List<Long> withSlots =
+        layout.orElseThrow().runs().stream()
+            .map(placed -> placed.run().segment())
+            .distinct()
+            .toList();
+    segments.values().stream()
+        .filter(segment -> segment.generation < imageGeneration)
+        .filter(segment -> segmentsAwaited.contains(segment.generation))
+        .filter(segment -> !withSlots.contains(segment.generation))
+        .forEach(segment -> segment.regroupedIn = memory);
     for (Image.Topic topic : image.topics()) {
       TopicLog log = new TopicLog(cluster, topic, this);
       topics.put(log.topic(), log);
