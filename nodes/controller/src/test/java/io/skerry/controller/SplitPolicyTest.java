@@ -53,6 +53,20 @@ class SplitPolicyTest {
   }
 
   @Test
+  void aNewControllerListsChildrenBeforeItHasReadTheLayout() {
+    ModelCluster cluster = loaded(8, 3, ControllerSettings.defaults());
+    cluster.call(new AdminRequest.Split(0));
+    List<Integer> before = ids(cluster);
+    cluster.controllers.keySet().forEach(id -> cluster.world.host(id).kill());
+    cluster.controllers.keySet().forEach(id -> cluster.start(cluster.world.host(id)));
+    // Calls are waiting when it takes over, and its jobs are slow.
+    cluster.world.setSlowJobChance(1);
+    for (int call = 0; call < 20; call++) {
+      assertThat(ids(cluster)).containsAll(before);
+    }
+  }
+
+  @Test
   void nothingSplitsUnaskedWhenSwitchedOff() {
     for (ControllerSettings settings :
         List.of(

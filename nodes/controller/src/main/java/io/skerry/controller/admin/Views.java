@@ -77,10 +77,14 @@ public final class Views {
     return added < 0 || (first < regions.layout().idLimit() && !awaitsSeal(first));
   }
 
-  /** Whether the region is a child that has never been led, so that its parent still serves. */
+  /**
+   * Whether the region is a child that has never been led, so that its parent still serves. A new
+   * controller knows of children before it has read the layout that names their parents.
+   */
   private boolean awaitsSeal(int id) {
     RegionLayout layout = regions.layout();
-    return layout.parent(id).stream().anyMatch(layout::isLive) && regions.get(id).epoch == 0;
+    return (id >= layout.idLimit() || layout.parent(id).stream().anyMatch(layout::isLive))
+        && regions.get(id).epoch == 0;
   }
 
   AdminReply listRegions() {
