@@ -4,7 +4,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /**
@@ -25,11 +30,12 @@ public final class Simulate {
   private static final boolean STOPS_AT_FIRST = Boolean.getBoolean("skerry.stopAtFirstFailure");
 
   private final List<Failure> failures = new ArrayList<>();
+  private final Set<Long> running = new ConcurrentSkipListSet<>();
   private Tally total = Tally.ZERO;
 
   private Simulate() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length == 0 || arguments.length > 3) {
       System.err.println("usage: simulate SEED [COUNT [splits | SCENARIO]]");
       System.exit(2);
@@ -40,10 +46,16 @@ public final class Simulate {
       return;
     }
     Simulate simulate = new Simulate();
+    // Seeds are taken one by one, so that one which takes minutes holds up no others.
+    ExecutorService workers =
+        Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
     LongStream.range(first, first + Long.parseLong(arguments[1]))
         .filter(seed -> arguments.length == 2 || isOfKind(seed, arguments[2]))
-        .parallel()
-        .forEach(simulate::attempt);
+        .forEach(seed -> workers.execute(() -> simulate.attempt(seed)));
+    workers.shutdown();
+    while (!workers.awaitTermination(1, TimeUnit.MINUTES)) {
+      simulate.showProgress();
+    }
     simulate.report();
     System.exit(simulate.failures.isEmpty() ? 0 : 1);
   }
@@ -54,18 +66,23 @@ public final class Simulate {
   }
 
   private void attempt(long seed) {
+    running.add(seed);
     try {
       passed(Run.of(seed));
-    } catch (AssertionError | RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       failed(new Failure(seed, e));
     }
+    running.remove(seed);
   }
 
   private synchronized void passed(Tally tally) {
     total = total.plus(tally);
-    if (total.runs() % 5_000 == 0) {
-      System.err.println(total.runs() + " seeds passed and " + failures.size() + " failed so far");
-    }
+  }
+
+  private synchronized void showProgress() {
+    System.err.printf(
+        "%d seeds passed and %d failed so far; running %s%n",
+        total.runs(), failures.size(), running);
   }
 
   private synchronized void failed(Failure failure) {
