@@ -114,12 +114,18 @@ class FailoverTest {
   @Test
   void aStandbyThatWasCutOffDoesNotActOnWhatItMissed() {
     var cluster = ModelCluster.running(5, 24, 8, STILL);
-    long epochs = cluster.epochs();
     String standby = cluster.activeController().id().equals("c3") ? "c2" : "c3";
-    cluster.world.network().isolate(standby);
+    List<String> zone = List.of(standby, "s1");
+    for (SimHost other : cluster.world.hosts()) {
+      for (String inside : zone.contains(other.id()) ? List.<String>of() : zone) {
+        cluster.world.network().cut(other.id(), inside);
+        cluster.world.network().cut(inside, other.id());
+      }
+    }
     cluster.run(30_000);
+    long epochs = cluster.epochs();
 
-    // Its links to the log and to one storage node are the first to come back.
+    // It has heard one storage node throughout, and its link to the log is the first to come back.
     cluster.world.network().heal();
     cluster.controllers.keySet().forEach(other -> cluster.world.network().cut(other, standby));
     for (int node = 2; node <= 8; node++) {

@@ -86,6 +86,16 @@ class TickTest {
     assertThat(count(WriteMessage.Frame.class)).isPositive();
   }
 
+  @Test
+  void aLogThatAnswersLateIsStillSentBatches() {
+    for (SimHost log : world.hosts(Role.LOG)) {
+      world.network().delay(log.id(), LogMessage.Committed.class, Duration.ofMillis(1_300));
+    }
+    write(300);
+
+    assertThat(count(LogMessage.Appends.class) + count(LogMessage.Append.class)).isZero();
+  }
+
   private void flushWhileWriting() {
     long flushes = cluster.count("skerry_storage_flushes_total");
     for (int write = 0; write < 100; write++) {
