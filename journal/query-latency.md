@@ -1,7 +1,7 @@
 # Where a query's time goes
 
-The aim was half of VictoriaMetrics' latency for one device, a zone and the fleet. The figures are in
-[docs/querying.md](../docs/querying.md). Zones and the fleet met it on the first measurement. **One
+The aim was half of VictoriaMetrics' latency for one device, a zone and the fleet. The figures are
+[at the end](#the-table-of-030), and [later ones](meter-queries.md) have a page of their own. Zones and the fleet met it on the first measurement. **One
 substation over a day misses it**, and for one field Skerry is slower.
 
 ## The floor
