@@ -45,6 +45,12 @@ public final class Disasters {
 
   private static final int LONGEST_STALL_SECONDS = 12;
 
+  /**
+   * Tiny files are flushed nearly as fast as a slow backup copies them, so each region takes longer
+   * than the one before. With no bound, a run with twenty regions would take hours.
+   */
+  private static final Duration LONGEST_SLOW_SPELL = Duration.ofSeconds(30);
+
   private final SimCluster cluster;
   private final SimWorld world;
   private final Clients clients;
@@ -228,11 +234,14 @@ public final class Disasters {
     int longestMillis = world.pick(List.of(5, 50, 200));
     int stalling = world.chance(0.5) ? world.random().nextInt(world.cluster().regions()) : -1;
     List<String> listed = new ArrayList<>();
+    long slowUntilNanos = world.nowNanos() + LONGEST_SLOW_SPELL.toNanos();
     ObjectStore slow =
         new WatchedStore(
             world.store(),
             key -> {
-              world.runFor(Duration.ofMillis(world.random().nextInt(longestMillis)));
+              if (world.nowNanos() < slowUntilNanos) {
+                world.runFor(Duration.ofMillis(world.random().nextInt(longestMillis)));
+              }
               if (listed.contains(key)) {
                 stallUntilOneIsGone(listed);
                 listed.clear();
