@@ -49,7 +49,7 @@ public final class Disasters {
    * Tiny files are flushed nearly as fast as a slow backup copies them, so each region takes longer
    * than the one before. With no bound, a run with twenty regions would take hours.
    */
-  private static final Duration LONGEST_SLOW_SPELL = Duration.ofSeconds(30);
+  private static final Duration LONGEST_SLOW_SPELL = Duration.ofMinutes(1);
 
   private final SimCluster cluster;
   private final SimWorld world;
