@@ -61,6 +61,21 @@ class FailoverTest {
   }
 
   @Test
+  void aNewControllerWeighsTheOrphansOfNodesThatItNeverHeard() {
+    var cluster = ModelCluster.running(1, 120, 6, STILL);
+    for (int region = 0; region < cluster.regions(); region++) {
+      cluster.setRate(region, cluster.leader(region).equals("s3") ? 80_000 : 100_000);
+    }
+    cluster.run(90_000);
+    cluster.activeController().losePower();
+    cluster.world.host("s1").losePower();
+    cluster.world.host("s2").losePower();
+    cluster.run(2_000);
+    cluster.awaitServed(3_000);
+    assertThat(cluster.counts()).allMatch(count -> count <= 35);
+  }
+
+  @Test
   void aNewControllerDoesNotGiveEveryOrphanToTheFirstNodeThatJoinsIt() {
     for (int seed = 0; seed < 5; seed++) {
       var cluster = ModelCluster.running(seed, 60, 6, STILL);

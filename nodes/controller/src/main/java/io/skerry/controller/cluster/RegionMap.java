@@ -2,6 +2,7 @@ package io.skerry.controller.cluster;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.Delta;
 import io.skerry.control.wire.Fact;
 import io.skerry.control.wire.RegionOrder;
@@ -176,13 +177,30 @@ public final class RegionMap {
     Placement before = region.placement;
     if (!before.leader().isEmpty() && !before.destination().equals(placement.destination())) {
       Member from = roster.get(before.destination());
-      long rate = rateOf(region, from);
+      long rate =
+          from.process == null && region.bytesPerSecond < 0 ? meanRate() : rateOf(region, from);
       from.bytesPerSecond = Math.max(0, from.bytesPerSecond - rate);
       roster.get(placement.destination()).expectTraffic(rate);
     }
     index(region, before, -1);
     index(region, placement, 1);
     region.placement = placement;
+  }
+
+  /**
+   * A controller knows nothing of the load of a node that died with its predecessor. If those
+   * regions weighed nothing, the few lightest nodes would be given them all.
+   */
+  private long meanRate() {
+    long bytesPerSecond = 0;
+    int led = 0;
+    for (Member node : roster.withRole(Role.STORAGE)) {
+      if (node.up()) {
+        bytesPerSecond += node.bytesPerSecond;
+        led += node.leads.size();
+      }
+    }
+    return bytesPerSecond / Math.max(1, led);
   }
 
   /** The region's write rate, or else the mean of its node's regions. */
