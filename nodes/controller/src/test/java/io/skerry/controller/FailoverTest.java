@@ -146,11 +146,11 @@ class FailoverTest {
     for (int node = 2; node <= 8; node++) {
       cluster.world.network().cut("s" + node, standby);
     }
-    cluster.run(3_000);
+    cluster.await("its claim", 2_000, cluster.controllers.get(standby)::active);
+    cluster.run(2_000);
     cluster.world.network().heal();
     cluster.run(10_000);
 
-    assertThat(cluster.activeController().id()).isEqualTo(standby);
     assertThat(cluster.epochs()).isEqualTo(epochs);
   }
 
