@@ -71,3 +71,14 @@ freed 3 MiB every few seconds. The new one froze 11.6 MiB at once, and freed not
 Now a node freezes a large buffer where the entries' numbers start again, which is where their leader froze. Closing a slowly growing region later
 was not built: it would only have put the closing off, and uses the room that its neighbours need.
 
+Each row is `hot-region` and `hot-region-move` in turn, on quiet machines of eight cores. A light writer gets 503 after 4 s.
+
+| | Scenarios | With a pause over 1 s | Longest pause | With a 503 |
+| --- | --: | --: | --: | --: |
+| Before | 40 | 11 | 8.3 s | 1 |
+| In pieces | 32 | 3 | 3.8 s | 0 |
+| Also asking the leaders of large followers to flush, above 60% | 32 | 4 | 2.8 s | 0 |
+
+The last was dropped: in the closings that remained, followers held only about 1 MiB. There the hot region itself had reached 60%, probably because a flood
+gets a few MiB in whenever its flows are learned afresh, as on a new leader. So the margin is thin, and a 503 is rarer but not ruled out.
+
