@@ -21,8 +21,11 @@ those of the requests that fell due in it. A machine *falls silent* when all its
 The machines are virtual, use CUBIC, and spend their own cores on a network tunnel. Their hosts took 3 to 9 cores in all, mostly from two
 or three machines at a time, and for minutes. We replaced two log machines for that.
 
-The long run took in each fix by a rolling restart, three in all, so its log was as old as the run and its JVMs were not. With the
+The long run took in each fix by a rolling restart, three in all, so its log was as old as the run and its JVMs were not. The log nodes stayed at about eaa782d. With the
 default write buffer, memory makes a region flush long before `--flush-age` does.
+
+After 52 minutes, 20 sites of each kind and shard were read back: 2.3G of 15.5G points, none wrong. So were 200 of vmagent's series, with no gap or
+double in 132,524 samples. The first, short run and the last minutes were not checked.
 
 ## What broke
 
@@ -67,9 +70,13 @@ The zone has a third of the storage nodes, a gateway, and most or all of the log
 | 19 | With the changes up to 8486136 | 8.6 s | 5,383 | 12 s | 12 s | 3.6 s |
 | 30 | And 8f8d014 | 12.8 s | 9,628 | 26 s¹ | 16 s | 5 s |
 | 43 | And 477e6b2. The active controller is lost too: 31 nodes get all regions, one of them 765 | 60 s | 343,668 | 42 failed | 75 s | 12 s |
-| 50 | The same again: 33 nodes, and at most 220 | 17.7 s | 53,648 | 11 failed | 39 s | 5 s |
-LASTROW
+| 50 | The same again, since the fix had missed the build: 33 nodes, and at most 220 | 17.7 s | 53,648 | 11 failed | 39 s | 5 s |
+| 56 | The same, with 5989a72: 100 nodes, and at most 49 | 8.7 s | 6,997 | 7.5 s | 11 s | 5 s |
+
 ¹ One read, perhaps sent to the lost gateway. The next took 11.5 s.
+
+The runs at minutes 43 and 50 were still behind when the zone returned, with waits of 22 and 4.5 s. Before the last, the load had stopped for three
+minutes and begun again with new series, 85 s before the fault.
 
 The first row hides its backlog in the generators, which had too few connections to fill a gateway. With more, at minutes 19 and 30, only the
 shuffled requests were refused. Topics have leaders after 0.8 s and the nodes count as down after 1.2 s. Then:
@@ -81,7 +88,7 @@ shuffled requests were refused. Topics have leaders after 0.8 s and the nodes co
   In calm the three loops take 0.9 to 1.2 cores, so two have little to spare.
 - **The default buffer held about 2 s** of this traffic on two gateways, by arithmetic, and now holds 4 (8486136). A request that waits for 4 s is refused whatever the buffer.
 
-The runs differ in depth, in how warm the JVMs were and in the hosts' noise, and the table shows no gain from any of these four changes. The next thing to try
+The runs differ in depth, in how warm the JVMs were and in the hosts' noise, and the table shows no gain from any of these four changes (588ac4e, 477e6b2, 8f8d014 and 8486136). The next thing to try
 is more gateways, or a cheaper way to send a backlog.
 
 ## Seen and left
