@@ -18,6 +18,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [What separate machines showed](separate-machines.md)
 - [Runs on 150 and 1,000 nodes, on the first write path](sizing-runs.md)
 - [Ten times Tidewire](ten-times.md)
+- [A thousand storage nodes](thousand-nodes.md)
 - [The tail at the peak](tail-latency.md)
 
 ## The write path

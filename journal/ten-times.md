@@ -1,12 +1,68 @@
 # Ten times Tidewire
 
 The aim was 50M points/s over 300M series on 150 storage nodes for 15 minutes, with flushes, compaction, moves and machine
-failures, and a p99 of 100 ms outside faults. **The rate held and no write failed, but the p99 was 329 ms, and that run's points
-were not checked.**
+failures, and a p99 of 100 ms outside faults. It was run twice, on two write paths. **The rate held both times, and the second run's sample read back
+right. The p99 was missed both times, and by more in the second: 2.0 s, where a bare echo on the same machines took 1.5 s.** Its last
+80 s, with default ticks and without its two worst machines, had a p99 of 202 ms and an echo's of 74.
 
-## The run
+## The second run
 
-One run, at 533412f6, on virtual machines whose network is a tunnel that uses their own cores. About one machine in six lost over
+It ran at 063e1af, on the [1,000-node run's machines](thousand-nodes.md#method) and with the same echo. The load rose over 110 s, and the 15 minutes began 33 s later.
+
+| Part | Machines | Settings other than the defaults |
+| --- | --- | --- |
+| 150 storage nodes, 12,000 regions | 22 of 8 cores | `--write-buffer 2GiB --heap 3200MiB --cache 1GiB` |
+| 41 log nodes, 60 topics | 16 of 3 cores, the storage machines, and three more of 8 | `--topic-budget 768MiB` |
+| 12 gateways | 6 of 8 cores | `--coalesce 5ms`, for the first 11 minutes |
+| MinIO, with no parity | 2 of 6 cores | |
+| 12 generators, 6 of them `--shuffled` | 6 of 8 cores, two shared with log nodes | `--gzip`, ten moves and twelve queries a second in all |
+
+| Measure | Result |
+| --- | --- |
+| Writes | 45.0G points in 900 s. All 4.5M requests got 204 in the end. 963 attempts got 503 and 10,307 were cut off, nearly all while gateways restarted |
+| Check | 1.06G points of the whole run, read after all the faults. None was missing, doubled or wrong |
+| Moves | 10,416 done and 86 failed, the ramp included. Pause p50 27 ms, p99 135 ms |
+| Queries | 11,952, the ramp included. None failed, and 22 were empty, which we did not trace. p99 0.9 to 1.5 s |
+| Flushes | 79 a second, 37 MB/s. We did not count merges |
+
+| Period | Cores | Points per CPU-second | Stolen cores | p50; p99 wait, ms | Echo's p50; p99 |
+| --- | --: | --: | --: | --- | --- |
+| **All 15 minutes**; waits outside faults | 46.8 | 1.07M | 9.5 | **146; 1,962** | 27; 1,451 |
+| The first 640 s, with short ticks; likewise | 50.0 | 1.00M | 9.6 | 179; 2,082 | 31; 1,561 |
+| 90 s with default ticks, less the worst storage machine | 36.3 | 1.38M | 10.9 | 112; 248 | 22; 99 |
+| The last 80 s, less the worst gateway machine too | 33.7 | 1.48M | 7.6 | 105; 202 | 15; 74 |
+
+| Fault | Longest wait |
+| --- | --: |
+| The active controller killed | 2.9 s |
+| A machine with seven storage nodes and a log node lost power, and came back after 65 s | 2.8 s |
+| Another such machine destroyed | 3.6 s |
+| All gateways restarted under load, within 45 s | 6.1 s |
+| A machine with two gateways and the active controller lost power | 1.1 s |
+
+The first three say little, since waits as long came with no fault. The power cuts only killed processes, and dropped no unsynced data.
+
+### Short ticks made the waits longer
+
+We took `--coalesce 5ms` from the first run, since a default tick of 40 ms seemed to leave no room for a p99 of 100. That was the wrong guess. With
+12 gateways and 41 log leaders, nodes sent 635,000 messages a second. The kernels were busy for 140 cores, of which Skerry had 50 and generators and MinIO 22. On
+the worst gateway machine, two processes of the platform that carry its traffic each used nearly a whole core. The echo, which runs no Skerry code, took seconds
+from there, and to one storage machine. Gateways resent 5,700 times a second. The controller set that storage machine's nodes aside
+again and again, and took them back when they were idle and well. A topic that its log node led was blocked once, which caused 39 of the refusals.
+
+So we chose those two machines for the faults, and restarted the gateways with default ticks. Messages fell to 310,000 a second, resends to 50, and cores by a third.
+The rows above are not a clean comparison: the JVMs were warmer, a machine was gone, and a neighbouring cluster on the same hosts had just ended.
+
+### Whose wait it is
+
+With no load the echo's p99 was 11 ms, in a sample of a few seconds. So the machines' share is not a fixed tax: it grows with the messages that we put through their tunnels. A write
+makes three trips in turn, and one trip's p99 was never under 60 ms at this load, so these machines cannot show 100 ms. But the median was about 100 ms at best,
+against 15 for the echo, and with default ticks the target would probably be missed on good machines too.
+
+## The first run
+
+Its p99 was 329 ms, and its sampled check was lost, because our script took the cluster down while it was still reading.
+It ran at 533412f6, on virtual machines whose network is a tunnel that uses their own cores. About one machine in six lost over
 0.2 cores to its host, and which ones changed by the minute. We left out the twelve storage machines that had been worst.
 
 | Part | Machines | Settings |
@@ -40,7 +96,7 @@ A region flushed about every three minutes, too seldom to gather the eight files
 of the whole cluster, eight of them in the thirteenth minute. That made 1,150 flushes and 40 merges a second, at 75 cores, with a
 p99 of 349 ms. The figures above include it.
 
-## The bottleneck: a log leader's network
+## Its bottleneck: a log leader's network
 
 No loop was over 55% busy. Gateways spent 42% of their time unzipping and parsing, and a storage loop only a third of its time on
 rows and commits. The log's disks synced 24 MB/s each in under a millisecond, and the store took 30 MB/s.
@@ -68,11 +124,6 @@ sends seven times as many of those for each point, and logs few of them. The swi
 
 ## What is left
 
-- **The p99.** A shuffled request waits for the slowest of 150 storage nodes and 30 leaders, so any one stalled machine holds all of
-  them. Tidewire's own load had a p99 of 147 ms on such machines in the same hour. We did not find how much is the machines' and how much ours.
-- Nothing takes leadership away from a log node that is slow but alive.
-- **The sampled check of the long run was lost**: our script took the cluster down while it was still reading. A fresh run of 45 s, with default ticks
-  and syncs, in which three storage nodes and a log leader were killed, passed its check of 192 sites and 20M points. One of its generators fell behind,
-  so it wrote 48M points/s.
-- Not run: default ticks and syncs for 15 minutes, merges that arise by themselves, the loss of a gateway or of a store machine, a
-  machine for each storage node, and the loss of unsynced data (the power cut only killed the processes).
+- **The p99**, on a real network. A shuffled request waits for the slowest of 150 storage nodes and 41 leaders, so any one stalled machine holds all of them.
+- A gateway that restarts under this load takes its full share while its code is cold, and refuses some of it.
+- Not run: default ticks for all 15 minutes, the loss of a store machine, a machine for each storage node, and the loss of unsynced data.
