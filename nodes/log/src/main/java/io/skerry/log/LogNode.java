@@ -194,6 +194,16 @@ public final class LogNode implements Node {
     } else if (message instanceof LogMessage.Testimony testimony && exists(testimony.topic())) {
       Optional.ofNullable(replicas.of(testimony.topic()))
           .ifPresent(replica -> replica.rollbackGuard().onTestimony(from, testimony.sightings()));
+    } else if (message instanceof LogMessage.Read read
+        && read.replay()
+        && read.maxBytes() == 0
+        && !exists(read.topic())) {
+      // A client asks this node for no other page until its probe is answered, even if a split has
+      // ended the topic meanwhile.
+      clients.send(
+          from,
+          new LogMessage.Unserved(
+              read.topic(), read.id(), LogMessage.Unserved.Cause.BEHIND, List.of()));
     }
     if (!(message instanceof LogMessage.Request request) || !exists(request.topic())) {
       return;

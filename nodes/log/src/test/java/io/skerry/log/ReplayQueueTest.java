@@ -2,6 +2,7 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.cluster.Role;
 import io.skerry.logclient.LogMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +76,29 @@ class ReplayQueueTest {
     cluster.await("the replays", () -> replayed.size() == readers);
 
     assertThat(asked).hasSize(3 * readers).doesNotHaveDuplicates();
+  }
+
+  /** Otherwise its client would never ask that node for a page of any topic again. */
+  @Test
+  void aProbeForATopicThatIsGoneIsAnswered() {
+    List<LogMessage> answers = new ArrayList<>();
+    var probe = new LogMessage.Read(7, 42, 0, 1, 0, 0, 0, 0, true);
+    cluster
+        .world
+        .addHost(Role.STORAGE, "prober")
+        .start(
+            context -> {
+              context
+                  .network()
+                  .open(LogMessage.PROTOCOL, (_, answer) -> answers.add(answer))
+                  .send(cluster.host("l1").info().address(), probe);
+              return context;
+            });
+    cluster.await("an answer", () -> !answers.isEmpty());
+
+    assertThat(answers)
+        .containsExactly(
+            new LogMessage.Unserved(7, 42, LogMessage.Unserved.Cause.BEHIND, List.of()));
   }
 
   @Test
