@@ -62,7 +62,7 @@ The tick stayed at 30 ms for lines and became 40 for remote write, not 48, to ke
 **A batch knows no recovery.** Resends, redirects, gaps and refusals were already handled for each topic, and tested. So a batch serves only while
 all goes well, and at any trouble *spills* into those queues. That let the log drop its old receipts, and it is also how a new storage node talks to an old
 log node. The alternative was one queue for each region with cumulative answers. It is tidier, but would have needed the old path anyway, for the upgrade.
-The price is that a spill resends, which fed itself on a starved log leader until its patience was made to follow the leader's pace.
+The price is that a spill resends, which [fed itself](faults-at-full-size.md) on a starved log leader until its patience went from 0.2 s to 1 s.
 
 ## Bundles
 
@@ -78,8 +78,9 @@ lay on one or two log leaders, as bundles need. Each ran once on each of three m
 
 Bundles saved at most a fifth of the log and a tenth of the whole, and an index for replay would take most of that back. What counts is their
 premise. With four moves a second to random nodes and leaders on all 14 log nodes, the same machines took 3.3, 3.5 and 3.9 cores: storage nodes sent four times the
-messages. A cluster gets that gain from placement alone, by leaving a move's target to the controller, which prefers nodes that have the region's topic.
-Changing a region's topic as it moves would give it under random moves too. That hands authority between two Raft groups, and touches manifests' keys, the
+messages. We expected a cluster to get that gain from placement alone, by leaving a move's target to the controller, which prefers nodes that have the region's topic.
+It did not show: at two moves a second, three alternating runs did 0.217, 0.249 and 0.253M points per CPU-second with random targets, and 0.250, 0.227 and 0.275M with chosen ones.
+Changing a region's topic as it moves would give it under any moves. That hands authority between two Raft groups, and touches manifests' keys, the
 rollback guard and restores, for about half a core in ten.
 
 ## A flood of a few nodes
@@ -97,6 +98,18 @@ On one gateway and three nodes, 32 senders that wait for their answers got 3.7M 
 With 12,000 regions the longer tick slows such senders. At a fixed 0.75M samples/s, which 0.4.0 could not keep up with, it was 0.15M against 0.10M. What stays is
 flushing: 4,000 regions share 128 MiB, so a flush has 32 KB, there are 800 a second, and each writes and syncs two objects for 2.3 ms. That is half of the storage nodes'
 time. Only a file that many regions share would remove it, and that was not built.
+
+## Other remote write, on the slice
+
+4e737f9 and 75c7a31 alternated on one machine for each traffic, each with the tick that it has at the full shape: 30 and 40 ms. A run is a minute after 3.5 of warm-up,
+with no final flush. Samples of 21M and 34M points read back right, and no write was refused.
+
+| M points per CPU-second; p99 in ms | 0.4.0 | Now |
+| --- | --- | --- |
+| A sixth of 5M/s | 0.144, 0.145, 0.151; 967, 560, 628 | 0.201, 0.193, 0.210; 189, 247, 139 |
+| A sixth of 3M/s, with 15 labels | 0.099, 0.099, 0.111; 1,671, 1,546, 1,187 | 0.141, 0.159, 0.246; 678, 783, 212 |
+
+The last pair with 15 labels flatters us: the machine's speed changed, and every role got cheaper by a third. So the gain is 1.4 to 1.6 times.
 
 ## Wrong guesses
 
