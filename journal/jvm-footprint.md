@@ -180,7 +180,7 @@ The new tick makes less garbage, which is part of that gain. It also put more of
 With flushes at 0.15 and applying rows at about 0.5, the sum is near 1.9 cores, where the aim was 1.2.
 
 Under grouped lines a storage node held 204 MiB at minute 4, 265 at minute 15 and 300 at minute 25, and a log node 284. With 0.4.0's
-options it held 420 at minute 14. By arithmetic the full shape is then 49 to 53 GiB at minute 25, depending on its gateways. It was still growing.
+options it held 420 at minute 14. By arithmetic the full shape is then 49 to 53 GiB at minute 25, depending on its gateways. It was still growing. The whole then ran for 25 minutes at 4995bbb: 42 GiB in minute 9, 47 in minute 17 and 49 in minute 25, with a peak of 50.
 
 ## Wrong guesses
 
