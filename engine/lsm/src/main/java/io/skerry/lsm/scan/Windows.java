@@ -76,21 +76,27 @@ final class Windows {
   private long readUpTo(long endNanos, Column into) {
     long toNanos = endNanos;
     int weightMax = 2 * guard.partPoints();
+    boolean rewritten = false;
     while (true) {
-      boolean complete = tryRead(toNanos, weightMax, into);
+      boolean complete = tryRead(toNanos, weightMax, rewritten, into);
       into.resolve();
       if (complete) {
         return toNanos;
       } else if (into.size() > 1) {
         toNanos = into.times()[(into.size() - 1) / 2];
+        rewritten = false;
+      } else if (!rewritten) {
+        // One time was written very often, so no shorter window would be lighter.
+        rewritten = true;
       } else {
-        // Long strings, or one time written very often: no shorter window would be lighter.
+        // Long strings.
         weightMax = Math.multiplyExact(weightMax, 2);
       }
     }
   }
 
-  private boolean tryRead(long toNanos, int weightMax, Column into) {
+  /** If the points are often {@code rewritten}, drops the losers after each stretch. */
+  private boolean tryRead(long toNanos, int weightMax, boolean rewritten, Column into) {
     into.clear();
     for (int index : active) {
       Stretch stretch = stretches.get(index);
@@ -101,6 +107,8 @@ final class Windows {
       guard.admitPoints(into.weight() + STRETCH_WEIGHT * stretches.size());
       if (!complete) {
         return false;
+      } else if (rewritten) {
+        into.resolve();
       }
     }
     return true;
