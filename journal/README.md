@@ -18,8 +18,10 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [What separate machines showed](separate-machines.md)
 - [Runs on 150 and 1,000 nodes, on the first write path](sizing-runs.md)
 - [Ten times Tidewire](ten-times.md)
-- [A thousand storage nodes](thousand-nodes.md)
 - [The tail at the peak](tail-latency.md)
+- [A thousand storage nodes](thousand-nodes.md)
+- [Faults at full size](faults-at-full-size.md)
+- [What a storage node's JVM costs: compilers, collector and memory](jvm-footprint.md)
 
 ## The write path
 
@@ -93,12 +95,12 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Reading each region exactly once](read-protocol.md)
 - [Pushing queries down](query-push-down.md)
 - [Where a query's time goes](query-latency.md)
-- [Queries on a month of uneven meters](meter-queries.md)
 - [Long queries queue, and short ones pass](query-admission.md)
 - [What a query's text can cost](query-input-limits.md)
 - [Streaming a series](streaming-exports.md)
 - [Making exports and read-backs faster](export-speed.md)
 - [A small query in a storm of large ones](glances.md)
+- [Queries on a month of uneven meters](meter-queries.md)
 
 ## Removing and restoring
 

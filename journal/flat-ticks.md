@@ -99,6 +99,36 @@ With 12,000 regions the longer tick slows such senders. At a fixed 0.75M samples
 flushing: 4,000 regions share 128 MiB, so a flush has 32 KB, there are 800 a second, and each writes and syncs two objects for 2.3 ms. That is half of the storage nodes'
 time. Only a file that many regions share would remove it, and that was not built.
 
+## At the full shape
+
+[The manual](../docs/benchmarks.md#the-full-shape-on-one-machine) has the runs. They are shorter than the five minutes of warm-up and two of measurement that each traffic
+should have, so that six fitted in an hour. Ratios are of medians.
+
+| Target, beside 0.4.0 | Measured | |
+| --- | --- | --- |
+| Remote write 3 times, at a p99 of 70 ms | 1.2 times, at 136 ms | Missed |
+| Shuffled gzip twice, at 60 ms | 1.1 times, at 57 ms | Cost missed |
+| By site 1.5 times, at 50 ms | 0.92 times, at 51 ms | Missed, and worse |
+| Half the resident memory after 25 minutes | 50 GiB, against 105 in an earlier run | Met |
+| A default cluster 4 times VictoriaMetrics, and past its top rate | 2.2 times; 1.3 to 1.5 times its rate on six cores | Cost missed |
+| 12,000 regions keep half of the 24-region figure | A quarter to a third | Missed |
+
+Cores under remote write, in the last pair:
+
+| | Storage loops | Their C2 | Flushes | Log loops | Log journal | Parsing | Gateway loops | All |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| 0.4.0 | 4.60 | 1.02 | 0.42 | 1.52 | 0.48 | 1.35 | 0.88 | 11.8 |
+| Now | 3.46 | 0.73 | 0.40 | 1.23 | 0.30 | 1.52 | 1.12 | 10.0 |
+
+Storage loops fell by a quarter, as the ticks did, and gateways grew. **So most of the gain may be the longer tick.** Line protocol keeps its tick of 30 ms, and its storage
+loops fell by much less: 2.04 to 1.83 cores by site, and 2.55 to 2.17 shuffled, in that pair; in the first pair, not at all by site. We did not run the new path at 30 ms to part the two.
+
+By site, the loss is C2's: 1.4 to 1.65 cores against 0.5, in the minute after the traffic changed. We suppose that storage nodes had compiled only the path of numbered keys,
+and then had to compile the one for spelled keys, where 0.4.0 has one path for both. After 23 minutes of that traffic alone C2 took 0.24 cores of 4.7, and the
+cluster did 1.06M points per CPU-second. 0.4.0 once did 0.75M over minutes 7 to 25, but not beside it, and its short runs above did 0.97M, so we draw no ratio.
+
+The slice showed more than the whole. Its remote write gained 1.4 to 1.6 times, perhaps because a wake-up costs more on its machines, and log nodes are a larger share of it.
+
 ## Other remote write, on the slice
 
 4e737f9 and 75c7a31 alternated on one machine for each traffic, each with the tick that it has at the full shape: 30 and 40 ms. A run is a minute after 3.5 of warm-up,

@@ -2,7 +2,22 @@
 
 [The old tables](benchmarks-at-24-regions.md) had 24 regions on three nodes, so they could not show cost that follows
 regions and nodes. `tools/bench/full-shape` runs all 169 processes on one machine, where two commits can alternate.
-[The manual](../docs/benchmarks.md) has each run of 1b6ffa8 against cef97f5 (0.3.0).
+These are the runs of 1b6ffa8 ("now") against cef97f5 (0.3.0), in M points per CPU-second. [Later ones](flat-ticks.md#at-the-full-shape) were longer.
+
+| Traffic | | While writing | With the flush | p99 wait, ms | Move pause p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Line protocol by site, 5M/s | Now | **0.47, 0.50, 0.47** | 0.31, 0.31, 0.29 | 53, 52, 54 | 21, 22, 21 |
+| | 0.3.0 | 0.28, 0.31, 0.30 | 0.22, 0.23, 0.22 | 70, 59, 61 | 17, 14, 14 |
+| Shuffled and gzipped, 2.3M/s | Now | **0.32, 0.34, 0.28** | 0.20, 0.20, 0.17 | 59, 56, 73 | 23, 24, 24 |
+| | 0.3.0 | 0.18, 0.21, 0.20 | 0.14, 0.15, 0.14 | 351, 73, 86 | 19, 11, 14 |
+| Remote write sharded by series, 3M/s | Now | **0.24, 0.26, 0.25** | 0.17, 0.18, 0.18 | 145, 129, 120 | 29, 29, 27 |
+| | 0.3.0 (kept up with 2.6 to 2.95M/s) | 0.15, 0.16, 0.17 | 0.12, 0.14, 0.14 | 2,773, 1,211, 1,032 | 93, 30, 278 |
+
+No write was refused and no query failed. Samples of 13M to 44M points read back right after each traffic.
+
+These are the costs of a cluster's first minutes, while 169 JVMs still compile. Each traffic was measured for 18 s, after
+20 s of warm-up (40 s for the first). All regions were then flushed, and the measured time was charged its share.
+Nothing ran long enough to compact.
 
 ## Targets
 
