@@ -236,3 +236,84 @@ case that it avoids is real: a backup that copies more slowly than the cluster f
 
 The log, storage and gateway had changed again, so all 77 scenarios and the restore ran once more, shared among four
 clusters with seeds 4301 to 4304. All four passed, and 179.2M points read back. The other modes were not run again.
+
+## The check before 0.5.0
+
+New since 0.4.0 were batches to the log, numbered keys, regrouped replays, slow nodes, the order of changes, and the wiping of
+disks. The suite gained remote write beside its line protocol, `stutter-*` and `lossy-*`, `--deep-log`, and mixes of releases: each role
+upgraded alone and rolled back, and crashes that leave one release the other's unflushed log, with deletes, purges and backups in each mix.
+This was the first time that real 0.4.0 nodes met later ones. Delay on a link and a slow disk are only in the simulator.
+
+### What it found
+
+| Found by | Fault | Cause |
+| --- | --- | --- |
+| `deep-freeze-zone`, on its first run | Leader reads stopped for 11.6 s | The zone had the active controller. The next one gave all 460 orphaned regions to the first storage node that joined it, 170 ms ahead of the rest. It now waits for the live ones, for a second at most. With 32 regions that had never shown |
+| `--neighbours` | Light writers got 503 after a hot region moved, in two of five runs | [One large flush](hot-regions.md#the-next-leaders-one-large-flush). Rarer now, and not ruled out |
+| Seed 7133036, of `LATENT_DAMAGE` | An acknowledged entry was lost on all three replicas | The scrub skips a regrouped segment once it is closed, since the image has its last entries too. But a start took them from the image only if that had no slots at all, and after a kept segment it has some |
+| Seed 7111580, of `BRIEF_ROLLBACK` | A rolled-back topic confirmed an old epoch | [The former leader did not testify to its successor](rollback-witnesses.md#what-is-left) |
+| Seed 7132989, of `CHAOS` | A controller crashed | It listed a split's children before it had read the layout |
+
+Seeds fail as named only on the commits of that hour, since each new scenario or message shifts them. Each fault has a test that failed before.
+Reading the new code for windows found none by itself. It was the new load and scenarios, and new seeds, that did.
+
+### Where the check was wrong
+
+- Seven of the first 6,000 seeds failed through the simulator. A slow disk's queue outlasted its fault by a minute, and two scenarios that slow
+  nodes at random also required that none be set aside (23d3a52). One planted bug had counted as caught by that false alarm, and was run again.
+- Running all 2,000 seeds for each of over a hundred planted bugs would take about 80 core-hours. A bug's run now ends at its first failure.
+- After the version changed, `target/lib` held the jars of both versions, and 11,000 seeds ran on either. They count as no evidence for a commit.
+- The query of `greedy-queries` can never be served, since it drops the metric names and so gives equal label sets. It still costs what it did, and was left as it is.
+
+### Backups that are slower than the flushes
+
+At `backUpSlowly`'s old pace seed 776 ended after 433 simulated seconds, which took 203 s of CPU. One seed among 6,000 others was still copying
+files under its hold when it was stopped, after about 20 minutes. A backup's attempts and regions are bounded, so it should end, but we did not see it.
+Our guess is that each region has more files by the time its turn comes. The simulator's slow spell has since been cut to a minute again, as in 0.4.0.
+
+### The runs before the last
+
+One run each, on a quiet machine of eight cores. Repeats of the two hot-region scenarios are in [their own entry](hot-regions.md).
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| eaa782d | Default (77 scenarios), `--files`, `--full-disks`, `--spares`, the upgrade from 0.4.0 | Passed |
+| eaa782d | `--neighbours --seed 5103` | **P8 broken**: three 503s |
+| Just after 23d3a52 | Default with the new scenarios (83), the slow ones alone, the upgrade with every mix | Passed |
+| Just after 23d3a52 | `--deep-log --seed 5109` | **P8 broken**: reads paused for 11.6 s |
+| 39bb1f7 | The same | Passed |
+| 39bb1f7, with hot regions kept in pieces | `--neighbours`, two rounds on each of two machines | Passed |
+| eaa782d to 39bb1f7 | About 22,000 seeds | 10 failed, as above |
+| eaa782d | 104 planted bugs | All caught |
+| 1605c59 | 39,300 seeds | None failed; one slow backup was stopped |
+
+0.4.0's README and docs were followed with both releases' commands, on a directory that 0.4.0 wrote and was killed in. It opened with the same export
+on the new build, again on 0.4.0 after more writes and a crash, and again on the new build. Backups of both releases shared one target, and each release restored from it.
+
+### The last runs, on e480410
+
+One run each, with seeds that had not been used. The points are those of the bulk loads that were read back.
+
+| Options | Scenarios | Points | Result |
+| --- | --: | --: | --- |
+| Default without deletes and splits, `--seed 5901` | 62, and the restore | 135.3M | No promise broken, but **`lossy-log` failed** |
+| The deletes and splits, `--seed 5903` | 21, and the restore | 78.0M | Passed |
+| `--upgrade-from` 0.4.0, `--seed 5906` | 22, and the restore | 127.0M | Passed |
+| The same by a full stop, `--seed 5911` | 1, and the restore | 1.4M | Passed |
+| `--deep-log --seed 5907` | 7 | 24.0M | Passed |
+| `--neighbours`, seeds 5902, 5904 and 5905 | 7 each | About 2M each | Passed |
+| `--files --seed 5909` | 12 | | Passed |
+| `--full-disks --seed 5908` | 22 | 1.8M | Passed |
+| `--spares --seed 5910` | 2 | 17.0M | Passed |
+
+In `lossy-log` the leader had not been set aside after 10 s. No write failed, and the longest pause was 0.7 s. In its two earlier runs that took 9.0 and 6.7 s. The limit
+stays, so the default suite will fail now and then until packet loss is found sooner. Histograms of the storage nodes' heaps, under the default load, showed translations of
+gateways' numbers on all four, and batches in flight for nodes that write to two topics.
+
+Of 103 planted bugs, 102 were caught within seeds 0 to 1,999. `undo-writes-nothing` was missed there, and caught by seed 4,103. Of 50,400 new seeds, three failed.
+
+| Seed | What happened | Verdict |
+| --- | --- | --- |
+| 9034373 | Moves to one storage node hung for good | A real fault. A split ended a topic while each log node owed that node a page of it. Log nodes ignored the read and its probes, so the node never asked them for any page again. Fixed in 24d348d |
+| 9025806 | With the store down, the only region passed 40% of its buffer, and its sender got 503 | Allowed by P4, and not by the scenario, which is older than that level. Left failing |
+| 9000846 | A topic was founded just before all log disks went back, and then took its first writes. Putting the later disks back was a second rollback, and the topic rightly waited for an operator | The scenario expects too much. Left failing |
