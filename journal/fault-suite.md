@@ -317,3 +317,7 @@ Of 103 planted bugs, 102 were caught within seeds 0 to 1,999. `undo-writes-nothi
 | 9034373 | Moves to one storage node hung for good | A real fault. A split ended a topic while each log node owed that node a page of it. Log nodes ignored the read and its probes, so the node never asked them for any page again. Fixed in 24d348d |
 | 9025806 | With the store down, the only region passed 40% of its buffer, and its sender got 503 | Allowed by P4, and not by the scenario, which is older than that level. Left failing |
 | 9000846 | A topic was founded just before all log disks went back, and then took its first writes. Putting the later disks back was a second rollback, and the topic rightly waited for an operator | The scenario expects too much. Left failing |
+
+On 24d348d, the 13 scenarios with splits passed again (`--seed 5913`), and 56,000 further seeds ran. One failed, and is left failing. In 91094956 a machine with three storage
+nodes and a log node got 300 ms of delay. They were set aside 9 to 16 s later, where the scenario allows 10, and meanwhile a write waited 1.7 s. Why was not
+looked into. The other modes and the planted bugs were not run again.
