@@ -126,6 +126,8 @@ loops fell by much less: 2.04 to 1.83 cores by site, and 2.55 to 2.17 shuffled, 
 By site, the loss is C2's: 1.4 to 1.65 cores against 0.5, in the minute after the traffic changed. We suppose that storage nodes had compiled only the path of numbered keys,
 and then had to compile the one for spelled keys, where 0.4.0 has one path for both. After 23 minutes of that traffic alone C2 took 0.24 cores of 4.7, and the
 cluster did 1.06M points per CPU-second. 0.4.0 once did 0.75M over minutes 7 to 25, but not beside it, and its short runs above did 0.97M, so we draw no ratio.
+Then 4e737f9 and 4d44d11 ran that traffic alone, once, both at the same time on one crowded machine, for a minute after five. They did 0.622 and 0.626M, so the cost
+is level there. The p99 was 130 and 377 ms, which is worse and unexplained. The storage nodes' small heaps are the first suspect.
 
 The slice showed more than the whole. Its remote write gained 1.4 to 1.6 times, perhaps because a wake-up costs more on its machines, and log nodes are a larger share of it.
 
