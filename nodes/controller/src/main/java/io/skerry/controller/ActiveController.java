@@ -131,6 +131,8 @@ final class ActiveController implements ControllerNode.Duty {
     regionVisits =
         metrics.counter("skerry_controller_region_visits_total", "Times a region was looked at");
     lastCommitAt = around.ticks().now();
+    // Failover waits for every node that is not down, and some fell with the last controller.
+    roster.review();
     views.publishMetrics(views.topics(), false);
   }
 
@@ -303,6 +305,7 @@ final class ActiveController implements ControllerNode.Duty {
     if (first) {
       quarantine.inherit(process);
       dispatcher.sendSoon(node);
+      regionKeeper.reviewGathering();
       onChange(node);
     }
   }
@@ -314,6 +317,7 @@ final class ActiveController implements ControllerNode.Duty {
     placer = null;
     if (node.down()) {
       quarantine.onDown(node);
+      slowNodes.onDown(node);
     }
     regions.touchAll(node.involved);
     drainer.onChange(node);

@@ -4,9 +4,11 @@ import io.skerry.base.env.Address;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.process.Liveness;
 import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.state.Change.NodeRecord;
 import io.skerry.controller.state.ControlState;
 import io.skerry.controller.state.StateFollower;
 import io.skerry.logclient.Log;
+import io.skerry.logclient.Owner;
 import io.skerry.logclient.RegionState;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +110,9 @@ final class Standby implements ControllerNode.Duty {
       return;
     }
     long patience =
-        around.liveness().patience() * (heardEpoch >= current.epoch() ? 1 : unheardFactor);
+        heardEpoch >= current.epoch()
+            ? patienceWith(current.owner())
+            : around.liveness().patience() * unheardFactor;
     // An owner with this process's address is its predecessor.
     if (!current.owned()
         || current.owner().address().equals(around.context().self().address())
@@ -118,6 +122,13 @@ final class Standby implements ControllerNode.Duty {
       int region = around.cluster().controlRegion();
       claim = around.log().claim(region, current.epoch(), streamEvents, this::onClaimed);
     }
+  }
+
+  private long patienceWith(Owner owner) {
+    NodeRecord known = state.node(owner.node());
+    return known == null
+        ? around.liveness().patience()
+        : around.liveness().patienceWith(known.info());
   }
 
   private void onClaimed(Log.ClaimResult result) {

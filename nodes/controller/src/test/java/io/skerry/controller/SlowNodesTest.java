@@ -170,6 +170,30 @@ final class SlowNodesTest {
   }
 
   @Test
+  void aMachineThatStuttersIsSetAsideThoughItsFirstStopEmptiedIt() {
+    for (int seed = 0; seed < 10; seed++) {
+      startOnMachines(seed);
+      cluster.run(2_000 + 25L * seed);
+      List<SimHost> machine =
+          IntStream.range(20, 30).mapToObj(i -> cluster.world.host("s" + i)).toList();
+      for (int stop = 0; stop < 8; stop++) {
+        machine.forEach(SimHost::pause);
+        cluster.run(650);
+        machine.forEach(SimHost::resume);
+        cluster.run(50);
+        if (machine.stream().anyMatch(host -> !cluster.ledBy(host.id()).isEmpty())) {
+          machine.forEach(host -> delayed.add(host.id()));
+        }
+      }
+      assertThat(slow())
+          .as("seed %d", seed)
+          .hasSize(10)
+          .allMatch(node -> node.address().startsWith("m2:") && node.leads() == 0);
+      heal();
+    }
+  }
+
+  @Test
   void atMostAThirdAreSetAside() {
     start(30);
     delay(13);

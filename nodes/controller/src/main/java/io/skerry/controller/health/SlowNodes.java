@@ -45,6 +45,7 @@ public final class SlowNodes {
   private record Vote(boolean believed, Map<Address, String> evidence, long tick) {}
 
   private static final int VOTE_TICKS = 3 * Ticks.PER_SECOND;
+  private static final int RETURN_TICKS = 4 * Ticks.PER_SECOND;
 
   private final Surroundings around;
   private final Roster roster;
@@ -79,6 +80,14 @@ public final class SlowNodes {
         judged().filter(node -> evidence.containsKey(node.address())).forEach(this::judge);
       }
     }
+  }
+
+  /**
+   * A machine that stutters may lose its regions at its first stop, and then no wait would show it.
+   * So a node that is back at once is examined before the balancer fills it.
+   */
+  public void onDown(Member node) {
+    suspects.add(node, RETURN_TICKS);
   }
 
   public void everySecond(Topics topics) {

@@ -56,8 +56,12 @@ final class Suspects {
 
   /** Has a node examined for the next seconds, if there is room. */
   void add(Member node) {
+    add(node, EXAMINATION_TICKS);
+  }
+
+  void add(Member node, int ticks) {
     if (examinedUntil.size() < MAX_SUSPECTS || examinedUntil.containsKey(node)) {
-      examinedUntil.put(node, around.ticks().now() + EXAMINATION_TICKS);
+      examinedUntil.merge(node, around.ticks().now() + ticks, Math::max);
     }
   }
 

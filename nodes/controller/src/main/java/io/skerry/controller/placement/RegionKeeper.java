@@ -54,8 +54,13 @@ public final class RegionKeeper {
     return gathering;
   }
 
-  /** Looks at the storage nodes as a whole. */
   public void tick() {
+    ticksWithANodeUp = Math.min(ticksWithANodeUp + 1, JOINING_TICKS);
+    reviewGathering();
+  }
+
+  /** Looks at the storage nodes as a whole. Failover waits for this, so call it when one joins. */
+  public void reviewGathering() {
     boolean anyUp = false;
     boolean allUp = true;
     boolean anyJoining = false;
@@ -64,10 +69,11 @@ public final class RegionKeeper {
       allUp &= node.up() || node.involved.isEmpty();
       anyJoining |= !node.down() && !(node.up() && node.process != null && node.process.reported());
     }
-    ticksWithANodeUp = anyUp ? Math.min(ticksWithANodeUp + 1, JOINING_TICKS) : 0;
+
     boolean joined = !anyJoining || ticksWithANodeUp == JOINING_TICKS;
     long lull = Math.max(GATHERING_LULL_TICKS, Founding.lullTicks(around.cluster()));
     if (!anyUp) {
+      ticksWithANodeUp = 0;
       gathering = true;
     } else if (gathering
         && joined

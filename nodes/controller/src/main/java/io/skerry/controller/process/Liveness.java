@@ -25,6 +25,9 @@ public final class Liveness {
   /** How many timeouts to wait when most of the cluster falls silent at once. */
   private static final int MASS_SILENCE_FACTOR = 5;
 
+  /** Fewer processes than this may stall together by chance. */
+  private static final int PLACE_QUORUM = 3;
+
   private static final class Pulse {
     NodeInfo node;
     long heardAt;
@@ -41,6 +44,7 @@ public final class Liveness {
   private final long timeoutTicks;
   private final Map<String, Pulse> pulses = new LinkedHashMap<>();
   private final Map<Address, Pulse> byAddress = new HashMap<>();
+  private final List<Places> machinesAndZones;
   private long stallTicks;
   private long stallSeenAt;
   private long storageArrivedAt;
@@ -48,9 +52,14 @@ public final class Liveness {
   public Liveness(Ticks ticks, Duration timeout) {
     this.ticks = ticks;
     timeoutTicks = Ticks.of(timeout);
+    machinesAndZones =
+        List.of(
+            new Places(ticks, node -> node.address().host(), timeoutTicks),
+            new Places(ticks, NodeInfo::zone, timeoutTicks));
   }
 
   public void heard(NodeInfo node) {
+    machinesAndZones.forEach(places -> places.heard(node));
     Pulse pulse = pulses.get(node.id());
     if (node.role() == Role.STORAGE && (pulse == null || !pulse.alive)) {
       storageArrivedAt = ticks.now();
@@ -126,6 +135,13 @@ public final class Liveness {
     return timeoutTicks + (recent ? Math.min(stallTicks, timeoutTicks / 2) : 0);
   }
 
+  /** How long this node may be silent: half the timeout if its machine or zone has just gone. */
+  public long patienceWith(NodeInfo node) {
+    return machinesAndZones.stream().anyMatch(places -> places.justLost(node))
+        ? timeoutTicks / 2
+        : patience();
+  }
+
   public void tick() {
     int alive = 0;
     int quiet = 0;
@@ -139,6 +155,24 @@ public final class Liveness {
     long limit = patience() * (3 * quiet > 2 * alive ? MASS_SILENCE_FACTOR : 1);
     for (Pulse pulse : pulses.values()) {
       pulse.alive &= ticks.since(pulse.heardAt) <= limit || ticks.now() < pulse.excusedUntil;
+    }
+    for (Places places : machinesAndZones) {
+      places.silent().forEach(place -> judge(places, place));
+    }
+  }
+
+  /**
+   * Gives up a silent machine or zone, unless the fault may be this controller's. Most nodes must
+   * have been heard over a beat later than the place, which one cut here cannot cause.
+   */
+  private void judge(Places places, Places.Place place) {
+    List<Pulse> live = pulses.values().stream().filter(pulse -> pulse.alive).toList();
+    List<Pulse> inside = live.stream().filter(pulse -> places.contains(place, pulse.node)).toList();
+    long heardSince =
+        live.stream().filter(pulse -> pulse.heardAt > place.heardAt + BEAT_TICKS).count();
+    if (inside.size() >= PLACE_QUORUM && 2 * heardSince > live.size()) {
+      place.lost = true;
+      inside.forEach(pulse -> pulse.alive = ticks.now() < pulse.excusedUntil);
     }
   }
 

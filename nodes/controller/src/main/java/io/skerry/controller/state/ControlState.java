@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The committed changes up to some sequence, and never anything more. */
 public final class ControlState {
@@ -26,6 +27,10 @@ public final class ControlState {
 
   public Collection<NodeRecord> nodes() {
     return nodes.values();
+  }
+
+  public @Nullable NodeRecord node(String id) {
+    return nodes.get(id);
   }
 
   public Collection<Placement> placements() {
