@@ -17,7 +17,6 @@ import io.skerry.ingest.OtlpEncoding;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.WriteParser;
-import io.skerry.rows.RoutedRows;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
@@ -62,14 +61,14 @@ public final class WriteApi {
     expiry = new ClusterExpiry(gateway.controlLink());
     update(link.settings());
     link.watchSettings(this::update);
+    pauses = gateway.pauses();
     replicas =
         new Replicas(
             context,
-            link,
-            gateway.partitioner(),
-            limiter.otherGateways(),
-            gateway.settings().memoryBytes() / 4);
-    pauses = gateway.pauses();
+            gateway,
+            limiter::otherGateways,
+            (rows, sender) ->
+                limiter.write(rows, pauses.arrivalOf(context.loop().nowNanos()), sender));
     parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4, handover);
     partitionWatch = new PartitionWatch(context);
     Metrics metrics = context.metrics();
@@ -202,10 +201,12 @@ public final class WriteApi {
             400, "nothing was stored, as accept_partial is false: " + answer.causes());
       }
       // An import is a copy, so it keeps each replica's series as they were.
-      RoutedRows rows =
-          exchange.path().equals(IMPORT) ? parsed.rows() : replicas.elected(parsed.rows());
+      Replicas.Elected elected =
+          exchange.path().equals(IMPORT)
+              ? new Replicas.Elected(parsed.rows(), answer)
+              : replicas.elect(parsed.rows(), answer);
       partitionWatch.note(parsed.unpartitioned());
-      mailbox.post(new Mailbox.Letter(rows, arrivedNanos, answer));
+      mailbox.post(new Mailbox.Letter(elected.rows(), arrivedNanos, elected.sender()));
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,8 +50,8 @@ final class Ledger {
     loop.post(this::search);
   }
 
-  Collection<Address> gateways() {
-    return Collections.unmodifiableSet(gateways);
+  Optional<Collection<Address>> gateways() {
+    return greeted ? Optional.of(Collections.unmodifiableSet(gateways)) : Optional.empty();
   }
 
   Account account(String token) {

@@ -12,6 +12,7 @@ import io.skerry.write.SeriesMessage;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,8 +71,8 @@ public final class Limiter {
     }
   }
 
-  /** The other gateways, as far as they are known. The loop keeps this up to date. */
-  public Collection<Address> otherGateways() {
+  /** The other gateways, once the store has been asked for those that have ever started. */
+  public Optional<Collection<Address>> otherGateways() {
     return ledger.gateways();
   }
 

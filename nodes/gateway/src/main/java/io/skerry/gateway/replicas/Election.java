@@ -1,5 +1,6 @@
 package io.skerry.gateway.replicas;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,11 +16,23 @@ import java.util.stream.Stream;
  * @param standbyNanos the time of another replica's first sample after that, or {@link #NEVER}
  */
 public record Election(List<Term> terms, long storedNanos, long standbyNanos) {
-  /** From this time until the next term's, only this replica is stored. */
-  public record Term(long fromNanos, long replica) {}
+  /**
+   * From this time until the next term's, other replicas are left out in favour of this one.
+   *
+   * @param throughNanos the latest sample that was judged under it. Its replica is stored up to
+   *     there, even if another term turns out to begin sooner, as the other copies may be gone
+   */
+  public record Term(long fromNanos, long replica, long throughNanos) {
+    private Term reaching(long nanos) {
+      return nanos > throughNanos ? new Term(fromNanos, replica, nanos) : this;
+    }
+  }
 
   static final long NEVER = Long.MAX_VALUE;
   static final int TERMS_MAX = 8;
+
+  /** The replica of a term in which every replica is stored. */
+  private static final long ANYONE = 0;
 
   /**
    * How far a standby must be ahead to take over. Prometheus holds a sample for up to 5 s before it
@@ -33,27 +46,58 @@ public record Election(List<Term> terms, long storedNanos, long standbyNanos) {
   private static final Comparator<Term> ORDER =
       Comparator.comparingLong(Term::fromNanos).thenComparingLong(Term::replica);
 
-  /** The first term begins early enough to cover the other replica's copy of the same scrape. */
   static Election first(long replica, long oldestNanos, long newestNanos) {
-    long from = Math.max(oldestNanos, Long.MIN_VALUE + LEAD_NANOS) - LEAD_NANOS;
-    return new Election(List.of(new Term(from, replica)), newestNanos, NEVER);
+    return new Election(List.of(new Term(oldestNanos, replica, newestNanos)), newestNanos, NEVER);
+  }
+
+  /** The replica that is stored now. */
+  long elected() {
+    return terms.getLast().replica;
   }
 
   /** The election once a replica has sent samples of these times. */
   Election after(long replica, long oldestNanos, long newestNanos) {
+    return contested(replica, oldestNanos, newestNanos).judging(oldestNanos, newestNanos);
+  }
+
+  private Election contested(long replica, long oldestNanos, long newestNanos) {
     if (newestNanos <= storedNanos) {
       return this;
-    } else if (replica == terms.getLast().replica) {
+    } else if (oldestNanos > storedNanos && isAhead(oldestNanos, SURE_LEAD_NANOS)) {
+      // A sender that restarted never sends what it missed, so another's backlog must fill that in.
+      Term hole = new Term(storedNanos + 1, ANYONE, storedNanos + 1);
+      Term next = new Term(oldestNanos, replica, newestNanos);
+      return new Election(join(terms, List.of(hole, next)), newestNanos, NEVER);
+    } else if (replica == elected()) {
       return new Election(terms, newestNanos, standbyNanos > newestNanos ? standbyNanos : NEVER);
     }
     long standby = Math.min(standbyNanos, oldestNanos > storedNanos ? oldestNanos : newestNanos);
     // One sample ahead proves nothing, since replicas scrape at different moments of an interval.
-    long needed = standby < newestNanos ? LEAD_NANOS : SURE_LEAD_NANOS;
-    if (Long.compareUnsigned(newestNanos - storedNanos, needed) < 0) {
+    if (!isAhead(newestNanos, standby < newestNanos ? LEAD_NANOS : SURE_LEAD_NANOS)) {
       return new Election(terms, storedNanos, standby);
     }
-    Term next = new Term(Math.max(oldestNanos, storedNanos + 1), replica);
+    Term next = new Term(Math.max(oldestNanos, storedNanos + 1), replica, newestNanos);
     return new Election(join(terms, List.of(next)), newestNanos, NEVER);
+  }
+
+  private boolean isAhead(long nanos, long leadNanos) {
+    return Long.compareUnsigned(nanos - storedNanos, leadNanos) >= 0;
+  }
+
+  /** Has the terms into which these times fall reach over them. */
+  private Election judging(long oldestNanos, long newestNanos) {
+    List<Term> reached = new ArrayList<>(terms);
+    long newest = newestNanos;
+    for (int index = terms.size() - 1; index >= 0 && newest >= oldestNanos; index--) {
+      Term term = terms.get(index);
+      if (term.fromNanos <= newest) {
+        reached.set(index, term.reaching(newest));
+        newest = term.fromNanos - 1;
+      }
+    }
+    return reached.equals(terms)
+        ? this
+        : new Election(List.copyOf(reached), storedNanos, standbyNanos);
   }
 
   Election merge(Election other) {
@@ -68,17 +112,26 @@ public record Election(List<Term> terms, long storedNanos, long standbyNanos) {
 
   /** Nobody is known to have sent what lies before the first term, so anyone's copy is stored. */
   boolean stores(long replica, long nanos) {
+    boolean begun = false;
     for (int index = terms.size() - 1; index >= 0; index--) {
-      if (nanos >= terms.get(index).fromNanos) {
-        return terms.get(index).replica == replica;
+      Term term = terms.get(index);
+      if (nanos >= term.fromNanos) {
+        boolean favours = term.replica == replica || term.replica == ANYONE;
+        if (favours && (!begun || nanos <= term.throughNanos)) {
+          return true;
+        }
+        begun = true;
       }
     }
-    return true;
+    return !begun;
   }
 
   private static List<Term> join(List<Term> some, List<Term> others) {
-    List<Term> all =
-        Stream.concat(some.stream(), others.stream()).distinct().sorted(ORDER).toList();
+    List<Term> all = new ArrayList<>();
+    for (Term term : Stream.concat(some.stream(), others.stream()).sorted(ORDER).toList()) {
+      boolean repeats = !all.isEmpty() && ORDER.compare(all.getLast(), term) == 0;
+      all.add(repeats ? all.removeLast().reaching(term.throughNanos) : term);
+    }
     return List.copyOf(all.subList(Math.max(0, all.size() - TERMS_MAX), all.size()));
   }
 }

@@ -20,7 +20,7 @@ final class Pairs {
   private static final int PAIRS_OF_A_TARGET_MAX = 1024;
 
   /** For a pair's objects with all the terms that it may have, and its place in the table. */
-  private static final int PAIR_BYTES = 256 + 32 * Election.TERMS_MAX;
+  private static final int PAIR_BYTES = 256 + 40 * Election.TERMS_MAX;
 
   private final long maxBytes;
   private final SequencedMap<Long, List<Pair>> byTarget = new LinkedHashMap<>(16, 0.75f, true);
@@ -53,6 +53,13 @@ final class Pairs {
     changed.add(pair);
     add(pair, pairs);
     return election;
+  }
+
+  /** Null if the pair has been forgotten. */
+  synchronized @Nullable Pair find(long target, long[] shared) {
+    List<Pair> pairs = byTarget.getOrDefault(target, List.of());
+    int place = placeOf(shared, pairs);
+    return place < 0 ? null : pairs.get(place);
   }
 
   /** Takes in another gateway's copy. */

@@ -9,6 +9,7 @@ import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,11 @@ import java.util.stream.Stream;
 
 /** One request's rows, sorted into {@link Scrape}s. A row without the replica label is in none. */
 final class ReplicaRows {
+  /** A question about a row, by its scrape's place and its time. */
+  interface RowTest {
+    boolean passes(int scrape, long nanos);
+  }
+
   private record Identity(long target, long replica) {}
 
   /**
@@ -28,6 +34,7 @@ final class ReplicaRows {
           .toArray(byte[][]::new);
 
   private static final int NONE = -1;
+  private static final long SCRAPE_BYTES = 256;
 
   private final RoutedRows rows;
   private final byte[] bodies;
@@ -63,17 +70,43 @@ final class ReplicaRows {
     return scrapes;
   }
 
-  /** The rows that the scrapes' elections store, without the label. */
-  RoutedRows elected(List<Election> elections, Partitioner partitioner) {
+  long heapBytes() {
+    return rows.heapBytes() + 2L * Integer.BYTES * rows.count() + SCRAPE_BYTES * scrapes.size();
+  }
+
+  BitSet all() {
+    BitSet all = new BitSet();
+    all.set(0, rows.count());
+    return all;
+  }
+
+  /** The rows of scrapes that pass a test. */
+  BitSet where(RowTest test) {
+    BitSet passing = new BitSet();
+    for (int row = 0; row < rows.count(); row++) {
+      if (scrapeOf[row] != NONE
+          && test.passes(scrapeOf[row], Rows.timestamp(bodies, rows.offsets()[row]))) {
+        passing.set(row);
+      }
+    }
+    return passing;
+  }
+
+  /** The places of the scrapes that some rows are in. */
+  int[] scrapesOf(BitSet some) {
+    BitSet found = new BitSet();
+    some.stream().forEach(row -> found.set(scrapeOf[row]));
+    return found.stream().toArray();
+  }
+
+  /** A copy of some rows, without the replica label. */
+  RoutedRows withoutLabel(BitSet some, Partitioner partitioner) {
     RoutedRows.Builder kept = new RoutedRows.Builder(partitioner);
     int[] values = Arrays.stream(rows.schemas()).mapToInt(Schema::size).toArray();
-    for (int row = 0; row < rows.count(); row++) {
+    for (int row = some.nextSetBit(0); row >= 0; row = some.nextSetBit(row + 1)) {
       int body = rows.offsets()[row];
       int scrape = scrapeOf[row];
       long nanos = Rows.timestamp(bodies, body);
-      if (scrape != NONE && !elections.get(scrape).stores(scrapes.get(scrape).replica, nanos)) {
-        continue;
-      }
       int cut = scrape == NONE ? Rows.keyOffset(body) : labelOf[row];
       int rest = scrape == NONE ? cut : Keys.textEnd(bodies, Keys.textEnd(bodies, cut));
       byte[] out = kept.reserve(rows.bytes(row));

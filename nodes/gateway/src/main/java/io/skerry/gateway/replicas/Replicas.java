@@ -8,55 +8,69 @@ import io.skerry.base.cluster.Setting;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
-import io.skerry.base.env.Network;
-import io.skerry.control.ControlLink;
+import io.skerry.control.GatewayLink;
+import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.WriteResult;
+import io.skerry.gateway.limits.Sender;
 import io.skerry.gateway.replicas.ReplicaMessage.Pair;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Leaves out the standby's copy of each sample of an HA pair, and takes the replica label off the
- * rest. Each gateway elects by itself and tells the others, so no write waits for another node.
- * Gateways that cannot reach each other may store both copies of a sample, or neither.
+ * rest. Each gateway elects by itself, but acknowledges what it has left out only once the others
+ * have {@link Agreement agreed}. While they do not answer it leaves nothing out, since two copies
+ * in one series keep sums right, and none would not.
  */
 public final class Replicas {
+  /** What to write in place of a request's rows, and who is to hear how that ends. */
+  public record Elected(RoutedRows rows, Sender sender) {}
+
+  /** Takes a write on the loop. */
+  public interface Writer {
+    void write(RoutedRows rows, Sender sender);
+  }
+
   /** The label in which the senders of a pair differ, or an empty text. */
   public static final Setting<String> LABEL = Setting.of("replica-label", String.class, "");
 
   /** A gateway of an earlier format level would go on storing each replica with its label. */
   private static final int FORMAT_LEVEL = 2;
 
-  private static final int PAIRS_IN_A_MESSAGE = 1024;
-
   private final Loop loop;
   private final Partitioner partitioner;
-  private final Collection<Address> gateways;
-  private final Network.Channel<ReplicaMessage> channel;
   private final Pairs pairs;
+  private final Agreement agreement;
+  private final Reserve reserve;
   private final Metrics.Counter standbyPoints;
   private volatile byte[] label = new byte[0];
 
   /**
    * Call it on the loop.
    *
-   * @param partitioner the gateway's own, by whose digests it numbers keys
-   * @param gateways the other gateways, which the loop keeps up to date
+   * @param gateways the other gateways that have ever started; empty until that is known
+   * @param writer takes a standby's earlier samples when it takes over
    */
   public Replicas(
       NodeContext context,
-      ControlLink link,
-      Partitioner partitioner,
-      Collection<Address> gateways,
-      long memoryBytes) {
+      GatewayNode gateway,
+      Supplier<Optional<Collection<Address>>> gateways,
+      Writer writer) {
     loop = context.loop();
-    this.partitioner = partitioner;
-    this.gateways = gateways;
+    partitioner = gateway.partitioner();
+    GatewayLink link = gateway.controlLink();
+    long memoryBytes = gateway.settings().memoryBytes() / 4;
     pairs = new Pairs(memoryBytes);
-    channel = context.network().open(ReplicaMessage.PROTOCOL, (_, message) -> receive(message));
+    agreement = new Agreement(context, new Peers(loop, link, gateways), pairs);
+    reserve = new Reserve(loop, link, pairs, partitioner, writer, memoryBytes);
     standbyPoints =
         context
             .metrics()
@@ -82,15 +96,15 @@ public final class Replicas {
     return name;
   }
 
-  /** The rows of a write that are to be stored. Any thread may call it. */
-  public RoutedRows elected(RoutedRows rows) {
+  /** Any thread may call it. */
+  public Elected elect(RoutedRows rows, Sender sender) {
     byte[] name = label;
     if (name.length == 0) {
-      return rows;
+      return new Elected(rows, sender);
     }
     ReplicaRows sorted = new ReplicaRows(rows, name);
     if (sorted.scrapes().isEmpty()) {
-      return rows;
+      return new Elected(rows, sender);
     }
     // A timestamp far ahead would otherwise keep its sender elected long after it has died.
     long now = TimeUnit.MILLISECONDS.toNanos(loop.wallMillis());
@@ -104,29 +118,84 @@ public final class Replicas {
               scrape.target, scrape.sharedLabels(), scrape.replica, oldest, newest, changed));
     }
     if (!changed.isEmpty()) {
-      loop.post(() -> tell(changed));
+      loop.post(() -> agreement.tell(changed));
     }
-    RoutedRows kept = sorted.elected(elections, partitioner);
-    standbyPoints.add(rows.points() - kept.points());
-    return kept;
-  }
-
-  private void tell(List<Pair> changed) {
-    for (int from = 0; from < changed.size(); from += PAIRS_IN_A_MESSAGE) {
-      var message =
-          new ReplicaMessage.Changed(
-              changed.subList(from, Math.min(changed.size(), from + PAIRS_IN_A_MESSAGE)));
-      gateways.forEach(gateway -> channel.send(gateway, message));
+    if (!agreement.inTouch()) {
+      return new Elected(sorted.withoutLabel(sorted.all(), partitioner), sender);
     }
-  }
-
-  private void receive(ReplicaMessage message) {
-    switch (message) {
-      case ReplicaMessage.Changed(List<Pair> changed) -> changed.forEach(pairs::merge);
-    }
+    LeftOut leftOut = new LeftOut(sorted, elections);
+    RoutedRows kept = leftOut.rest(partitioner);
+    int points = rows.points() - kept.points();
+    return new Elected(
+        kept, leftOut.isEmpty() ? sender : new AfterAgreement(sender, leftOut, points));
   }
 
   private void configure(ClusterSettings settings) {
     label = settings.get(LABEL).getBytes(UTF_8);
+  }
+
+  /** Passes a write's success on once the other gateways agree with what it left out. */
+  private final class AfterAgreement implements Sender {
+    private final Sender sender;
+    private final LeftOut leftOut;
+    private final int leftOutPoints;
+
+    AfterAgreement(Sender sender, LeftOut leftOut, int leftOutPoints) {
+      this.sender = sender;
+      this.leftOut = leftOut;
+      this.leftOutPoints = leftOutPoints;
+    }
+
+    @Override
+    public void onResult(WriteResult result) {
+      if (result instanceof WriteResult.Stored) {
+        agreement.propose(leftOut.pairsIn(pairs), heard -> sender.onResult(outcome(heard)));
+      } else {
+        sender.onResult(result);
+      }
+    }
+
+    /** The resend that a doubt asks for finds this gateway out of touch, or better informed. */
+    private WriteResult outcome(boolean heard) {
+      if (!heard) {
+        return new WriteResult.InDoubt("another gateway has not said which HA replica it stores");
+      } else if (!leftOut.standsIn(pairs)) {
+        return new WriteResult.InDoubt("another gateway has just elected another HA replica");
+      }
+      standbyPoints.add(leftOutPoints);
+      reserve.add(leftOut, sender);
+      return new WriteResult.Stored();
+    }
+
+    @Override
+    public @Nullable Sender withoutPoints(int points, String cause) {
+      Sender rest = sender.withoutPoints(points, cause);
+      return rest == null ? null : new AfterAgreement(rest, leftOut, leftOutPoints);
+    }
+
+    @Override
+    public void onOverLimit(String cause, Duration wait) {
+      sender.onOverLimit(cause, wait);
+    }
+
+    @Override
+    public boolean hasLeft() {
+      return sender.hasLeft();
+    }
+
+    @Override
+    public int sender() {
+      return sender.sender();
+    }
+
+    @Override
+    public String token() {
+      return sender.token();
+    }
+
+    @Override
+    public String host() {
+      return sender.host();
+    }
   }
 }

@@ -3,22 +3,11 @@ package io.skerry.gateway.replicas;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.skerry.base.bytes.Slice;
-import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.Role;
-import io.skerry.base.env.Address;
-import io.skerry.gateway.GatewayNode;
-import io.skerry.gateway.GatewaySettings;
-import io.skerry.rows.BatchBuilder;
-import io.skerry.rows.Keys;
-import io.skerry.rows.Partitioner;
+import io.skerry.gateway.WriteResult;
 import io.skerry.rows.RoutedRows;
-import io.skerry.rows.Rows;
-import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -28,14 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Pairs write through two gateways in turn. Times are in seconds since a moment long past. */
 class ReplicasTest {
-  private static final long SECOND = 1_000_000_000;
-
-  private final SimWorld world = new SimWorld(1, SimWorld.spec(8, 1, 3));
-  private final Partitioner partitioner = new Partitioner(world.cluster());
-  private final List<SimHost> hosts =
-      List.of(world.addHost(Role.GATEWAY, "g1"), world.addHost(Role.GATEWAY, "g2"));
-  private final List<GatewayNode> nodes = new ArrayList<>();
-  private final List<Replicas> gateways = List.of(start(0), start(1));
+  private final PairRig rig = new PairRig(1);
+  private final SimWorld world = rig.world;
   private int writes;
 
   @ParameterizedTest
@@ -110,6 +93,17 @@ class ReplicasTest {
   }
 
   @Test
+  void aBacklogFillsInWhatTheElectedReplicaMissedWhileItRestarted() {
+    assertThat(send("replica=a", 0)).hasSize(1);
+    assertThat(send("replica=b", 1)).isEmpty();
+    assertThat(send("replica=a", 600)).hasSize(1);
+    for (int time = 16; time < 600; time += 15) {
+      assertThat(send("replica=b", time)).hasSize(1);
+    }
+    assertThat(send("replica=b", 601)).isEmpty();
+  }
+
+  @Test
   void aTimestampFarAheadDoesNotKeepADeadReplicaElected() {
     assertThat(send("replica=a", Integer.MAX_VALUE)).hasSize(1);
     assertThat(send("replica=b", Integer.MAX_VALUE)).isEmpty();
@@ -119,8 +113,8 @@ class ReplicasTest {
 
   @Test
   void gatewaysThatElectedAtOnceComeToAgree() {
-    assertThat(gateways.get(0).elected(rows("replica=a", 0)).points()).isOne();
-    assertThat(gateways.get(1).elected(rows("replica=b", 1)).points()).isOne();
+    assertThat(elect(0, "replica=a", 0).points()).isOne();
+    assertThat(elect(1, "replica=b", 1).points()).isOne();
     for (int time = 5; time < 30; time += 5) {
       world.runFor(Duration.ofSeconds(1));
       writes++;
@@ -152,51 +146,23 @@ class ReplicasTest {
    */
   @Test
   void keptRowsHaveTheDigestsOfTheirGateway() {
-    RoutedRows kept = gateways.getFirst().elected(rows("instance=a-rather-long-name,replica=a", 0));
-    long[] own = nodes.getFirst().partitioner().digests().of(kept.bodies(), kept.offsets(), 1);
+    RoutedRows kept = elect(0, "instance=a-rather-long-name,replica=a", 0);
+    long[] own = rig.nodes.getFirst().partitioner().digests().of(kept.bodies(), kept.offsets(), 1);
     // The first word is half of the key's hash.
     assertThat(kept.digests()).startsWith(own[0]);
   }
 
-  private Replicas start(int index) {
-    List<Address> others = List.of(hosts.get(1 - index).info().address());
-    return hosts
-        .get(index)
-        .start(
-            context -> {
-              nodes.add(new GatewayNode(context, GatewaySettings.defaults()));
-              var link = nodes.getLast().controlLink();
-              link.adopt(
-                  new ClusterSettings(
-                      1, ClusterSettings.NONE.with(Replicas.LABEL, "replica").values()));
-              return new Replicas(context, link, nodes.getLast().partitioner(), others, 1 << 20);
-            });
-  }
-
   /** Sends rows such as {@code a=1,b=2;a=3}, and returns the labels of those that are stored. */
   private List<Map<String, String>> send(String series, int seconds) {
-    RoutedRows kept = gateways.get(writes++ % 3 % 2).elected(rows(series, seconds));
-    world.runFor(Duration.ofMillis(20));
-    List<Map<String, String>> stored = new ArrayList<>();
-    for (int row = 0; row < kept.count(); row++) {
-      int body = kept.offsets()[row];
-      Slice key =
-          new Slice(kept.bodies(), Rows.keyOffset(body), Rows.keyLength(kept.bodies(), body));
-      assertThat(kept.partitions()[row]).isEqualTo(partitioner.partitionOf(key));
-      stored.add(Keys.decode(key));
-    }
-    return stored;
+    rig.stored.clear();
+    assertThat(rig.write(writes++ % 3 % 2, series, seconds)).isInstanceOf(WriteResult.Stored.class);
+    return rig.stored.stream()
+        .filter(point -> point.seconds() == seconds)
+        .map(PairRig.Point::labels)
+        .toList();
   }
 
-  private RoutedRows rows(String series, int seconds) {
-    BatchBuilder batch = new BatchBuilder();
-    for (String row : series.split(";", -1)) {
-      Map<String, String> labels = new HashMap<>();
-      for (String label : row.split(",", -1)) {
-        labels.put(label.split("=", 2)[0], label.split("=", 2)[1]);
-      }
-      batch.point("m", labels, seconds * SECOND, 1.5);
-    }
-    return RoutedRows.of(batch.build(), partitioner);
+  private RoutedRows elect(int gateway, String series, int seconds) {
+    return rig.gateways.get(gateway).elect(rig.rows(series, seconds), PairRig.nobody()).rows();
   }
 }
