@@ -5,6 +5,7 @@ import io.skerry.base.cluster.IdentityCheck;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.ObjectStore;
@@ -128,7 +129,11 @@ public abstract class NodeCommand implements Callable<Integer> {
     Disk disk = folder.claim(cluster.id(), self.role(), id);
     folder.checkUsedWith(objects, self);
 
-    LowPriority.lowerCompiler();
+    // Storage nodes share machines. The others' way out of a cold start's overload is compiled
+    // code.
+    if (self.role() == Role.STORAGE) {
+      LowPriority.lowerCompiler();
+    }
     NettyLoop loop = new NettyLoop(new SecureRandom().nextLong(), NodeProcess::crash);
     TcpNetwork network =
         new TcpNetwork(
