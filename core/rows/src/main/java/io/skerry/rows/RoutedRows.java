@@ -78,20 +78,19 @@ public record RoutedRows(
 
   /** A copy of some rows, by ascending index. It keeps the whole request's count of points. */
   public RoutedRows only(int[] rows) {
-    ByteWriter kept = new ByteWriter();
     int[] starts = new int[rows.length + 1];
+    int[] keptPartitions = new int[rows.length];
+    int[] keptSchemas = new int[rows.length];
     for (int index = 0; index < rows.length; index++) {
-      kept.write(bodies, offsets[rows[index]], bytes(rows[index]));
-      starts[index + 1] = kept.size();
+      starts[index + 1] = starts[index] + bytes(rows[index]);
+      keptPartitions[index] = partitions[rows[index]];
+      keptSchemas[index] = schemaIndexes[rows[index]];
     }
-    return new RoutedRows(
-        kept.toArray(),
-        starts,
-        Arrays.stream(rows).map(row -> partitions[row]).toArray(),
-        Arrays.stream(rows).map(row -> schemaIndexes[row]).toArray(),
-        schemas,
-        points,
-        NO_DIGESTS);
+    byte[] kept = new byte[starts[rows.length]];
+    for (int index = 0; index < rows.length; index++) {
+      System.arraycopy(bodies, offsets[rows[index]], kept, starts[index], bytes(rows[index]));
+    }
+    return new RoutedRows(kept, starts, keptPartitions, keptSchemas, schemas, points, NO_DIGESTS);
   }
 
   /** Collects rows that a parser writes in place. It can be used again after {@link #reset}. */

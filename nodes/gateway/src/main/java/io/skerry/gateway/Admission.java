@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  * are the first to be refused when too many wait.
  */
 final class Admission {
+  /**
+   * After this many rows a tick admits only small writes. A backlog then leaves oldest first, and
+   * the loop takes answers between its pieces.
+   */
+  static final int FULL_TICK_ROWS = 1 << 17;
+
   private final GatewaySettings settings;
   private final RegionTree tree;
   private final Destinations destinations;
@@ -32,6 +38,7 @@ final class Admission {
   private long waitingBytes;
   private long admittedBytes;
   private boolean saturated;
+  private int rowsInTick;
 
   /** What the write last judged has for each region that has a limit. */
   private final Map<Integer, RegionLimit.Share> shares = new LinkedHashMap<>();
@@ -77,6 +84,7 @@ final class Admission {
   List<Write> admit(long nowNanos, boolean open) {
     List<Write> admitted = new ArrayList<>();
     List<Write> late = new ArrayList<>();
+    rowsInTick = 0;
     waiting.removeIf(
         write -> {
           if (isLate(write, nowNanos) || write.listener.hasLeft()) {
@@ -127,7 +135,8 @@ final class Admission {
 
   private boolean fits(Write write) {
     boolean small = write.bytes <= settings.smallWriteBytes();
-    if (!hasRoom(admittedBytes, settings.memoryBytes() / 2, small)) {
+    if (!hasRoom(admittedBytes, settings.memoryBytes() / 2, small)
+        || (!small && rowsInTick >= FULL_TICK_ROWS)) {
       write.blocker = Write.NO_REGION;
       return false;
     }
@@ -210,6 +219,7 @@ final class Admission {
   /** Counts the write that has just been found to fit. */
   private void hold(Write write, long nowNanos) {
     admittedBytes += write.bytes;
+    rowsInTick += write.rows.count();
     RoutedRows rows = write.rows;
     for (int row = 0; row < rows.count(); row++) {
       destinations.hold(tree.regionOf(rows.partitions()[row]), rows.bytes(row));

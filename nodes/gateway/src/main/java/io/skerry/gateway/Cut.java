@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -209,27 +208,37 @@ final class Cut {
   }
 
   private long shrinkWrites() {
-    // A row is its index in its write, above its place in this cut.
-    Map<Integer, LongStream.Builder> rowsByWrite = new TreeMap<>();
+    // For each write that has mostly closed rows: its open ones, and where this cut has them.
+    int[][] places = new int[writes.length][];
     for (int row = 0; row < firstRows[parts()]; row++) {
-      if (2 * write(row).openRows <= write(row).rows.count()) {
-        rowsByWrite
-            .computeIfAbsent(rows[row * ROW_INTS + WRITE], _ -> LongStream.builder())
-            .add((long) indexInWrite(row) << Integer.SIZE | row);
+      Write write = write(row);
+      if (2 * write.openRows <= write.rows.count()) {
+        int place = rows[row * ROW_INTS + WRITE];
+        if (places[place] == null) {
+          places[place] = new int[write.rows.count()];
+        }
+        places[place][indexInWrite(row)] = row + 1;
       }
     }
     long freedBytes = 0;
-    for (LongStream.Builder ofWrite : rowsByWrite.values()) {
-      long[] open = ofWrite.build().sorted().toArray();
-      Write write = write((int) open[0]);
-      freedBytes +=
-          write.keepOnly(
-              Arrays.stream(open).mapToInt(row -> (int) (row >>> Integer.SIZE)).toArray());
-      for (int index = 0; index < open.length; index++) {
-        rows[(int) open[index] * ROW_INTS + INDEX] = index;
+    for (int write = 0; write < writes.length; write++) {
+      if (places[write] != null) {
+        freedBytes += shrinkWrite(Objects.requireNonNull(writes[write]), places[write]);
       }
     }
     return freedBytes;
+  }
+
+  /** Takes, for each of the write's rows, one more than its place in this cut, or 0 if closed. */
+  private long shrinkWrite(Write write, int[] places) {
+    int[] open = new int[write.openRows];
+    for (int index = 0, kept = 0; index < places.length; index++) {
+      if (places[index] > 0) {
+        rows[(places[index] - 1) * ROW_INTS + INDEX] = kept;
+        open[kept++] = index;
+      }
+    }
+    return write.keepOnly(open);
   }
 
   /** Replaces the open part of a region that has been split with parts for its children. */

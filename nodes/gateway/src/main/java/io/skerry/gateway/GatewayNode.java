@@ -201,6 +201,9 @@ public final class GatewayNode implements Node {
       }
       int nodesReached = destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS);
       ticks.ticked(nowNanos, writesOpen, nodesReached, parts, rows);
+      if (rows >= Admission.FULL_TICK_ROWS) {
+        retryWaiting();
+      }
     }
   }
 
@@ -264,7 +267,13 @@ public final class GatewayNode implements Node {
             identity,
             frames,
             new Retransmitter(
-                context, settings, destinations, frames, link.waits(), this::endAdmitted));
+                context,
+                settings,
+                destinations,
+                frames,
+                new Inquiries(context, channel, identity),
+                link.waits(),
+                this::endAdmitted));
     destinations.peers().forEach(frames::probeSoon);
     link.setReady(ready());
     retryWaiting();
@@ -327,8 +336,7 @@ public final class GatewayNode implements Node {
     Peer peer = destinations.peer(from);
     if (peer != null && !peer.reachable) {
       // What was on its way may have been lost with the connection. Not at once: on a link that
-      // keeps
-      // breaking, each resend would draw replies that each cause another.
+      // keeps breaking, each resend would draw replies that each cause another.
       destinations.forEachRegionOf(peer, retransmitter::pause);
     }
     retransmitter.acknowledge(reply.done());
@@ -338,6 +346,7 @@ public final class GatewayNode implements Node {
     if (node != null) {
       node.heard(reply.room());
       node.takesNumbers = reply.takesNumbers();
+      node.takesInquiries = reply.takesInquiries();
       node.clock.heard(reply, loop.nowNanos());
     }
     if (from.equals(routes().leader(routes().tree().regionOf(0)))) {

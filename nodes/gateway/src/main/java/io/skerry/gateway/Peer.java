@@ -32,6 +32,9 @@ final class Peer {
   /** Whether it has said that it reads numbered frames. */
   boolean takesNumbers;
 
+  /** Whether it has said that it answers inquiries. Otherwise overdue parts are sent again. */
+  boolean takesInquiries;
+
   /** Whether the last sweep found one of its parts overdue. */
   boolean lagging;
 
@@ -155,6 +158,7 @@ final class Peer {
   void disconnected() {
     reachable = false;
     takesNumbers = false;
+    takesInquiries = false;
     setRoom(Room.INITIAL);
   }
 

@@ -32,18 +32,22 @@ final class Retransmitter {
 
   /** A region whose parts were slow, or were sent again. */
   private static final class Delay {
-    /** When it last sent everything that it holds. */
+    /** When it last sent everything that it holds, or asked about it. */
     long resentNanos;
 
     int resends;
     long oldestCut;
     long sweep;
+
+    /** The last sweep that asked its leader about its parts. */
+    long inquirySweep;
   }
 
   private final Loop loop;
   private final GatewaySettings settings;
   private final Destinations destinations;
   private final Frames frames;
+  private final Inquiries inquiries;
   private final WaitMeter waits;
   private final ClusterSpec cluster;
   private final Consumer<Write> onEnd;
@@ -77,12 +81,14 @@ final class Retransmitter {
       GatewaySettings settings,
       Destinations destinations,
       Frames frames,
+      Inquiries inquiries,
       WaitMeter waits,
       Consumer<Write> onEnd) {
     this.loop = context.loop();
     this.settings = settings;
     this.destinations = destinations;
     this.frames = frames;
+    this.inquiries = inquiries;
     this.waits = waits;
     cluster = context.cluster();
     this.onEnd = onEnd;
@@ -266,20 +272,27 @@ final class Retransmitter {
         if (cut.isOpen(part) && ageNanos >= doubtNanos) {
           close(cut, part, "region " + cut.region(part) + " did not answer in time");
         } else if (cut.isOpen(part)) {
-          judgeIfOldest(cut, cut.region(part), nowNanos);
+          onOverdue(cut, cut.region(part), nowNanos);
         }
       }
     }
     cuts.values().removeIf(Cut::isDone);
+    inquiries.send(nowNanos);
     return freedBytes;
   }
 
-  private void judgeIfOldest(Cut cut, int region, long nowNanos) {
+  private void onOverdue(Cut cut, int region, long nowNanos) {
     Delay delay = delayOf(region, cut.nanos);
-    if (delay.sweep == sweeps) {
-      return;
+    if (delay.sweep != sweeps) {
+      delay.sweep = sweeps;
+      judgeOldest(cut, region, delay, nowNanos);
     }
-    delay.sweep = sweeps;
+    if (delay.inquirySweep == sweeps) {
+      inquiries.add(leaderOf(region), region, cut.number);
+    }
+  }
+
+  private void judgeOldest(Cut cut, int region, Delay delay, long nowNanos) {
     leaderOf(region).lagging = true;
     if (delay.oldestCut != cut.number) {
       delay.oldestCut = cut.number;
@@ -294,7 +307,12 @@ final class Retransmitter {
     long silentNanos = leaderOf(region).nanosWithoutProgressTo(cut, nowNanos);
     if (Math.min(silentNanos, nowNanos - delay.resentNanos) >= patienceNanos) {
       delay.resends++;
-      resendSoon(region);
+      if (leaderOf(region).takesInquiries) {
+        delay.resentNanos = nowNanos;
+        delay.inquirySweep = sweeps;
+      } else {
+        resendSoon(region);
+      }
     }
   }
 

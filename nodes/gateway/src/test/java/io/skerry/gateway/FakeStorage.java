@@ -33,7 +33,14 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   int frames;
   int framesWithRows;
   int periods;
+
+  /** Whether parts are logged and not committed. */
+  boolean logStalls;
+
   boolean supersedes;
+
+  /** False for a node of 0.4.0. */
+  boolean takesInquiries = true;
 
   /** How long it takes over each message, one after another. */
   long nanosPerMessage;
@@ -69,20 +76,32 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   private void answer(Address from, WriteMessage message) {
     if (message instanceof WriteMessage.Probe probe) {
       var notices = Arrays.stream(probe.regions()).mapToObj(this::whoLeads).toList();
-      channel.send(
-          from,
-          new WriteMessage.Reply(
-              probe.slot(),
-              probe.generation(),
-              Slice.EMPTY,
-              notices,
-              room,
-              context.loop().nowNanos(),
-              periods,
-              false));
-      return;
+      reply(from, probe.slot(), probe.generation(), Slice.EMPTY, notices);
+    } else if (message instanceof WriteMessage.Inquiry inquiry) {
+      answerInquiry(from, inquiry);
+    } else {
+      answerFrame(from, (WriteMessage.Frame) message);
     }
-    WriteMessage.Frame frame = (WriteMessage.Frame) message;
+  }
+
+  private void answerInquiry(Address from, WriteMessage.Inquiry inquiry) {
+    ByteWriter done = new ByteWriter();
+    List<WriteMessage.Notice> notices = new ArrayList<>();
+    ReceiptRecords parts = new ReceiptRecords();
+    for (parts.reset(inquiry.parts()); parts.next(); ) {
+      Region region = regions.get(parts.region());
+      if (region.opening || !region.leader.equals(context.self().address())) {
+        notices.add(whoLeads(parts.region()));
+      } else if (parts.cut() > region.mark) {
+        notices.add(new WriteMessage.Wait(parts.region()));
+      } else if (!logStalls) {
+        ReceiptRecords.write(done, parts.region(), parts.cut());
+      }
+    }
+    reply(from, inquiry.slot(), inquiry.generation(), done.slice(), notices);
+  }
+
+  private void answerFrame(Address from, WriteMessage.Frame frame) {
     ByteWriter done = new ByteWriter();
     List<WriteMessage.Notice> notices = new ArrayList<>();
     FrameReader parts = new FrameReader(1);
@@ -101,17 +120,16 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
         ReceiptRecords.write(done, id, frame.cut());
       }
     }
+    reply(from, frame.slot(), frame.generation(), logStalls ? Slice.EMPTY : done.slice(), notices);
+  }
+
+  private void reply(
+      Address to, int slot, long generation, Slice done, List<WriteMessage.Notice> notices) {
+    long clockNanos = context.loop().nowNanos();
     channel.send(
-        from,
+        to,
         new WriteMessage.Reply(
-            frame.slot(),
-            frame.generation(),
-            done.slice(),
-            notices,
-            room,
-            context.loop().nowNanos(),
-            periods,
-            false));
+            slot, generation, done, notices, room, clockNanos, periods, false, takesInquiries));
   }
 
   private WriteMessage.Notice whoLeads(int id) {

@@ -9,13 +9,17 @@ import io.skerry.gateway.WriteResult.InDoubt;
 import io.skerry.gateway.WriteResult.Refused;
 import io.skerry.gateway.WriteResult.Stored;
 import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimNetwork;
 import io.skerry.write.Room;
+import io.skerry.write.WriteMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewayNodeTest {
   private final Rig rig = new Rig(1, GatewaySettings.defaults().withMemory(1 << 20, 2048));
@@ -50,6 +54,46 @@ class GatewayNodeTest {
     rig.world.runFor(ofMillis(900));
     assertThat(rig.await(slow)).isInstanceOf(Stored.class);
     assertThat(rig.nodes.getFirst().framesWithRows).isOne();
+  }
+
+  @Test
+  void partsThatWaitForTheLogAreAskedAboutAndNotSentAgain() {
+    rig.nodes.forEach(node -> node.logStalls = true);
+    Sent sent = rig.write(0, 1);
+    rig.world.runFor(ofSeconds(3));
+    assertThat(sent.result).isNull();
+    rig.nodes.forEach(node -> node.logStalls = false);
+    assertThat(rig.await(sent)).isInstanceOf(Stored.class);
+    rig.nodes.forEach(node -> assertThat(node.framesWithRows).isOne());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostPartIsSentAgainWhetherOrNotItsNodeTakesInquiries(boolean takesInquiries) {
+    Rig lossy =
+        new Rig(1, GatewaySettings.defaults(), node -> node.takesInquiries = takesInquiries);
+    SimNetwork.Filter noFrames = (_, _, message) -> !(message instanceof WriteMessage.Frame);
+    lossy.world.network().addFilter(noFrames);
+    Sent sent = lossy.write(0);
+    lossy.world.runFor(ofMillis(100));
+    lossy.world.network().removeFilter(noFrames);
+    assertThat(lossy.await(sent)).isInstanceOf(Stored.class);
+    assertThat(sent.took).isLessThan(ofMillis(600));
+    assertThat(lossy.rowsStored(sent, 0)).isOne();
+  }
+
+  @Test
+  void aBacklogLeavesOldestFirstInSeveralTicks() {
+    Room.Limit closed = Room.Limit.closing(0, Room.Closure.LOG);
+    Rig roomy = new Rig(1, GatewaySettings.defaults(), node -> node.setRoom(1 << 30, closed));
+    List<Sent> all =
+        Stream.generate(() -> roomy.writeMany(0, Admission.FULL_TICK_ROWS / 2)).limit(4).toList();
+    Sent small = roomy.write(0);
+    roomy.world.runFor(ofMillis(100));
+    roomy.nodes.getFirst().setRoom(1 << 30);
+    all.forEach(sent -> assertThat(roomy.await(sent)).isInstanceOf(Stored.class));
+    assertThat(all.get(1).took.plusMillis(2)).isLessThan(all.get(2).took);
+    assertThat(small.took.plusMillis(2)).isLessThan(all.get(2).took);
   }
 
   @Test

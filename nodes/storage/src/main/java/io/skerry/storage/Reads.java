@@ -138,7 +138,9 @@ final class Reads implements RegionSource {
     public void run() {
       if (region.role() instanceof Role.Closed) {
         refuse();
-      } else if (region.data().applied() < sequence || region.data().awaitsParent()) {
+      } else if (region.data().applied() < sequence
+          || region.data().awaitsParent()
+          || (leader != null && region.awaitsManifest())) {
         region.data().await(this);
       } else if (!answered) {
         answered = true;

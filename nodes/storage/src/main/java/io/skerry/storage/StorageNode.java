@@ -90,14 +90,15 @@ public final class StorageNode implements Node {
     link = new StorageLink(context, store, new Orders());
     link.watchSettings(services.removals()::update);
     link.watchSettings(this::onSettings);
+    WriteService writes = new WriteService(services, regions, this::tickNow);
     workers =
         new Workers(
-            new WriteService(services, regions, this::tickNow),
+            writes,
             new Peers(context.network(), regions),
             link::report,
             new FileWorkers(
                 new Flusher(services), new Compactor(services), new Janitor(services, snapshots)),
-            new Failovers(context.loop()));
+            new Failovers(context, writes.gateways()));
     deleter = new Deleter(services, workers, regions);
     link.onDeleteSurvey(deleter::survey);
     CacheSweeper sweeper = new CacheSweeper(services, regions, snapshots);

@@ -62,6 +62,7 @@ public sealed interface WriteMessage {
    * @param periods the most that an active gateway would like, so that all can tick together
    * @param takesNumbers whether the node reads {@link Numbered} frames, and has the memory to give
    *     notice before it forgets their numbers
+   * @param takesInquiries whether the node answers an {@link Inquiry}
    */
   @Tag(2)
   record Reply(
@@ -72,7 +73,8 @@ public sealed interface WriteMessage {
       Room room,
       long clockNanos,
       int periods,
-      boolean takesNumbers)
+      boolean takesNumbers,
+      boolean takesInquiries)
       implements WriteMessage {}
 
   /**
@@ -81,6 +83,15 @@ public sealed interface WriteMessage {
    */
   @Tag(3)
   record Probe(int slot, long generation, int[] regions) implements WriteMessage {}
+
+  /**
+   * To a storage node: parts that have had no answer for a while. It treats those that it has
+   * logged as if they had been sent again, and gives the others {@link Wait} or a redirection.
+   *
+   * @param parts packed as in a {@link io.skerry.logclient.Receipts}
+   */
+  @Tag(5)
+  record Inquiry(int slot, long generation, Slice parts) implements WriteMessage {}
 
   /** News about one region. It never says that a part is absent: an earlier copy may be stored. */
   sealed interface Notice {

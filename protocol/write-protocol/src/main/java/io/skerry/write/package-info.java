@@ -19,8 +19,9 @@
  *
  * <p>Sending again always means <b>all</b> of the region's held parts, oldest first. A gateway does
  * so at once when it learns of a higher epoch (even at the same address), {@link
- * io.skerry.write.WriteMessage#RETRY_AFTER_WAIT} after a wait, and on a timer of its own when a
- * region makes no progress. Extra sendings do no harm.
+ * io.skerry.write.WriteMessage#RETRY_AFTER_WAIT} after a wait, and when a broken connection is
+ * back. Extra sendings do no harm. When a region makes no progress, the gateway makes an {@link
+ * io.skerry.write.WriteMessage.Inquiry}, which draws a wait if a part was lost.
  *
  * <h2>Keys</h2>
  *

@@ -77,6 +77,7 @@ class WriteMessageTest {
             new Room(8, 9, 10, List.of(Room.Limit.closing(3, Room.Closure.LOG))),
             -11,
             12,
+            true,
             true);
     assertThat(overTheWire(reply)).isEqualTo(reply);
   }

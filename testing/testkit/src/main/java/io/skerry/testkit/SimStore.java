@@ -6,12 +6,14 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * The object store. Used directly it never fails. Through a node's context a call can fail, and a
@@ -25,6 +27,8 @@ public final class SimStore implements ObjectStore {
   private final TreeMap<String, Link> links = new TreeMap<>();
   private double errorChance;
   private Predicate<String> failingPuts = _ -> false;
+  private Predicate<String> failingGets = _ -> false;
+  private ToLongFunction<String> getNanos = _ -> 0;
 
   SimStore(SimWorld world) {
     this.world = world;
@@ -54,6 +58,16 @@ public final class SimStore implements ObjectStore {
     boolean cut;
     long bytesPerSecond;
     long freeAtNanos;
+  }
+
+  /** Makes every get of a matching key fail. */
+  public void failGets(Predicate<String> keys) {
+    failingGets = keys;
+  }
+
+  /** Makes every get of a matching key take this much longer. */
+  public void delayGets(Predicate<String> keys, Duration delay) {
+    getNanos = key -> keys.test(key) ? delay.toNanos() : 0;
   }
 
   /** Makes every put of a matching key fail. */
@@ -177,6 +191,10 @@ public final class SimStore implements ObjectStore {
     @Override
     public Optional<byte[]> get(String key) throws IOException {
       beforeRead();
+      if (failingGets.test(key)) {
+        throw new IOException("the simulated store cannot read " + key);
+      }
+      process.prolongJob(getNanos.applyAsLong(key));
       return SimStore.this.get(key);
     }
 

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Regions would take a reused pair's writes for repeats, and acknowledge them unstored. The
  * controller's stream rules that out, unless an operator forces its topic back to an older log. So
- * each generation is also reserved in the object store, which never goes back.
+ * each generation is also reserved in the object store, which never goes back. None is passed over
+ * unreserved: storage nodes take a missing reservation to mean that there is no later one.
  */
 public final class Identities {
   private static final Logger LOG = LoggerFactory.getLogger(Identities.class);
@@ -64,7 +65,7 @@ public final class Identities {
 
   private long reserve(Change.NodeRecord gateway) throws IOException {
     for (long generation = gateway.generation() + 1; ; generation++) {
-      String key = "generations/" + gateway.number() + "/" + generation;
+      String key = new GatewayIdentity(gateway.number(), generation).reservationKey();
       if (context.store().putIfAbsent(key, RESERVATION.encode(gateway.info()))) {
         return generation;
       }

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
+import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.logclient.Recipient;
 import io.skerry.storage.services.MemoryBudget;
@@ -55,6 +56,10 @@ public final class Gateways {
 
     public long generation() {
       return generation;
+    }
+
+    GatewayIdentity identity() {
+      return new GatewayIdentity(slot, generation);
     }
 
     /** How the log is to name the gateway in receipts; null if this node must answer instead. */
@@ -161,6 +166,11 @@ public final class Gateways {
     bySlot.values().forEach(session -> session.tell(notice.apply(session)));
   }
 
+  /** The newest process that has been heard in each slot. */
+  public List<GatewayIdentity> identities() {
+    return bySlot.values().stream().map(Session::identity).toList();
+  }
+
   /** Whether any gateway has written lately, as of the last {@link #update}. */
   public boolean anyActive() {
     return active > 0;
@@ -227,7 +237,8 @@ public final class Gateways {
               room,
               context.loop().nowNanos(),
               periods,
-              memory.mayFlushAtLeisure()));
+              memory.mayFlushAtLeisure(),
+              true));
       session.done.reset();
       session.notices.clear();
       session.owed = false;

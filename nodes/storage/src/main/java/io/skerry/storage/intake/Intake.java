@@ -4,6 +4,7 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
+import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.logclient.Log;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.services.Lineage;
@@ -16,6 +17,7 @@ import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.PartEntry;
 import io.skerry.write.WriteMessage;
 import java.util.Arrays;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,9 @@ public final class Intake {
   /** Null while all that is committed is applied. */
   private @Nullable Backlog backlog;
 
+  /** While the manifest is not loaded: the gateways whose parts may be logged all the same. */
+  private @Nullable Set<GatewayIdentity> vouched = Set.of();
+
   private long logged;
   private long committed;
   private long uncheckedThrough;
@@ -88,6 +93,16 @@ public final class Intake {
     logged = inherited;
     committed = inherited;
     uncheckedThrough = inherited;
+  }
+
+  /** Before the manifest is loaded, takes these gateways' parts and no others. */
+  public void vouchFor(Set<GatewayIdentity> gateways) {
+    Invariant.check(vouched != null, "a manifest says itself which gateways are superseded");
+    vouched = gateways;
+  }
+
+  public void onManifestLoaded() {
+    vouched = null;
   }
 
   /** Every acknowledged entry, of this epoch or an earlier one, is at or below this. */
@@ -154,15 +169,13 @@ public final class Intake {
   public void accept(Arrival arrival, int part) {
     Gateways.Session from = arrival.session();
     int stream = from.slot() * LONGS_PER_SLOT;
-    boolean checked =
-        stream < streams.length
-            && streams[stream + GENERATION] == from.generation()
-            && streams[stream + CHECKED] != 0;
+    boolean checked = isChecked(stream, from);
     if (!checked && !check(stream, from)) {
       from.tell(new WriteMessage.Superseded(region));
     } else if (arrival.cut() <= streams[stream + LOGGED_CUT]) {
       onRepeat(from, arrival.cut(), streams[stream + COMMITTED_CUT]);
     } else if (arrival.parts().previousCut(part) > streams[stream + LOGGED_CUT]
+        || (vouched != null && !vouched.contains(from.identity()))
         || arrival.late()
         || !memory.mayLog()
         || !numbers.canWrite(arrival.parts(), part, from.slot())) {
@@ -175,6 +188,24 @@ public final class Intake {
         uncheckedThrough = logged;
       }
     }
+  }
+
+  /** Answers a gateway that has had no word of a part. */
+  public void inquire(Gateways.Session from, long cut) {
+    int stream = from.slot() * LONGS_PER_SLOT;
+    if (!isChecked(stream, from) && !check(stream, from)) {
+      from.tell(new WriteMessage.Superseded(region));
+    } else if (cut <= streams[stream + LOGGED_CUT]) {
+      onRepeat(from, cut, streams[stream + COMMITTED_CUT]);
+    } else {
+      from.tell(new WriteMessage.Wait(region));
+    }
+  }
+
+  private boolean isChecked(int stream, Gateways.Session from) {
+    return stream < streams.length
+        && streams[stream + GENERATION] == from.generation()
+        && streams[stream + CHECKED] != 0;
   }
 
   /** Brings a stream up to date with the marks, or returns false if its sender is superseded. */
@@ -200,7 +231,12 @@ public final class Intake {
   }
 
   private boolean hasEarlierMarks() {
-    return data.applied() >= inherited && !data.awaitsParent();
+    return data.applied() >= inherited && hasBase();
+  }
+
+  /** Whether the region has the files that its entries follow, so that they can be applied. */
+  private boolean hasBase() {
+    return vouched == null && !data.awaitsParent();
   }
 
   /** The log's receipts may not be reaching the gateway, so this node answers for a while. */
@@ -323,7 +359,7 @@ public final class Intake {
     }
     gateways.onCommitted(region, part, receiptSent);
 
-    if (sequence == data.applied() + 1 && memory.mayApply() && !data.awaitsParent()) {
+    if (sequence == data.applied() + 1 && memory.mayApply() && hasBase()) {
       data.applyNext(part);
     } else if (sequence > data.applied()) {
       if (backlog == null) {
@@ -340,7 +376,7 @@ public final class Intake {
 
   /** Applies the deferred entries that replay has reached. */
   public void applyRecent() {
-    if (backlog != null && !data.awaitsParent()) {
+    if (backlog != null && hasBase()) {
       backlog.applyTo(data);
     }
     if (backlog != null && !behind()) {

@@ -1,7 +1,12 @@
 package io.skerry.storage.region;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
+import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.storage.intake.Gateways;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Counts the regions that are failing over to this node, and take no writes yet. A shuffled write
@@ -12,12 +17,25 @@ public final class Failovers {
   /** A region that cannot be opened holds up the others' reads for no longer than this. */
   private static final long LONGEST_NANOS = 1_500_000_000;
 
+  /** With fewer failovers, vouching would take as long as loading their manifests. */
+  private static final int MANY = 3;
+
   private final Loop loop;
+  private final Vouching vouching;
   private int underWay;
   private long beganNanos;
 
-  public Failovers(Loop loop) {
-    this.loop = loop;
+  public Failovers(NodeContext context, Gateways gateways) {
+    loop = context.loop();
+    vouching = new Vouching(context, gateways);
+  }
+
+  /** Says whether there are enough failovers for {@link Vouching#ask}, and if so calls that. */
+  boolean vouch(Consumer<Set<GatewayIdentity>> onVouched) {
+    if (underWay >= MANY) {
+      vouching.ask(onVouched);
+    }
+    return underWay >= MANY;
   }
 
   void onChange(Role last, Role next) {

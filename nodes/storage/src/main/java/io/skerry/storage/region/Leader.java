@@ -1,5 +1,6 @@
 package io.skerry.storage.region;
 
+import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import io.skerry.storage.data.RegionData;
@@ -21,6 +22,7 @@ public final class Leader implements Role {
   private final Lifecycle lifecycle;
   private final Workers workers;
   private long pauseNanos;
+  private boolean early;
   private long flushWantedThrough;
 
   Leader(
@@ -97,7 +99,7 @@ public final class Leader implements Role {
     return lifecycle.stage();
   }
 
-  /** Whether it has the last manifest. Taking writes needs that, but none of the later entries. */
+  /** Whether it has the last manifest. Reads and flushes need that. */
   boolean open() {
     return !(stage() instanceof Stage.Opening);
   }
@@ -112,9 +114,28 @@ public final class Leader implements Role {
     return pauseNanos;
   }
 
+  /** Takes writes without the manifest, if the claim's voucher covers it. */
+  void openEarly(long nowNanos) {
+    Checkpoint checkpoint = claimed.checkpoint();
+    claim
+        .voucher()
+        .filter(voucher -> voucher.version() >= checkpoint.version() && !checkpoint.sealed())
+        .ifPresent(
+            voucher -> {
+              early = true;
+              pauseNanos = nowNanos - claim.sinceNanos();
+              lifecycle.openTo(voucher.gateways());
+            });
+  }
+
+  /** Whether it took writes before it had the manifest. */
+  boolean openedEarly() {
+    return early;
+  }
+
   /** For a child, runs {@code onInherited} once it has its parent's data. */
   void open(long nowNanos, Runnable onInherited) {
-    pauseNanos = nowNanos - claim.sinceNanos();
+    pauseNanos = early ? pauseNanos : nowNanos - claim.sinceNanos();
     lifecycle.open(onInherited);
     checkpointer.start();
     // After a move the old leader deletes its own leftovers, and the node's round finds the rest.

@@ -2,6 +2,7 @@ package io.skerry.storage.region;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.cluster.RegionLayout;
+import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.storage.data.Stage;
 import io.skerry.storage.files.Milestones;
 import io.skerry.storage.intake.Gateways;
@@ -9,6 +10,7 @@ import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.services.Services;
 import io.skerry.write.WriteMessage;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,7 @@ public final class Lifecycle implements Milestones {
    * The manifest is loaded. For a child, runs {@code onInherited} once it has its parent's data.
    */
   void open(Runnable onInherited) {
+    leader.intake().onManifestLoaded();
     if (stage.handedOver()) {
       handOver();
       return;
@@ -62,6 +65,24 @@ public final class Lifecycle implements Milestones {
     } else {
       become(new Stage.Open());
     }
+    takeWrites();
+  }
+
+  /** The manifest is not loaded yet, and these gateways need none. See {@link Vouching}. */
+  void openTo(Set<GatewayIdentity> vouched) {
+    Invariant.check(stage.equals(new Stage.Opening(false)), "a sealed region takes no writes");
+    leader.intake().vouchFor(vouched);
+    takeWrites();
+  }
+
+  /** The manifest cannot be loaded. Until it is, writes would only pile up in the log. */
+  void onLoadFailed() {
+    if (stage instanceof Stage.Opening) {
+      writes.route(leader.region(), null);
+    }
+  }
+
+  private void takeWrites() {
     writes.route(leader.region(), leader.intake());
     writes.gateways().tellAll(leader.announcement());
   }

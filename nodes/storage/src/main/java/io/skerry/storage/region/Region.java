@@ -11,6 +11,7 @@ import io.skerry.logclient.RegionState;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.intake.Intake;
 import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.region.Role.Loading.Step;
 import io.skerry.storage.services.Services;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
@@ -198,7 +199,7 @@ public final class Region {
                     "region {}: {} went silent with epoch {}; claiming back", id, target, epoch);
                 services.metrics().claimsBack.increment();
                 claimBack = null;
-                claim(epoch + 1, Optional.empty());
+                claim(epoch + 1, Optional.empty(), Optional.empty());
               });
       claimBack.onDeposed(known);
     }
@@ -232,6 +233,16 @@ public final class Region {
     return !(role instanceof Role.Following) && workers.failovers().holdUpReplay();
   }
 
+  boolean defersManifest() {
+    return role.mayDeferManifest() && workers.failovers().holdUpReplay();
+  }
+
+  void onLoadFailed() {
+    if (role instanceof Leader leader) {
+      leader.lifecycle().onLoadFailed();
+    }
+  }
+
   public void allowReplay(boolean allowed) {
     mayReplay = allowed;
   }
@@ -250,10 +261,14 @@ public final class Region {
       openIfLoaded(leader);
       leader.afterReplay();
       reporter.afterReplay(leader, held());
-    } else if (role instanceof Role.Loading(long epoch) && loaded()) {
-      claim(epoch, Optional.empty());
+    } else if (role instanceof Role.Loading loading && loaded()) {
+      claim(loading.epoch(), Optional.empty(), Optional.empty());
+    } else if (role instanceof Role.Loading(long epoch, Step step)
+        && step == Step.DESCRIBING
+        && described()) {
+      role = new Role.Loading(epoch, stepAfterDescribing(epoch));
     } else if (level && role instanceof Role.CatchingUp catchingUp && takesWrites()) {
-      claim(catchingUp.epoch(), Optional.of(catchingUp.from()));
+      claim(catchingUp.epoch(), Optional.of(catchingUp.from()), Optional.empty());
     } else if (level && !hasBeenLevel() && role.equals(new Role.Following(true))) {
       reporter.report(Phase.FOLLOWING, 0);
     }
@@ -303,7 +318,7 @@ public final class Region {
     long epoch = catchingUp.epoch();
     boolean hasRoom = (mayReplay() && !catchingUp.ranOutOfRoom()) || data.awaitsParent();
     if (loaded() && hasRoom && takesWrites()) {
-      claim(epoch, Optional.of(catchingUp.from()));
+      claim(epoch, Optional.of(catchingUp.from()), Optional.empty());
       return;
     }
     String cause =
@@ -323,10 +338,10 @@ public final class Region {
       reporter.report(Phase.CATCHING_UP, 0);
     } else if (role instanceof Leader) {
       reporter.report(Phase.CATCHING_UP, 0);
-      claim(epoch, from);
+      claim(epoch, from, Optional.empty());
     } else if (from.isEmpty()) {
       reporter.report(Phase.CATCHING_UP, 0);
-      become(new Role.Loading(epoch));
+      become(new Role.Loading(epoch, Step.DESCRIBING));
       onReplayed();
     } else {
       reporter.report(Phase.CATCHING_UP, 0);
@@ -339,11 +354,31 @@ public final class Region {
     }
   }
 
-  private void claim(long epoch, Optional<Address> from) {
+  private Step stepAfterDescribing(long epoch) {
+    // A new controller does not know a dead node's epochs, and need not wait for a claim to fail.
+    if (known.epoch() >= epoch && redirection() instanceof WriteMessage.Leader) {
+      reporter.report(Phase.DEPOSED, known.epoch());
+      return Step.WAITING;
+    }
+    long version = known.checkpoint().version();
+    return workers.failovers().vouch(gateways -> onVouched(new Role.Voucher(version, gateways)))
+        ? Step.WAITING
+        : Step.LOADING;
+  }
+
+  private void onVouched(Role.Voucher voucher) {
+    if (role instanceof Role.Loading loading && voucher.gateways().isEmpty()) {
+      role = new Role.Loading(loading.epoch(), Step.LOADING);
+    } else if (role instanceof Role.Loading loading) {
+      claim(loading.epoch(), Optional.empty(), Optional.of(voucher));
+    }
+  }
+
+  private void claim(long epoch, Optional<Address> from, Optional<Role.Voucher> voucher) {
     from.ifPresent(leader -> workers.peers().send(leader, new PeerMessage.Taking(id, epoch)));
     WriterEvents events = new WriterEvents();
     Log.Call call = services.log().claim(id, epoch - 1, events, result -> onClaim(result, events));
-    become(new Role.Claiming(epoch, from, services.loop().nowNanos(), call));
+    become(new Role.Claiming(epoch, from, voucher, services.loop().nowNanos(), call));
   }
 
   private void onClaim(Log.ClaimResult result, WriterEvents events) {
@@ -364,6 +399,9 @@ public final class Region {
         become(leader);
         reporter.report(Phase.OPENING, leader.epoch());
         learn(won.state());
+        if (role.equals(leader) && !loaded()) {
+          leader.openEarly(services.loop().nowNanos());
+        }
         onReplayed();
       }
     }

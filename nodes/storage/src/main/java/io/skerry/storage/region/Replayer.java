@@ -57,7 +57,10 @@ final class Replayer {
       return;
     }
     Checkpoint wanted = region.wantedCheckpoint();
-    if (wanted.version() > data.checkpoint().version()) {
+    boolean lacksManifest = wanted.version() > data.checkpoint().version();
+    if (lacksManifest && region.defersManifest()) {
+      pause(LEADER_ROOM_POLL, this::proceed);
+    } else if (lacksManifest) {
       load(wanted);
     } else if (data.applied() >= region.wantedSequence()) {
       if (!(region.role() instanceof Leader)) {
@@ -120,6 +123,7 @@ final class Replayer {
                 LOG.warn(
                     "region {}: cannot load its manifest: {}", region.id(), failure.toString());
               }
+              region.onLoadFailed();
               pause(backoff.next(), this::describe);
             });
   }

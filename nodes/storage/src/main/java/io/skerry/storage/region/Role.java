@@ -2,8 +2,10 @@ package io.skerry.storage.region;
 
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
+import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.logclient.Log;
 import java.util.Optional;
+import java.util.Set;
 
 /** What a node is to one region. {@link Region} makes every change of role. */
 public sealed interface Role
@@ -17,6 +19,18 @@ public sealed interface Role
       case Claiming _ -> true;
       case Following _, CatchingUp _, Loading _, Leader _ -> !(next instanceof Leader);
       case Closed _ -> false;
+    };
+  }
+
+  /**
+   * Whether writes do not wait for the manifest, so that its load can give way to other failovers.
+   */
+  default boolean mayDeferManifest() {
+    return switch (this) {
+      case Loading loading -> loading.step() == Loading.Step.WAITING;
+      case Claiming claiming -> claiming.voucher().isPresent();
+      case Leader leader -> leader.openedEarly();
+      case Following _, CatchingUp _, Closed _ -> false;
     };
   }
 
@@ -46,13 +60,25 @@ public sealed interface Role
   }
 
   /**
-   * Loads the manifest before it claims {@code epoch} in a failover. Without it the region could
-   * take no writes here, and the old leader may only be slow.
+   * Before it claims {@code epoch} in a failover, loads the manifest or has the gateways vouched
+   * for. With no word from the store it could not serve the region, and the old leader may only be
+   * slow.
    */
-  record Loading(long epoch) implements Role {}
+  record Loading(long epoch, Step step) implements Role {
+    enum Step {
+      DESCRIBING,
+      /** Waits for the gateways to be vouched for, or for an order with a later epoch. */
+      WAITING,
+      LOADING
+    }
+  }
+
+  /** The gateways that no checkpoint up to this version knows to be superseded. */
+  record Voucher(long version, Set<GatewayIdentity> gateways) {}
 
   /** Has asked the log for {@code epoch}. */
-  record Claiming(long epoch, Optional<Address> from, long sinceNanos, Log.Call call)
+  record Claiming(
+      long epoch, Optional<Address> from, Optional<Voucher> voucher, long sinceNanos, Log.Call call)
       implements Role {
     @Override
     public void end() {

@@ -1,9 +1,11 @@
 package io.skerry.storage.region;
 
 import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.logclient.Log;
+import io.skerry.logclient.ReceiptRecords;
 import io.skerry.logclient.Recipient;
 import io.skerry.storage.intake.Arrival;
 import io.skerry.storage.intake.Gateways;
@@ -73,6 +75,8 @@ public final class WriteService {
       takeApart(from, frame, false);
     } else if (message instanceof WriteMessage.Numbered(var frame) && validSlot(frame.slot())) {
       takeApart(from, frame, true);
+    } else if (message instanceof WriteMessage.Inquiry inquiry && validSlot(inquiry.slot())) {
+      answer(heardFrom(from, inquiry.slot(), inquiry.generation()), inquiry.parts());
     } else if (message instanceof WriteMessage.Probe probe && validSlot(probe.slot())) {
       Gateways.Session session = heardFrom(from, probe.slot(), probe.generation());
       session.oweReply();
@@ -83,6 +87,23 @@ public final class WriteService {
           open.onProbed();
         }
       }
+    }
+  }
+
+  private void answer(Gateways.Session gateway, Slice askedAbout) {
+    gateway.oweReply();
+    ReceiptRecords parts = new ReceiptRecords();
+    try {
+      for (parts.reset(askedAbout); parts.next(); ) {
+        Intake intake = intakeOf(parts.region());
+        if (intake == null) {
+          gateway.tell(regions.redirection(parts.region(), gateway));
+        } else {
+          intake.inquire(gateway, parts.cut());
+        }
+      }
+    } catch (MalformedException e) {
+      LOG.warn("dropped the rest of an inquiry: {}", e.getMessage());
     }
   }
 

@@ -6,4 +6,13 @@ package io.skerry.control.wire;
  * @param slot dense from 0, and the same for every process with one gateway id
  * @param generation at least 1, and higher for each new process in the slot
  */
-public record GatewayIdentity(int slot, long generation) {}
+public record GatewayIdentity(int slot, long generation) {
+  public GatewayIdentity successor() {
+    return new GatewayIdentity(slot, generation + 1);
+  }
+
+  /** The object that is stored before any process gets this identity, and is never deleted. */
+  public String reservationKey() {
+    return "generations/" + slot + "/" + generation;
+  }
+}
