@@ -22,6 +22,7 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
+import io.skerry.series.retention.Deletes;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -59,8 +60,6 @@ public final class WriteApi {
     Handover handover = new Handover(gateway.settings().memoryBytes() / 4);
     mailbox = new Mailbox(context.loop(), gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
-    update(link.settings());
-    link.watchSettings(this::update);
     pauses = gateway.pauses();
     replicas =
         new Replicas(
@@ -76,10 +75,13 @@ public final class WriteApi {
         metrics.counter("skerry_gateway_bad_lines_total", "Lines and series left out as bad data");
     rejectedBodies =
         metrics.counter("skerry_gateway_bad_requests_total", "Writes that could not be decoded");
+    update(link.settings());
+    link.watchSettings(this::update);
   }
 
   private void update(ClusterSettings settings) {
     lookback = Duration.ofMillis(settings.get(Lookback.SETTING));
+    replicas.onLastDelete(settings.get(Deletes.SETTING).lastId());
   }
 
   public List<Route> routes() {

@@ -96,6 +96,11 @@ public final class Replicas {
     return name;
   }
 
+  /** Takes in the id of the cluster's latest delete, on the loop. */
+  public void onLastDelete(long id) {
+    reserve.onLastDelete(id);
+  }
+
   /** Any thread may call it. */
   public Elected elect(RoutedRows rows, Sender sender) {
     byte[] name = label;

@@ -1,13 +1,11 @@
 package io.skerry.gateway.replicas;
 
-import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.Loop;
 import io.skerry.control.GatewayLink;
 import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.limits.Sender;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
-import io.skerry.series.retention.Deletes;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -77,8 +75,6 @@ final class Reserve {
     this.partitioner = partitioner;
     this.writer = writer;
     this.maxBytes = maxBytes;
-    onSettings(link.settings());
-    link.watchSettings(this::onSettings);
   }
 
   void add(LeftOut rows, Sender sender) {
@@ -91,8 +87,7 @@ final class Reserve {
   }
 
   /** A delete covers the writes that were acknowledged before it, so these must not follow it. */
-  private void onSettings(ClusterSettings settings) {
-    long latest = settings.get(Deletes.SETTING).lastId();
+  void onLastDelete(long latest) {
     if (latest != lastDelete) {
       lastDelete = latest;
       entries.clear();

@@ -2,10 +2,7 @@ package io.skerry.gateway.replicas;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.gateway.WriteResult;
-import io.skerry.series.retention.Deletes;
-import io.skerry.series.retention.Deletion;
 import io.skerry.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,10 +102,7 @@ class PairFaultsTest {
   void aSampleThatWasAcknowledgedBeforeADeleteFillsNoGapAfterIt() {
     rig.deliver(0, "id=1,replica=a", 0);
     rig.deliver(0, "id=1,replica=b", 1);
-    Deletes deletes =
-        Deletes.NONE.with(1, 7, new Deletion(List.of(), 0, 0), Deletes.Reach.EVERYWHERE);
-    var settings = new ClusterSettings(2, PairRig.SETTINGS.with(Deletes.SETTING, deletes).values());
-    rig.hosts.getFirst().post(() -> rig.nodes.getFirst().controlLink().adopt(settings));
+    rig.hosts.getFirst().post(() -> rig.gateways.getFirst().onLastDelete(7));
     rig.deliver(0, "id=1,replica=b", 16);
     rig.world.runFor(SCRAPE);
     assertThat(rig.timesOf(1)).containsExactly(0, 16);

@@ -67,7 +67,8 @@ final class PairRig {
   }
 
   static final long SECOND = 1_000_000_000;
-  static final ClusterSettings SETTINGS = ClusterSettings.NONE.with(Replicas.LABEL, "replica");
+  private static final ClusterSettings SETTINGS =
+      ClusterSettings.NONE.with(Replicas.LABEL, "replica");
 
   final SimWorld world;
   final List<SimHost> hosts = new ArrayList<>();
