@@ -5,15 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.raft.StoredMembership;
+import io.skerry.log.state.Membership;
+import io.skerry.log.state.Position;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimStore;
-import io.skerry.testkit.WatchedStore;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,8 +43,8 @@ class MembersPruningTest {
   }
 
   @Test
-  void theStoreKeepsABoundedNumberAndAnOldDiskStillLearnsThatItWasRemoved() {
-    assertThat(store.list(FOLDER)).hasSize(32).contains(FOLDER + 1);
+  void theStoreKeepsFewAndAnOldDiskStillLearnsThatItWasRemoved() throws IOException {
+    assertThat(versions(store)).isEqualTo(kept());
     cluster.host("l1").losePower();
     cluster.host("l1").disk().restore(oldDisk);
     cluster.start("l1");
@@ -61,26 +63,128 @@ class MembersPruningTest {
     assertThat(stale.store(store, 0)).isTrue();
     assertThat(version(store)).isEqualTo(latest);
     StoredMembership.prune(store, 0);
-    assertThat(store.list(FOLDER)).hasSize(32);
+    assertThat(versions(store)).isEqualTo(kept());
   }
 
+  /** Its view is from before all the versions that are pruned while it sleeps. */
   @Test
-  void aListingThatMissesAllTheLatestVersionsIsNotBelieved() throws IOException {
-    SimStore torn = store.copy();
-    List<String> recent =
-        store.list(FOLDER).stream()
-            .filter(key -> Long.parseLong(key.substring(FOLDER.length())) > 16)
-            .toList();
-    torn.deleteAll(recent);
-    Deque<List<String>> appearing = new ArrayDeque<>(List.of(List.of(), recent));
-    ObjectStore view =
-        new WatchedStore(
-            torn,
-            _ -> {
-              for (String key : appearing.isEmpty() ? List.<String>of() : appearing.poll()) {
-                torn.put(key, Slice.of(store.get(key).orElseThrow()));
-              }
-            });
-    assertThat(version(view)).isEqualTo(version(store));
+  void aLeaderThatWakesWithAnOldViewLearnsThatItWasRemoved() throws IOException {
+    String sleeper = cluster.leader(0);
+    List<String> others = cluster.ids().stream().filter(id -> !id.equals(sleeper)).toList();
+    cluster.add("l5");
+    // It begins a change, and finishes storing that long after.
+    cluster.want(0, List.of(sleeper, "l1", "l5"));
+    cluster.world.runFor(Duration.ofMillis(5));
+    cluster.host(sleeper).pause();
+    while (version(store) < 200) {
+      cluster.reconfigure(0, List.of(others.get(0), others.get(1), "l5"));
+      cluster.reconfigure(0, others);
+    }
+    cluster.host(sleeper).resume();
+    cluster.await("the sleeper to drop its copy", () -> cluster.status(sleeper, 0).isEmpty());
+    assertThat(cluster.leaderStatus(0).voters()).containsExactlyInAnyOrderElementsOf(others);
+  }
+
+  /**
+   * The reader stalls at random, inside listings too, while hundreds of versions are stored and
+   * pruned, and while slow writers store pruned numbers again.
+   */
+  @Test
+  void aReadingGivesATrueVersionNoOlderThanWhenItBeganHoweverItStalls() throws IOException {
+    for (long seed = 0; seed < 500; seed++) {
+      Churn churn = new Churn(young.copy(), new SplittableRandom(seed));
+      churn.stall();
+      long began = churn.latest;
+      StoredMembership read = StoredMembership.latest(churn.torn(), Map.of()).get(0);
+      assertThat(read.version()).as("seed %d", seed).isGreaterThanOrEqualTo(began);
+      assertThat(read.membership().voters()).as("seed %d", seed).doesNotContain("stray");
+    }
+  }
+
+  private static final class Churn {
+    final SimStore store;
+    final SplittableRandom random;
+    long latest;
+    int stallsLeft = 6;
+
+    Churn(SimStore store, SplittableRandom random) throws IOException {
+      this.store = store;
+      this.random = random;
+      latest = version(store);
+    }
+
+    void stall() throws IOException {
+      if (stallsLeft-- <= 0 || random.nextInt(4) == 0) {
+        return;
+      }
+      long before = latest;
+      for (int changes = random.nextInt(100); changes > 0; changes--) {
+        put(++latest, "l1");
+      }
+      StoredMembership.prune(store, 0);
+      if (random.nextBoolean()) {
+        put(before, "stray");
+      }
+    }
+
+    /** A listing shows what exists throughout it, and by chance some of the rest. */
+    ObjectStore torn() {
+      return new ObjectStore() {
+        @Override
+        public List<String> list(String prefix) throws IOException {
+          List<String> before = store.list(prefix);
+          stall();
+          List<String> after = store.list(prefix);
+          return before.stream()
+              .filter(key -> after.contains(key) || random.nextBoolean())
+              .toList();
+        }
+
+        @Override
+        public Optional<byte[]> get(String key) throws IOException {
+          stall();
+          return store.get(key);
+        }
+
+        @Override
+        public byte[] getRange(String key, long offset, int length) {
+          throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void put(String key, Slice content) {
+          throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean putIfAbsent(String key, Slice content) {
+          throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void delete(String key) {
+          throw new UnsupportedOperationException();
+        }
+      };
+    }
+
+    private void put(long version, String voter) throws IOException {
+      new StoredMembership(Membership.of(version, List.of(voter)), 1, Position.START, 0, List.of())
+          .store(store, 0);
+    }
+  }
+
+  private List<Long> kept() throws IOException {
+    return LongStream.rangeClosed(1, version(store))
+        .filter(version -> version <= 16 || version >= 64)
+        .boxed()
+        .toList();
+  }
+
+  private static List<Long> versions(SimStore store) {
+    return store.list(FOLDER).stream()
+        .map(key -> Long.valueOf(key.substring(FOLDER.length())))
+        .sorted()
+        .toList();
   }
 }

@@ -6,6 +6,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.log.state.Membership;
 import io.skerry.log.state.Position;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +39,16 @@ public record StoredMembership(
   private static final long FORCED_TERM_JUMP = 1L << 32;
 
   /**
-   * A topic keeps its first and its latest this many versions. The first stay so that a topic never
-   * looks unborn, and so that a listing which ends among them needs no second look.
+   * A topic's first this many versions are never deleted. So it never looks unborn, and a listing
+   * that ends among them needs no second look.
    */
-  private static final int KEPT = 16;
+  private static final int FIRST_KEPT = 16;
+
+  /**
+   * A version that is a multiple of this is a <i>milestone</i>. Milestones are never deleted, and
+   * any other version only once a later milestone is stored.
+   */
+  private static final int MILESTONE_EVERY = 64;
 
   /** A nominated learner is a voter here, also in what earlier releases stored. */
   public StoredMembership {
@@ -91,7 +98,7 @@ public record StoredMembership(
 
   /** Whether its topic may have versions to {@link #prune}. */
   boolean mayLeaveSurplus() {
-    return version() > 2 * KEPT;
+    return version() >= MILESTONE_EVERY;
   }
 
   boolean forced() {
@@ -106,25 +113,47 @@ public record StoredMembership(
     return store.putIfAbsent(key(topic, version()), FORMAT.encode(this));
   }
 
-  /** Blocks. The latest membership of each topic that has been born, reusing those known. */
+  /**
+   * Blocks. The latest membership of each topic that has been born, reusing those known. None is
+   * older than the latest when the call began.
+   *
+   * <p>A listing is no snapshot, and shows for certain only what exists throughout it. So the
+   * highest version listed is read, and counts if a listing after that shows no later milestone.
+   * Then nothing from that version on had been deleted by the time that it was read: the first
+   * listing missed no version, and what was read is no slow writer's put of a pruned number.
+   */
   public static Map<Integer, StoredMembership> latest(
       ObjectStore store, Map<Integer, StoredMembership> known) throws IOException {
-    Map<Integer, Long> versions = highestVersions(store);
-    // A listing is no snapshot. One that stalls while the versions ahead of it are pruned can miss
-    // their successors too, and would revive old members. A forced version skips a number.
-    if (versions.values().stream().anyMatch(version -> version >= KEPT - 1)) {
-      highestVersions(store).forEach((topic, version) -> versions.merge(topic, version, Math::max));
-    }
-    Map<Integer, StoredMembership> latest = new TreeMap<>(known);
-    for (Map.Entry<Integer, Long> newest : versions.entrySet()) {
-      StoredMembership have = known.get(newest.getKey());
-      if (have == null || have.version() < newest.getValue()) {
-        String key = key(newest.getKey(), newest.getValue());
-        byte[] bytes = store.get(key).orElseThrow(() -> new IOException(key + " has vanished"));
-        latest.put(newest.getKey(), FORMAT.decode(bytes));
+    List<Listed> listing = listed(store, PREFIX);
+    while (true) {
+      Map<Integer, Long> versions = new TreeMap<>();
+      listing.forEach(each -> versions.merge(each.topic, each.version, Math::max));
+      Map<Integer, StoredMembership> latest = new TreeMap<>(known);
+      List<String> vanished = new ArrayList<>();
+      for (Map.Entry<Integer, Long> newest : versions.entrySet()) {
+        StoredMembership have = known.get(newest.getKey());
+        if (have == null || have.version() < newest.getValue()) {
+          String key = key(newest.getKey(), newest.getValue());
+          store
+              .get(key)
+              .ifPresentOrElse(
+                  bytes -> latest.put(newest.getKey(), FORMAT.decode(bytes)),
+                  () -> vanished.add(key));
+        }
+      }
+      // A forced version skips a number, so the last of the first versions may be missing.
+      if (versions.values().stream().anyMatch(version -> version >= FIRST_KEPT - 1)) {
+        listing = listed(store, PREFIX);
+      }
+      if (listing.stream()
+          .noneMatch(
+              each -> each.isMilestone() && each.version > versions.getOrDefault(each.topic, 0L))) {
+        if (!vanished.isEmpty()) {
+          throw new IOException(vanished.getFirst() + " has vanished");
+        }
+        return latest;
       }
     }
-    return latest;
   }
 
   /**
@@ -134,15 +163,18 @@ public record StoredMembership(
   public static void prune(ObjectStore store, int topic) throws IOException {
     store.deleteAll(
         listed(store, PREFIX + topic + "/").stream()
-            .map(Listed::version)
-            .sorted(Comparator.reverseOrder())
-            .skip(KEPT)
-            .filter(version -> version > KEPT)
-            .map(version -> key(topic, version))
+            .sorted(Comparator.comparingLong(Listed::version).reversed())
+            .dropWhile(each -> !each.isMilestone())
+            .filter(each -> !each.isMilestone() && each.version > FIRST_KEPT)
+            .map(each -> key(topic, each.version))
             .toList());
   }
 
-  private record Listed(int topic, long version) {}
+  private record Listed(int topic, long version) {
+    boolean isMilestone() {
+      return version % MILESTONE_EVERY == 0;
+    }
+  }
 
   private static List<Listed> listed(ObjectStore store, String prefix) throws IOException {
     return store.list(prefix).stream()
@@ -150,12 +182,6 @@ public record StoredMembership(
         .filter(Matcher::matches)
         .map(parts -> new Listed(Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2))))
         .toList();
-  }
-
-  private static Map<Integer, Long> highestVersions(ObjectStore store) throws IOException {
-    Map<Integer, Long> versions = new TreeMap<>();
-    listed(store, PREFIX).forEach(each -> versions.merge(each.topic, each.version, Math::max));
-    return versions;
   }
 
   private static String key(int topic, long version) {
