@@ -2,10 +2,12 @@ package io.skerry.storage;
 
 import io.skerry.base.env.Loop;
 import io.skerry.storage.data.Snapshots;
+import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
 import io.skerry.storage.services.Services;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,11 +46,17 @@ final class CacheSweeper {
         && regions.all().stream().allMatch(region -> isPurged(region, throughId))) {
       wiping = true;
       Set<String> wanted = listedFiles();
+      List<Manifest> unproven = manifestsBefore(throughId);
       services
           .loop()
           .offload(
               Loop.Pool.IO,
               () -> {
+                for (Manifest manifest : unproven) {
+                  manifest
+                      .missingFrom(services.context().store())
+                      .forEach(file -> wanted.remove(file.name()));
+                }
                 // A file goes once two sweeps have not wanted it.
                 services.files().sweepCache(wanted);
                 services.files().sweepCache(wanted);
@@ -66,6 +74,17 @@ final class CacheSweeper {
   private static boolean isPurged(Region region, long throughId) {
     return !region.awaitsManifest()
         && region.data().manifest().tombstones().through(throughId).isEmpty();
+  }
+
+  /**
+   * Either the delete did not reach these regions, or this node lags and still lists files that the
+   * purge has replaced. Only the store can tell, since it no longer has those.
+   */
+  private List<Manifest> manifestsBefore(long deleteId) {
+    return regions.all().stream()
+        .map(region -> region.data().manifest())
+        .filter(manifest -> manifest.tombstones().appliedThrough() < deleteId)
+        .toList();
   }
 
   private Set<String> listedFiles() {

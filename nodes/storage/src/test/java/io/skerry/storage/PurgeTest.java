@@ -5,22 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
 import io.skerry.series.Matcher;
+import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.Selector;
+import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.RulePurge;
 import io.skerry.storage.manifest.StoredManifest;
+import io.skerry.storage.services.Services;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Removed points leave the files that they share with others. The simulator covers deletes. */
@@ -71,6 +78,41 @@ class PurgeTest {
         .forNewCluster(Set.of(files.getFirst()))
         .save(store, key);
     assertThat(rig.manifest(0).tombstones()).isEqualTo(Tombstones.NONE.with(2, all, 1));
+  }
+
+  /** The follower's manifest is from before the delete, so it has no tombstone to wait for. */
+  @Test
+  void aFollowerThatLagsWipesTheFilesThatThePurgeHasReplaced() {
+    rig.write(0, 5, 100);
+    rig.flush(0);
+    rig.order("s2", new RegionOrder.Follow(0));
+    rig.await("the follower", () -> rig.read("s2", 0, true).equals(Optional.of(5L)));
+    assertThat(rig.host("s2").disk().filesThatHold("padding")).isNotEmpty();
+    rig.world.network().isolate("s2");
+
+    Selector padding = Selector.of(List.of(Matcher.metric("padding")));
+    Deletion deletion = new Deletion(List.of(padding), Long.MIN_VALUE, Long.MAX_VALUE);
+    Deletes deletes = Deletes.NONE.with(1, 7, deletion, Deletes.Reach.EVERYWHERE).purging(true);
+    ClusterSettings settings = ClusterSettings.NONE.with(Deletes.SETTING, deletes);
+    StorageNode leader = rig.node("s1");
+    rig.host("s1").post(() -> leader.services().removals().update(settings));
+    repeatUntil("s1", () -> leader.deleter().survey().regions().getFirst().purgedThrough() == 7);
+
+    Services services = rig.node("s2").services();
+    CacheSweeper sweeper =
+        new CacheSweeper(services, rig.node("s2").regions(), new Snapshots(services));
+    repeatUntil("s2", () -> sweeper.wipe(7) == 7);
+    assertThat(rig.host("s2").disk().filesThatHold("padding")).isEmpty();
+  }
+
+  /** Runs a step on a node's loop, as the controller's messages would. */
+  private void repeatUntil(String id, BooleanSupplier step) {
+    AtomicBoolean done = new AtomicBoolean();
+    for (int tries = 0; tries < 200 && !done.get(); tries++) {
+      rig.host(id).post(() -> done.set(step.getAsBoolean()));
+      rig.runMillis(100);
+    }
+    assertThat(done).isTrue();
   }
 
   private long points() {

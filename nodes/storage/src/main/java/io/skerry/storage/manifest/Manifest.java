@@ -10,7 +10,9 @@ import io.skerry.lsm.Tombstones;
 import io.skerry.storage.migration.EarlierManifest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A region as of one entry of its log. It counts only once a committed checkpoint names it.
@@ -38,6 +40,23 @@ public record Manifest(
 
   public FileSet fileSet() {
     return new FileSet(files, tombstones, rules);
+  }
+
+  /** The folders of its files. They may be other regions', since regions can share files. */
+  public List<String> folders() {
+    return files.stream()
+        .map(file -> file.name().substring(0, file.name().lastIndexOf('/') + 1))
+        .distinct()
+        .toList();
+  }
+
+  /** Blocks. The files that a store lacks. */
+  public List<FileInfo> missingFrom(ObjectStore store) throws IOException {
+    Set<String> stored = new HashSet<>();
+    for (String folder : folders()) {
+      stored.addAll(store.list(folder));
+    }
+    return files.stream().filter(file -> !stored.contains(file.name())).toList();
   }
 
   public Manifest withMarks(List<Mark> others) {
