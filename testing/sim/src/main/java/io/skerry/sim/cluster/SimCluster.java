@@ -81,6 +81,11 @@ public final class SimCluster {
     storageSettings = storageSettings.withFlushAge(age);
   }
 
+  /** Takes effect on the storage nodes that start from now on. */
+  void setDeletionDelay(Duration delay) {
+    storageSettings = storageSettings.withDeletionDelay(delay);
+  }
+
   public SimWorld world() {
     return world;
   }
