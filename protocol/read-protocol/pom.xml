@@ -18,5 +18,9 @@
       <groupId>io.skerry</groupId>
       <artifactId>skerry-promql</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.skerry</groupId>
+      <artifactId>skerry-rows</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -14,6 +14,11 @@ import java.util.TreeMap;
  * store alone, since the controller's own state may be in the lost topic.
  */
 public final class ForcedRecovery {
+  /** Makes a topic's baseline, and may store what that needs. */
+  public interface BaselineSource {
+    Baseline prepare() throws IOException;
+  }
+
   private ForcedRecovery() {}
 
   /** The voters of each topic that has started. Blocks. */
@@ -29,9 +34,11 @@ public final class ForcedRecovery {
    * from the baseline where that log is behind the store. So whatever only the others held, and was
    * not flushed, is lost. The others must be stopped. Blocks.
    *
+   * @param baseline is asked only once the survivors are found to be members
    * @throws IllegalArgumentException if the topic is unknown or a survivor is not a member of it
    */
-  public static void force(ObjectStore store, int topic, List<String> survivors, Baseline baseline)
+  public static void force(
+      ObjectStore store, int topic, List<String> survivors, BaselineSource baseline)
       throws IOException {
     StoredMembership current = StoredMembership.latest(store, Map.of()).get(topic);
     if (current == null) {
@@ -44,7 +51,7 @@ public final class ForcedRecovery {
           "the survivors of topic %d must be one to three of its members: %s"
               .formatted(topic, String.join(", ", members)));
     }
-    baseline.store(store, topic);
+    baseline.prepare().store(store, topic);
     StoredMembership forced = current.forcedTo(voters);
     if (!forced.store(store, topic)
         || StoredMembership.latest(store, Map.of()).getOrDefault(topic, current).forcedVersion()

@@ -119,10 +119,11 @@ class RecoveryTest {
     cluster.restart("l3");
     world.runFor(Duration.ofSeconds(10));
     assertThat(cluster.leader(0)).isEmpty();
-    assertThatThrownBy(() -> ForcedRecovery.force(world.store(), 0, List.of("l9"), Baseline.NONE))
+    assertThatThrownBy(
+            () -> ForcedRecovery.force(world.store(), 0, List.of("l9"), () -> Baseline.NONE))
         .hasMessageContaining("its members: l1, l2, l3");
 
-    ForcedRecovery.force(world.store(), 0, List.of("l3"), Baseline.NONE);
+    ForcedRecovery.force(world.store(), 0, List.of("l3"), () -> Baseline.NONE);
     client.write(client.takeOver(0), 10, 100);
     cluster.add("l4");
     cluster.start("l1");

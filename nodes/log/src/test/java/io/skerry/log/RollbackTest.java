@@ -146,7 +146,7 @@ class RollbackTest {
     startOn(old);
     assertHeld();
 
-    ForcedRecovery.force(world.store(), 0, cluster.ids(), new Baseline(100, List.of()));
+    ForcedRecovery.force(world.store(), 0, cluster.ids(), () -> new Baseline(100, List.of()));
     assertThat(state().nextSequence()).isEqualTo(6);
   }
 
@@ -239,7 +239,8 @@ class RollbackTest {
     restartOn(old);
     assertHeld();
 
-    ForcedRecovery.force(world.store(), 0, cluster.ids(), new Baseline(100, List.of(flushed)));
+    ForcedRecovery.force(
+        world.store(), 0, cluster.ids(), () -> new Baseline(100, List.of(flushed)));
     restartOn(images());
     assertThat(state())
         .extracting(RegionState::epoch, RegionState::nextSequence, RegionState::checkpoint)

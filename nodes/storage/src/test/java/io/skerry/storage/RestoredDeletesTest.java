@@ -65,7 +65,7 @@ class RestoredDeletesTest {
     ClusterSettings settings = SettingsStore.load(restored);
     assertThat(settings.get(Deletes.SETTING).appliedThrough()).isEqualTo(7);
 
-    // A region with no manifest in the backup lacks the delete, as this one does.
+    // Even a region that lacks the delete, as this one does, never begins it again.
     rig.host("s1")
         .post(
             () -> {
@@ -76,12 +76,38 @@ class RestoredDeletesTest {
     rig.assertWhole(0);
   }
 
-  /** As in a restored cluster, whose regions without files never record its earlier deletes. */
+  /** A node of 0.4.0 applies every unpurged delete that a region's manifest lacks. */
+  @Test
+  void aRegionWithNoManifestInTheBackupRecordsTheDeletesAllTheSame() throws IOException {
+    SimStore source = rig.world.store();
+    rig.world.cluster().format(source);
+    Deletes deletes = Deletes.NONE.with(1, 7, ALL, Deletes.Reach.EVERYWHERE);
+    SettingsStore.update(source, old -> old.with(Deletes.SETTING, deletes));
+
+    SimStore restored = restore(backUp(source), source);
+
+    Baseline baseline = Baseline.load(restored, 0);
+    assertThat(baseline.manifests()).hasSize(1);
+    ManifestKey key = baseline.manifests().getFirst();
+    assertThat(baseline.epoch()).isPositive().isEqualTo(key.epoch());
+    assertThat(Manifest.load(restored, 0, key.checkpoint()).tombstones())
+        .isEqualTo(new Tombstones(7, List.of()));
+  }
+
   @Test
   void anErasureThatHadFinishedBeforeTheBackupTakesNoLaterWrites() throws IOException {
     SimStore source = rig.world.store();
     rig.world.cluster().format(source);
-    Deletes deletes = Deletes.NONE.with(1, 7, ALL, Deletes.Reach.EVERYWHERE).reached(7, 0);
+    Deletes begun = Deletes.NONE.with(1, 7, ALL, Deletes.Reach.EVERYWHERE);
+    rig.host("s1")
+        .post(
+            () -> {
+              var settings = ClusterSettings.NONE.with(Deletes.SETTING, begun);
+              rig.node("s1").services().removals().update(settings);
+              rig.node("s1").deleter().survey();
+            });
+    rig.await("the delete", () -> rig.manifest(0).tombstones().appliedThrough() == 7);
+    Deletes deletes = begun.reached(7, 0);
     SettingsStore.update(source, old -> old.with(Deletes.SETTING, deletes));
     AuditLog.store(
         source,

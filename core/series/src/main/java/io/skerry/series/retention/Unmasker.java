@@ -1,6 +1,5 @@
 package io.skerry.series.retention;
 
-import com.google.re2j.Pattern;
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.AuditLine.Masked;
@@ -90,7 +89,7 @@ public final class Unmasker {
       } else if (!values.isEmpty()) {
         String value =
             regex
-                ? values.stream().map(Pattern::quote).collect(Collectors.joining("|"))
+                ? values.stream().map(Unmasker::escape).collect(Collectors.joining("|"))
                 : values.getFirst();
         conditions.add(new Condition(blank.type(), blank.label(), value));
       } else if (blank.type() == Matcher.Type.EQUAL || blank.type() == Matcher.Type.REGEX) {
@@ -98,5 +97,10 @@ public final class Unmasker {
       }
     }
     return Optional.of(new Selector(conditions));
+  }
+
+  /** Quoting would match the same, but the pattern would no longer count as a list of values. */
+  private static String escape(String value) {
+    return value.replaceAll("[\\\\.+*?()|\\[\\]{}^$]", "\\\\$0");
   }
 }

@@ -8,8 +8,8 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.model.QueryException;
-import io.skerry.query.fanout.ReadRequest;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.Whereabouts;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.Condition;
@@ -19,7 +19,6 @@ import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -125,12 +124,7 @@ record DeleteApi(
       throw new HttpException(
           400, "the selectors are over " + Deletion.CHARACTERS_MAX + " characters");
     }
-    int[] regions = ReadRequest.of(new ReadTask.ListSeries(filters), cluster, false).regions();
-    return new AdminRequest.Delete(
-        deletion,
-        regions.length == cluster.regions()
-            ? Deletes.Reach.EVERYWHERE
-            : new Deletes.Reach(Arrays.stream(regions).boxed().toList(), cluster.regions()));
+    return new AdminRequest.Delete(deletion, Whereabouts.reachOf(filters, cluster));
   }
 
   /** Newest first. Given a db, only those that are confined to it. */

@@ -6,7 +6,7 @@ import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.StoreLocation;
 import io.skerry.log.ForcedRecovery;
 import io.skerry.runtime.StartupException;
-import io.skerry.storage.manifest.StoredRegion;
+import io.skerry.storage.backup.RecoveryBaseline;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +73,7 @@ public final class ForceRecoveryCommand implements Callable<Integer> {
       int id = step.getKey();
       try {
         ForcedRecovery.force(
-            objects, id, step.getValue(), StoredRegion.baseline(objects, cluster, id));
+            objects, id, step.getValue(), () -> RecoveryBaseline.prepare(objects, cluster, id));
       } catch (IllegalArgumentException mistake) {
         throw new StartupException(String.valueOf(mistake.getMessage()), mistake);
       }

@@ -85,11 +85,11 @@ public final class BackupScan {
   public long run(List<Selection> selections, Workforce workforce, Supplier<Sink> sinks)
       throws IOException {
     Map<Integer, ManifestKey> regions = Catalog.byLeaf(lineage.layout(), catalog.manifests());
+    Deletes listed = catalog.settings().get(Deletes.SETTING);
+    List<ManifestKey> manifests = regions.values().stream().distinct().toList();
     Collection<Deletes.Delete> deletes =
         RestoredDeletes.late(
-            catalog.settings().get(Deletes.SETTING),
-            catalog.source().deletedThrough(),
-            erasures.deletesFor(store, regions.values().stream().distinct().toList(), workforce));
+            listed, erasures.deletesFor(catalog.cluster(), listed, store, manifests, workforce));
     AtomicLong series = new AtomicLong();
     workforce.map(
         List.copyOf(regions.entrySet()),

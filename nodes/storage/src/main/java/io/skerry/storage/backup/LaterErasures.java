@@ -1,14 +1,13 @@
 package io.skerry.storage.backup;
 
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
-import io.skerry.lsm.FileInfo;
-import io.skerry.lsm.FileLabels;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
+import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.series.retention.Deletion;
-import io.skerry.series.retention.Unmasker;
 import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,10 +28,7 @@ public final class LaterErasures {
   private final Set<AuditLine> allLines = new LinkedHashSet<>();
   private Set<Long> undone = Set.of();
 
-  /**
-   * The deletes up to {@code afterId} had finished when the copy began. They are left alone, since
-   * the copy may hold writes that came after them.
-   */
+  /** The deletes up to {@code afterId} had finished when the copy began, so none is later. */
   LaterErasures(long afterId) {
     this.afterId = afterId;
   }
@@ -75,30 +71,32 @@ public final class LaterErasures {
     return erasures.keySet().stream().filter(id -> !undone.contains(id)).toList();
   }
 
-  long afterId() {
-    return afterId;
-  }
-
   /**
-   * The erasures as deletes, oldest first. The log has only digests of label values, so they are
-   * exact for the files of these manifests alone. One that is undone selects nothing, and is there
-   * so that the new cluster counts it as finished.
+   * The erasures as deletes, oldest first, with those that the copied settings no longer list. The
+   * log has only digests of label values, so they are exact for the files of these manifests alone.
+   * One that is undone selects nothing, and is there so that the new cluster counts it as finished.
    */
-  List<Delete> deletesFor(ObjectStore store, List<ManifestKey> manifests, Workforce workforce)
+  List<Delete> deletesFor(
+      ClusterSpec cluster,
+      Deletes listed,
+      ObjectStore store,
+      List<ManifestKey> manifests,
+      Workforce workforce)
       throws IOException {
-    Unmasker unmasker = new Unmasker(List.copyOf(erasures.values()));
-    Set<String> labels = unmasker.labels();
-    if (!labels.isEmpty()) {
+    NavigableMap<Long, AuditLine> lines = new TreeMap<>(erasures);
+    allLines.stream()
+        .filter(line -> AuditedDeletes.isUnlisted(line, listed))
+        .forEach(line -> lines.put(line.id(), line));
+    AuditedDeletes audited = new AuditedDeletes(cluster, List.copyOf(lines.values()));
+    if (audited.needsValues()) {
       workforce.map(
           manifests,
           key -> {
-            for (FileInfo file : StoredManifest.load(store, key).files()) {
-              FileLabels.read(store, file, labels, unmasker::offer);
-            }
+            audited.search(store, StoredManifest.load(store, key));
             return key;
           });
     }
-    return unmasker.deletes().stream()
+    return audited.deletes().stream()
         .map(delete -> undone.contains(delete.id()) ? ofNothing(delete) : delete)
         .toList();
   }

@@ -24,7 +24,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,19 +124,24 @@ public final class Restore {
     }
     new LevelStore(target).format(new Levels(level, level));
     RegionLayout layout = restored(RegionLayout.of(cluster, settings));
+    Deletes listed = settings.get(Deletes.SETTING);
     ClusterSettings placed =
         RestoredDeletes.place(
             target,
             manifests,
             settings,
-            erasures.afterId(),
-            erasures.deletesFor(target, manifests, copier.workforce()));
-    erasures.storeIn(target, settings.get(Deletes.SETTING).lastId());
+            erasures.deletesFor(cluster, listed, target, manifests, copier.workforce()));
+    erasures.storeIn(target, listed.lastId());
     SettingsStore.update(
         target,
         _ -> placed.has(Splits.SETTING) ? placed.with(Splits.SETTING, layout.splits()) : placed);
     List<ManifestKey> ofLeaves = inheritWhereMissing(layout, manifests);
-    long epoch = manifests.stream().mapToLong(ManifestKey::epoch).max().orElse(0);
+    ofLeaves.addAll(emptyForTheRest(layout, ofLeaves, placed.get(Deletes.SETTING).lastId()));
+    long epoch =
+        Stream.concat(manifests.stream(), ofLeaves.stream())
+            .mapToLong(ManifestKey::epoch)
+            .max()
+            .orElse(0);
     for (int topic = 0; topic < layout.topics(); topic++) {
       int id = topic;
       new Baseline(epoch, ofLeaves.stream().filter(key -> key.topic() == id).toList())
@@ -175,6 +182,23 @@ public final class Restore {
       }
     }
     return ofLeaves;
+  }
+
+  /** A region that had no manifest needs one all the same, to record the deletes so far. */
+  private List<ManifestKey> emptyForTheRest(
+      RegionLayout layout, List<ManifestKey> ofLeaves, long lastDelete) throws IOException {
+    Set<Integer> covered = ofLeaves.stream().map(ManifestKey::region).collect(Collectors.toSet());
+    List<Integer> rest =
+        layout.leaves().filter(leaf -> lastDelete > 0 && !covered.contains(leaf)).boxed().toList();
+    return copier
+        .workforce()
+        .map(
+            rest,
+            leaf -> {
+              ManifestKey key = ManifestKey.of(layout.cluster(), leaf, 1, 1, 1, 0);
+              StoredManifest.empty(leaf).pastDelete(lastDelete).save(target, key.key());
+              return key;
+            });
   }
 
   private Optional<ManifestKey> usable(ManifestKey newest) throws IOException {

@@ -14,10 +14,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Gives each delete its place in a restored cluster. Regions are copied at different moments, so a
- * manifest may lack a delete that the settings list. Everything in such a manifest came before the
- * delete, and everything that the new cluster takes comes after it. So the delete covers exactly
- * the manifest's files, and the new cluster has none left to apply.
+ * Gives each delete its place in a restored cluster. A manifest may lack a delete that the settings
+ * list, since regions are copied at different moments, or since the store has lost a later one.
+ * Everything in such a manifest came before the delete, and everything that the new cluster takes
+ * comes after it. So the delete covers exactly the manifest's files, and the new cluster has none
+ * left to apply. Every region there records that, so that the same reasoning holds for it.
  */
 final class RestoredDeletes {
   private RestoredDeletes() {}
@@ -25,30 +26,29 @@ final class RestoredDeletes {
   /**
    * Rewrites the target's manifests that lack a delete, and returns the new cluster's settings.
    *
-   * @param afterId the deletes up to this had finished before the copy began
    * @param others deletes that the settings may not list, or list without their selectors
    */
   static ClusterSettings place(
       ObjectStore target,
       List<ManifestKey> manifests,
       ClusterSettings settings,
-      long afterId,
       List<Delete> others)
       throws IOException {
     Deletes deletes = settings.get(Deletes.SETTING);
-    Collection<Delete> late = late(deletes, afterId, others);
+    Collection<Delete> late = late(deletes, others);
+    long lastId = Math.max(deletes.lastId(), others.isEmpty() ? 0 : others.getLast().id());
     long oldestStored = Long.MAX_VALUE;
     for (ManifestKey key : manifests) {
       StoredManifest manifest = StoredManifest.load(target, key);
       StoredManifest placed = manifest.followedBy(late);
-      if (placed.tombstones().appliedThrough() > manifest.tombstones().appliedThrough()) {
-        placed.save(target, key.key());
+      if (lastId > manifest.tombstones().appliedThrough()) {
+        placed.pastDelete(lastId).save(target, key.key());
       }
       if (!placed.tombstones().list().isEmpty()) {
         oldestStored = Math.min(oldestStored, placed.tombstones().list().getFirst().id());
       }
     }
-    return late.isEmpty() && deletes.list().isEmpty()
+    return lastId == 0
         ? settings
         : settings
             .with(Deletes.SETTING, deletes.restored(others, oldestStored))
@@ -56,14 +56,12 @@ final class RestoredDeletes {
   }
 
   /**
-   * The deletes that a copy may have missed, oldest first. A manifest can lack an earlier one too,
-   * if its region had no files when its cluster was restored, and then it holds only later writes.
+   * The deletes that a copy may have missed, oldest first. Those that were purged by then are not
+   * among them, since a purge leaves no manifest from before.
    */
-  static Collection<Delete> late(Deletes listed, long afterId, List<Delete> others) {
+  static Collection<Delete> late(Deletes listed, List<Delete> others) {
     NavigableMap<Long, Delete> byId = new TreeMap<>();
-    listed
-        .after(Math.max(afterId, listed.purgedThrough()))
-        .forEach(delete -> byId.put(delete.id(), delete));
+    listed.after(listed.purgedThrough()).forEach(delete -> byId.put(delete.id(), delete));
     others.forEach(delete -> byId.put(delete.id(), delete));
     return byId.values();
   }

@@ -8,7 +8,6 @@ import io.skerry.lsm.Tombstones;
 import io.skerry.series.retention.Deletes.Delete;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -24,25 +23,21 @@ public final class StoredManifest {
     return new StoredManifest(Manifest.load(store, key.region(), key.checkpoint()));
   }
 
+  /** That of a region which holds nothing. */
+  public static StoredManifest empty(int region) {
+    return new StoredManifest(Manifest.empty(region));
+  }
+
   public List<FileInfo> files() {
     return manifest.files();
   }
 
-  /** The folders of its files. They may be other regions', since regions can share files. */
   public List<String> folders() {
-    return files().stream()
-        .map(file -> file.name().substring(0, file.name().lastIndexOf('/') + 1))
-        .distinct()
-        .toList();
+    return manifest.folders();
   }
 
-  /** The files that a store lacks. */
   public List<FileInfo> missingFrom(ObjectStore store) throws IOException {
-    Set<String> stored = new HashSet<>();
-    for (String folder : folders()) {
-      stored.addAll(store.list(folder));
-    }
-    return files().stream().filter(file -> !stored.contains(file.name())).toList();
+    return manifest.missingFrom(store);
   }
 
   /**
@@ -76,14 +71,30 @@ public final class StoredManifest {
         all = all.with(delete.id(), delete.deletion(), files().size());
       }
     }
+    return with(manifest.sequence(), manifest.definitions(), all);
+  }
+
+  /** Records that no delete up to an id is left to apply, so that none takes later writes. */
+  public StoredManifest pastDelete(long id) {
+    Tombstones past =
+        new Tombstones(Math.max(id, tombstones().appliedThrough()), tombstones().list());
+    return with(manifest.sequence(), manifest.definitions(), past);
+  }
+
+  /** The same as of a later entry, so that those up to there are never replayed. */
+  public StoredManifest skippingTo(long sequence) {
+    return with(sequence, Slice.EMPTY, tombstones());
+  }
+
+  private StoredManifest with(long sequence, Slice definitions, Tombstones tombstones) {
     return new StoredManifest(
         new Manifest(
             manifest.region(),
-            manifest.sequence(),
+            sequence,
             files(),
             manifest.marks(),
-            manifest.definitions(),
-            all,
+            definitions,
+            tombstones,
             manifest.rules()));
   }
 

@@ -43,6 +43,10 @@ public final class StoredRegion {
     return new StoredRegion(cluster, manifest.topic(), manifest.region());
   }
 
+  public static StoredRegion of(ClusterSpec cluster, int region) {
+    return new StoredRegion(cluster, cluster.topicOf(region), region);
+  }
+
   /** Every region that holds points. */
   public static List<StoredRegion> all(ObjectStore store, ClusterSpec cluster) throws IOException {
     List<StoredRegion> regions = new ArrayList<>();

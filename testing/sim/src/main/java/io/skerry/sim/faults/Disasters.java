@@ -13,11 +13,11 @@ import io.skerry.sim.cluster.SimCluster;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.DataLossException;
+import io.skerry.storage.backup.RecoveryBaseline;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
 import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.StoredManifest;
-import io.skerry.storage.manifest.StoredRegion;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimStore;
@@ -153,7 +153,7 @@ public final class Disasters {
           world.store(),
           topic.getKey(),
           world.chance(0.7) ? voters : List.of(world.pick(voters)),
-          StoredRegion.baseline(world.store(), world.cluster(), topic.getKey()));
+          () -> RecoveryBaseline.prepare(world.store(), world.cluster(), topic.getKey()));
     }
     world.hosts().forEach(cluster::start);
   }

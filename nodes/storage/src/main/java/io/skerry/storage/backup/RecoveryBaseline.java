@@ -1,0 +1,129 @@
+package io.skerry.storage.backup;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.Baseline;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.series.retention.AuditLine;
+import io.skerry.series.retention.AuditLog;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletes.Delete;
+import io.skerry.storage.manifest.StoredManifest;
+import io.skerry.storage.manifest.StoredRegion;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Where a forced recovery has a topic go on from. A delete finishes only once each region that it
+ * reaches has committed a manifest with it. If the best that is left of a region lacks a finished
+ * delete, the store has lost that manifest, and the region gets a new one that applies the delete.
+ */
+public final class RecoveryBaseline {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryBaseline.class);
+
+  /** Far more entries and checkpoints than a region can have had since a manifest that is left. */
+  private static final long JUMP = 1L << 40;
+
+  private final ObjectStore store;
+  private final RegionLayout layout;
+  private final Deletes listed;
+  private final List<AuditLine> unlisted;
+
+  private RecoveryBaseline(ObjectStore store, ClusterSpec cluster) throws IOException {
+    this.store = store;
+    ClusterSettings settings = SettingsStore.load(store);
+    layout = RegionLayout.of(cluster, settings);
+    listed = settings.get(Deletes.SETTING);
+    unlisted =
+        AuditLog.load(store, listed.purgedThrough()).stream()
+            .filter(line -> AuditedDeletes.isUnlisted(line, listed))
+            .toList();
+  }
+
+  /** Blocks. The topic must then be forced, as it cannot go on beside the manifests stored here. */
+  public static Baseline prepare(ObjectStore store, ClusterSpec cluster, int topic)
+      throws IOException {
+    RecoveryBaseline recovery = new RecoveryBaseline(store, cluster);
+    Baseline found = StoredRegion.baseline(store, cluster, topic);
+    Map<Integer, ManifestKey> byRegion = new TreeMap<>();
+    found.manifests().forEach(key -> byRegion.put(key.region(), key));
+    for (int region : recovery.layout.leaves().toArray()) {
+      if (cluster.topicOf(region) == topic) {
+        recovery
+            .mend(region, byRegion.get(region), found.epoch())
+            .ifPresent(mended -> byRegion.put(region, mended));
+      }
+    }
+    return new Baseline(found.epoch(), List.copyOf(byRegion.values()));
+  }
+
+  /** Empty if the region's best manifest, which may be none, is right to go on from. */
+  private Optional<ManifestKey> mend(int region, @Nullable ManifestKey best, long epoch)
+      throws IOException {
+    if (listed.appliedThrough() == listed.purgedThrough()) {
+      return Optional.empty();
+    }
+    StoredManifest manifest;
+    try {
+      manifest = best == null ? inherited(region) : StoredManifest.load(store, best);
+    } catch (NoSuchFileException | MalformedException _) {
+      // No read can show anything of such a region.
+      return Optional.empty();
+    }
+    Collection<Delete> lacking = lacking(region, manifest);
+    if (lacking.isEmpty()) {
+      return Optional.empty();
+    }
+    LOG.warn(
+        "region {} loses its latest points: the store has lost the manifest of a finished delete",
+        region);
+    // Nothing tells any more which of the entries that a log still has came before the delete.
+    long sequence = (best == null ? 0 : best.sequence()) + JUMP;
+    long version = (best == null ? 0 : best.version()) + JUMP;
+    ManifestKey key = ManifestKey.of(layout.cluster(), region, epoch, 1, version, sequence);
+    manifest
+        .followedBy(lacking)
+        .pastDelete(listed.appliedThrough())
+        .skippingTo(sequence)
+        .save(store, key.key());
+    return Optional.of(key);
+  }
+
+  /** A child with no manifest starts from that of an ancestor whose split is unfinished. */
+  private StoredManifest inherited(int region) throws IOException {
+    for (int ancestor : layout.lineage(region).filter(layout::isLive).toArray()) {
+      Optional<ManifestKey> key = StoredRegion.of(layout.cluster(), ancestor).best(store);
+      if (key.isPresent()) {
+        return StoredManifest.load(store, key.get()).inheritedBy(region);
+      }
+    }
+    return StoredManifest.empty(region);
+  }
+
+  /** The finished deletes that reach a region, and that its manifest does not have. */
+  private Collection<Delete> lacking(int region, StoredManifest manifest) throws IOException {
+    long applied = manifest.tombstones().appliedThrough();
+    AuditedDeletes audited =
+        new AuditedDeletes(
+            layout.cluster(), unlisted.stream().filter(line -> line.id() > applied).toList());
+    audited.search(store, manifest);
+    int formatted = layout.lineage(region).min().orElseThrow();
+    return RestoredDeletes.late(listed, audited.deletes()).stream()
+        .filter(delete -> delete.id() > applied && delete.id() <= listed.appliedThrough())
+        .filter(delete -> !delete.deletion().selectors().isEmpty())
+        .filter(delete -> delete.reach().includes(formatted))
+        .toList();
+  }
+}

@@ -1,0 +1,94 @@
+package io.skerry.query.protocol;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.rows.Keys;
+import io.skerry.rows.Partitioner;
+import io.skerry.series.Condition;
+import io.skerry.series.Matcher;
+import io.skerry.series.retention.Deletes;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the series that some filters select can be.
+ *
+ * @param regions among those that the cluster was formatted with, ascending
+ * @param partitions none if they can be in any
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Whereabouts(int[] regions, int[] partitions) {
+  /** More combinations of partition label values than this are not worth hashing. */
+  private static final int COMBINATIONS_MAX = 4096;
+
+  public static Whereabouts of(List<ReadTask.Filter> filters, ClusterSpec cluster) {
+    var partitioner = new Partitioner(cluster);
+    Set<Integer> selected = new TreeSet<>();
+    boolean pruned =
+        filters.stream().allMatch(filter -> addPartitions(filter, cluster, partitioner, selected));
+    int[] partitions =
+        pruned ? selected.stream().mapToInt(Integer::intValue).toArray() : new int[0];
+    IntStream regions =
+        pruned
+            ? Arrays.stream(partitions).map(partitioner::regionOf).distinct().sorted()
+            : IntStream.range(0, cluster.regions());
+    return new Whereabouts(regions.toArray(), partitions);
+  }
+
+  /** The regions that a delete of these series has to go to. */
+  public static Deletes.Reach reachOf(List<ReadTask.Filter> filters, ClusterSpec cluster) {
+    int[] regions = of(filters, cluster).regions;
+    return regions.length == cluster.regions()
+        ? Deletes.Reach.EVERYWHERE
+        : new Deletes.Reach(Arrays.stream(regions).boxed().toList(), cluster.regions());
+  }
+
+  /** Adds those that the filter allows, or returns false if it allows too many to list. */
+  private static boolean addPartitions(
+      ReadTask.Filter filter,
+      ClusterSpec cluster,
+      Partitioner partitioner,
+      Set<Integer> partitions) {
+    List<Map<String, String>> combinations = List.of(Map.of());
+    for (String label : cluster.partitionBy()) {
+      List<String> values = allowedValues(filter, label);
+      if (values == null || (long) values.size() * combinations.size() > COMBINATIONS_MAX) {
+        return false;
+      }
+      combinations =
+          combinations.stream()
+              .flatMap(known -> values.stream().map(value -> with(known, label, value)))
+              .toList();
+    }
+    for (Map<String, String> combination : combinations) {
+      if (partitioner.regionMatching(combination).isEmpty()) {
+        return false;
+      }
+      partitions.add(partitioner.partitionOf(Keys.encode(combination)));
+    }
+    return true;
+  }
+
+  private static @Nullable List<String> allowedValues(ReadTask.Filter filter, String label) {
+    List<String> allowed = null;
+    for (Condition condition : filter.conditions()) {
+      if (condition.label().equals(label) && condition.type() == Matcher.Type.EQUAL) {
+        return List.of(condition.value());
+      } else if (condition.label().equals(label) && allowed == null) {
+        allowed = condition.compile().requiredValues();
+      }
+    }
+    return allowed;
+  }
+
+  private static Map<String, String> with(Map<String, String> known, String label, String value) {
+    Map<String, String> more = new HashMap<>(known);
+    more.put(label, value);
+    return more;
+  }
+}
