@@ -72,6 +72,11 @@ final class Admission {
     return saturated;
   }
 
+  /** Whether admitted writes hold half of their memory. */
+  boolean isHalfFull() {
+    return admittedBytes >= settings.memoryBytes() / 4;
+  }
+
   long admittedBytes() {
     return admittedBytes;
   }

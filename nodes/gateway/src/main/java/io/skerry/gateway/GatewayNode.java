@@ -201,8 +201,8 @@ public final class GatewayNode implements Node {
       }
       int nodesReached = destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS);
       ticks.ticked(nowNanos, writesOpen, nodesReached, parts, rows);
-      if (rows >= Admission.FULL_TICK_ROWS) {
-        retryWaiting();
+      if (rows >= Admission.FULL_TICK_ROWS && admission.waitingWrites() > 0) {
+        ticks.hurry();
       }
     }
   }
@@ -218,7 +218,7 @@ public final class GatewayNode implements Node {
     sweeping = false;
     Sender current = sender;
     if (current != null) {
-      admission.release(current.retransmitter.sweep(loop.nowNanos()));
+      admission.release(current.retransmitter.sweep(loop.nowNanos(), admission.isHalfFull()));
       for (Peer peer : destinations.peers()) {
         peer.wanted |= peer.isOverdue(loop.nowNanos());
         if ((peer.wanted || peer.heldBytes > 0) && ++peer.silentSweeps >= SWEEPS_UNTIL_COMPLAINT) {

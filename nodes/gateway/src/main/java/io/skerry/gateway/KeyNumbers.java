@@ -32,9 +32,6 @@ final class KeyNumbers {
   private long[] firstCuts = {};
   private long[] aloneUntilNanos = {};
 
-  /** For each part of the frame in hand. */
-  private Numbering[] ofParts = {};
-
   private long heapBytes;
   private int nextToForget;
 
@@ -84,7 +81,7 @@ final class KeyNumbers {
   /** Lets go of the cut, and of as many numberings as the limit calls for. */
   void end() {
     rows.clear();
-    Arrays.fill(ofParts, null);
+
     for (; heapBytes > limitBytes; nextToForget = (nextToForget + 1) % numberings.length) {
       forget(nextToForget);
     }
@@ -92,9 +89,8 @@ final class KeyNumbers {
 
   /** Packs some of the cut's parts, each with its gap. The result is valid until the next call. */
   Slice pack(Cut cut, int[] parts, long[] gaps, int count) {
-    if (count > ofParts.length) {
-      ofParts = new Numbering[2 * count];
-    }
+    // A new array, since each store into an old one costs the collector a fence and a card.
+    Numbering[] ofParts = new Numbering[count];
     for (int index = 0; index < count; index++) {
       ofParts[index] = numberingOf(cut.region(parts[index]), cut.number);
     }

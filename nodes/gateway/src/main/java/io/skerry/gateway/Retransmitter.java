@@ -252,8 +252,12 @@ final class Retransmitter {
     }
   }
 
-  /** Acts on the parts that have had no answer for too long. Returns the memory that this frees. */
-  long sweep(long nowNanos) {
+  /**
+   * Acts on the parts that have had no answer for too long. Returns the memory that this frees.
+   *
+   * @param shortOfMemory whether it is worth copying their rows, to let go of the writes' others
+   */
+  long sweep(long nowNanos, boolean shortOfMemory) {
     sweeps++;
     long freedBytes = 0;
     destinations.peers().forEach(peer -> peer.lagging = false);
@@ -264,7 +268,7 @@ final class Retransmitter {
       if (ageNanos < resendNanos / 4) {
         break;
       }
-      freedBytes += cut.shrink();
+      freedBytes += shortOfMemory ? cut.shrink() : 0;
       if (ageNanos < resendNanos) {
         continue;
       }

@@ -60,6 +60,8 @@ final class TickTimer {
 
   private static final int LEAD_RISE = 6;
 
+  private static final Duration BREATHER = Duration.ofMillis(1);
+
   private final Loop loop;
   private final long basePeriodNanos;
   private final Runnable tick;
@@ -117,6 +119,15 @@ final class TickTimer {
       loop.after(Duration.ofNanos(dueNanos - leadNanos - loop.nowNanos()), this::run);
     } else {
       loop.atTurnEnd(this::run);
+    }
+  }
+
+  /** The last tick left a backlog, so the next follows as soon as answers have been read. */
+  void hurry() {
+    if (!armed) {
+      armed = true;
+      aligned = false;
+      loop.after(BREATHER, this::run);
     }
   }
 

@@ -92,8 +92,9 @@ class GatewayNodeTest {
     roomy.world.runFor(ofMillis(100));
     roomy.nodes.getFirst().setRoom(1 << 30);
     all.forEach(sent -> assertThat(roomy.await(sent)).isInstanceOf(Stored.class));
-    assertThat(all.get(1).took.plusMillis(2)).isLessThan(all.get(2).took);
-    assertThat(small.took.plusMillis(2)).isLessThan(all.get(2).took);
+    assertThat(roomy.regions.getFirst().timestamps.stream().distinct())
+        .containsExactly(1L, 2L, small.number, 3L, 4L);
+    assertThat(all.getLast().took.minus(all.getFirst().took)).isLessThan(ofMillis(2));
   }
 
   @Test

@@ -10,7 +10,6 @@ import io.skerry.logclient.ManifestKey;
 import io.skerry.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 /** Several regions fail over from s1 to s2, which leads one other and so knows the gateway. */
 class MassFailoverTest {
   private static final int LOST = 4;
-  private static final Predicate<String> MANIFESTS = key -> key.startsWith(ManifestKey.PREFIX);
 
   private final Rig rig = new Rig(1, LOST + 1);
 
@@ -33,7 +31,7 @@ class MassFailoverTest {
 
   @Test
   void writesDoNotWaitForManifestsAndReadsDo() {
-    rig.world.store().delayGets(MANIFESTS, Duration.ofSeconds(5));
+    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(5));
     rig.host("s1").losePower();
     failOver();
     IntStream.range(0, LOST).forEach(region -> rig.write(region, 2, 0));
@@ -54,7 +52,7 @@ class MassFailoverTest {
     rig.runMillis(10);
     rig.flush(0);
     rig.host("s1").losePower();
-    rig.world.store().delayGets(MANIFESTS, Duration.ofSeconds(2));
+    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(2));
     failOver();
     rig.await("the acknowledgement", rig.sender::idle);
 
@@ -66,7 +64,7 @@ class MassFailoverTest {
   @Test
   void aGatewayThatHasASuccessorWaitsForTheManifest() {
     supersedeInRegionZero();
-    rig.world.store().delayGets(MANIFESTS, Duration.ofSeconds(2));
+    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(2));
     failOver();
     assertOldGenerationIsRefused();
   }
@@ -78,7 +76,7 @@ class MassFailoverTest {
     failOver();
     rig.runMillis(100);
     supersedeInRegionZero();
-    rig.world.store().delayGets(MANIFESTS, Duration.ofSeconds(2));
+    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(2));
     rig.world.network().removeFilter(noClaims);
     assertOldGenerationIsRefused();
   }
@@ -92,7 +90,7 @@ class MassFailoverTest {
     SimNetwork.Filter noClaims = (_, _, message) -> !(message instanceof LogMessage.Claim);
     rig.world.network().addFilter(noClaims);
     rig.order("s2", rig.takeOver(0));
-    rig.world.store().delayGets(MANIFESTS, Duration.ofSeconds(10));
+    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(10));
     rig.flush(0);
     rig.world.network().removeFilter(noClaims);
     rig.await("the claim", () -> rig.owner(0).equals("s2"));
@@ -127,7 +125,7 @@ class MassFailoverTest {
 
   @Test
   void writesStopWhileAManifestCannotBeLoaded() {
-    rig.world.store().failGets(MANIFESTS);
+    rig.world.store().failGets(MassFailoverTest::isManifest);
     rig.host("s1").losePower();
     failOver();
     rig.runMillis(500);
@@ -138,6 +136,10 @@ class MassFailoverTest {
     rig.world.store().failGets(_ -> false);
     rig.await("the acknowledgement", rig.sender::idle);
     rig.assertWhole(0);
+  }
+
+  private static boolean isManifest(String key) {
+    return key.startsWith(ManifestKey.PREFIX);
   }
 
   private void failOver() {

@@ -129,9 +129,8 @@ public abstract class NodeCommand implements Callable<Integer> {
     Disk disk = folder.claim(cluster.id(), self.role(), id);
     folder.checkUsedWith(objects, self);
 
-    // Storage nodes share machines. The others' way out of a cold start's overload is compiled
-    // code.
-    if (self.role() == Role.STORAGE) {
+    // A gateway that starts under load catches up only once its code is compiled.
+    if (self.role() != Role.GATEWAY) {
       LowPriority.lowerCompiler();
     }
     NettyLoop loop = new NettyLoop(new SecureRandom().nextLong(), NodeProcess::crash);

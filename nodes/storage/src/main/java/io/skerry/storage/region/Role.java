@@ -27,7 +27,7 @@ public sealed interface Role
    */
   default boolean mayDeferManifest() {
     return switch (this) {
-      case Loading loading -> loading.step() == Loading.Step.WAITING;
+      case Loading loading -> loading.step() != Loading.Step.LOADING;
       case Claiming claiming -> claiming.voucher().isPresent();
       case Leader leader -> leader.openedEarly();
       case Following _, CatchingUp _, Closed _ -> false;
