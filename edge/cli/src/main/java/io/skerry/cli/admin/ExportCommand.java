@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -34,17 +35,7 @@ public final class ExportCommand extends AdminCommand {
       description = "The series, such as 'meter_kwh{site=\"s1\"}'.")
   List<String> selectors = List.of();
 
-  @Option(names = "--match", paramLabel = "SELECTOR", description = "The same, as an option.")
-  List<String> matches = List.of();
-
-  @Option(
-      names = "--start",
-      paramLabel = "TIME",
-      description = "Unix seconds or RFC 3339, inclusive.")
-  String start = "";
-
-  @Option(names = "--end", paramLabel = "TIME", description = "Likewise.")
-  String end = "";
+  @Mixin PointOptions points = new PointOptions();
 
   @Option(
       names = "--format",
@@ -73,16 +64,16 @@ public final class ExportCommand extends AdminCommand {
 
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
-    if (selectors.isEmpty() && matches.isEmpty()) {
+    if (selectors.isEmpty() && points.matches.isEmpty()) {
       throw new StartupException("give a selector; '{__name__!=\"\"}' exports everything");
     }
     List<String> query = new ArrayList<>();
-    Stream.concat(selectors.stream(), matches.stream())
+    Stream.concat(selectors.stream(), points.matches.stream())
         .forEach(selector -> query.add(parameter("match[]", selector)));
     query.addAll(
         List.of(
-            parameter("start", start),
-            parameter("end", end),
+            parameter("start", points.start),
+            parameter("end", points.end),
             parameter("format", format()),
             parameter("precision", precision),
             parameter("exact", Boolean.toString(format().equals("json")))));

@@ -57,20 +57,7 @@ public final class RestoreCommand extends AdminCommand {
       description = "The new cluster's store: an empty directory, or s3://bucket/prefix.")
   @Nullable String store;
 
-  @Option(
-      names = "--match",
-      paramLabel = "SELECTOR",
-      description = "Write only these series, into the cluster at --url. May be repeated.")
-  List<String> matches = List.of();
-
-  @Option(
-      names = "--start",
-      paramLabel = "TIME",
-      description = "With --match: Unix seconds or RFC 3339, inclusive.")
-  String start = "";
-
-  @Option(names = "--end", paramLabel = "TIME", description = "Likewise.")
-  String end = "";
+  @Mixin PointOptions points = new PointOptions();
 
   @Option(names = "--backup", paramLabel = "N", description = "Which one (default: the latest).")
   @Nullable Long number;
@@ -107,7 +94,7 @@ public final class RestoreCommand extends AdminCommand {
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
     OptionalLong chosen = number == null ? OptionalLong.empty() : OptionalLong.of(number);
-    if (!matches.isEmpty()) {
+    if (!points.matches.isEmpty()) {
       refuse(
           "makes a new cluster, so it cannot go with --match",
           "--store",
@@ -136,7 +123,7 @@ public final class RestoreCommand extends AdminCommand {
       throws IOException {
     List<Selection> selections;
     try {
-      selections = PointSelection.of(matches, start, end);
+      selections = PointSelection.of(points.matches, points.start, points.end);
     } catch (IllegalArgumentException mistake) {
       throw new StartupException(String.valueOf(mistake.getMessage()), mistake);
     }
