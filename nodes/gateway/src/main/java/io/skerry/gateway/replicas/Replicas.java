@@ -67,10 +67,10 @@ public final class Replicas {
     loop = context.loop();
     partitioner = gateway.partitioner();
     GatewayLink link = gateway.controlLink();
-    long memoryBytes = gateway.settings().memoryBytes() / 4;
-    pairs = new Pairs(memoryBytes);
+    long memoryBytes = gateway.settings().memoryBytes();
+    pairs = new Pairs(memoryBytes / 8);
     agreement = new Agreement(context, new Peers(loop, link, gateways), pairs);
-    reserve = new Reserve(loop, link, pairs, partitioner, writer, memoryBytes);
+    reserve = new Reserve(loop, link, pairs, partitioner, writer, memoryBytes / 4);
     standbyPoints =
         context
             .metrics()
