@@ -24,7 +24,7 @@ public final class Digests {
   /** The next eight bytes of the values. */
   static final int VALUES = 3;
 
-  static final int HELD_VALUE_BYTES = 1 + Long.BYTES;
+  static final int INLINE_VALUE_BYTES = 1 + Long.BYTES;
   static final long HASH_MASK = -1L << 24;
 
   private final Hasher128 hasher;
@@ -43,7 +43,9 @@ public final class Digests {
     return digests;
   }
 
-  /** The length of a row's values, or more than {@link #HELD_VALUE_BYTES} if they are not here. */
+  /**
+   * The length of a row's values, or more than {@link #INLINE_VALUE_BYTES} if they are not here.
+   */
   static int valueBytes(long high) {
     return (int) (high >>> Byte.SIZE) & 0xFF;
   }
@@ -53,7 +55,7 @@ public final class Digests {
     out[at + NANOS] = Rows.timestamp(array, body);
     int values = Rows.valuesOffset(array, body);
     int length = Rows.valuesLength(array, body);
-    if (length <= HELD_VALUE_BYTES && values <= array.length - HELD_VALUE_BYTES) {
+    if (length <= INLINE_VALUE_BYTES && values <= array.length - INLINE_VALUE_BYTES) {
       out[at + HIGH] |= length << Byte.SIZE | (array[values] & 0xFF);
       out[at + VALUES] = Bytes.getLong(array, values + 1);
     } else {

@@ -69,10 +69,10 @@ public final class Numbering {
       int key = rows.schemaCount + row;
       int digest = Digests.WORDS * key;
       long high = rows.digests[digest + Digests.HIGH];
-      boolean held = Digests.valueBytes(high) <= Digests.HELD_VALUE_BYTES;
+      boolean inline = Digests.valueBytes(high) <= Digests.INLINE_VALUE_BYTES;
       int valuesLength =
-          held ? Digests.valueBytes(high) : Rows.valuesLength(rows.array(row), rows.body(row));
-      byte[] array = out.reserve(MAX_HEAD_BYTES + valuesLength + Digests.HELD_VALUE_BYTES);
+          inline ? Digests.valueBytes(high) : Rows.valuesLength(rows.array(row), rows.body(row));
+      byte[] array = out.reserve(MAX_HEAD_BYTES + valuesLength + Digests.INLINE_VALUE_BYTES);
       int at = Bytes.putVarLong(array, out.size(), number(rows, rows.schemaOf(key), definitions));
       at = Bytes.putVarLong(array, at, number(rows, key, definitions));
       long nanos = rows.digests[digest + Digests.NANOS];
@@ -82,7 +82,7 @@ public final class Numbering {
       Bytes.putLong(array, at, step);
       at += stepBytes;
       lastNanos = nanos;
-      if (held) {
+      if (inline) {
         array[at] = (byte) high;
         Bytes.putLong(array, at + 1, rows.digests[digest + Digests.VALUES]);
       } else {

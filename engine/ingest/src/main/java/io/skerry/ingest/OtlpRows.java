@@ -38,7 +38,7 @@ final class OtlpRows {
   private static final int LIST_BYTES = 256;
 
   private static final int ROW_BYTES = 24;
-  private static final int HELD_BYTES_MAX = 4 << 20;
+  private static final int BUFFERED_BYTES_MAX = 4 << 20;
   private static final int NONE = TextTable.ABSENT;
 
   /**
@@ -103,7 +103,7 @@ final class OtlpRows {
 
   boolean isFull() {
     long rowBytes = values.size() + (long) ROW_BYTES * rowMetrics.size();
-    return groups.bytes() + spellings.bytes() + rowBytes + listBytes > HELD_BYTES_MAX;
+    return groups.bytes() + spellings.bytes() + rowBytes + listBytes > BUFFERED_BYTES_MAX;
   }
 
   /** Writes the rows out, and forgets every group. */

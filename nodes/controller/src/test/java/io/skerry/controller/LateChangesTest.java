@@ -157,7 +157,7 @@ class LateChangesTest {
   void aControllerThatLosesTheSettingsToADeposedOneTakesThemBack() throws IOException {
     SettingsStore.update(
         cluster.world.store(),
-        old -> old.with(SettingsClaim.SETTING, old.get(SettingsClaim.SETTING).heldBy(1)));
+        old -> old.with(SettingsClaim.SETTING, old.get(SettingsClaim.SETTING).claimedBy(1)));
     assertThat(cluster.call(size(7))).isEqualTo(new AdminReply.Done());
     assertThat(stored().get(SIZE)).isEqualTo(7);
   }

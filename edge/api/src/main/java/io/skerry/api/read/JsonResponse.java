@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * its own status. Once sending has begun, closing it unfinished breaks the connection.
  */
 final class JsonResponse extends JsonWriter implements AutoCloseable {
-  private static final int HELD_BYTES_MAX = 128 << 10;
+  private static final int BUFFERED_BYTES_MAX = 128 << 10;
 
   private final HttpExchange exchange;
   private String contentType;
@@ -34,7 +34,7 @@ final class JsonResponse extends JsonWriter implements AutoCloseable {
 
   /** Sends what has been written if it is enough. Blocks while the client lags. */
   void sendIfFull() throws IOException {
-    if (bytes().size() >= HELD_BYTES_MAX) {
+    if (bytes().size() >= BUFFERED_BYTES_MAX) {
       guard.check();
       if (stream == null) {
         stream = exchange.stream(200, contentType);

@@ -183,7 +183,7 @@ final class ParquetRows extends ExportRows {
     rows = 0;
     namedRows = 0;
     rowsMax = rowsThatFit();
-    if (file.heldBytes() >= ROW_GROUP_BYTES || dictionariesAreFull()) {
+    if (file.bufferedBytes() >= ROW_GROUP_BYTES || dictionariesAreFull()) {
       file.endRowGroup(columns);
     }
   }

@@ -56,7 +56,7 @@ final class ParquetStream {
   }
 
   /** The compressed size of the row group so far. */
-  long heldBytes() {
+  long bufferedBytes() {
     return schema.getColumns().stream()
         .mapToLong(column -> rowGroup.getPageWriter(column).getMemSize())
         .sum();

@@ -30,7 +30,7 @@ public final class ResponseStream extends OutputStream {
   private final Duration patience;
   private final Runnable end;
   private final ArrayDeque<ChannelFuture> inFlight = new ArrayDeque<>();
-  private final ByteWriter held = new ByteWriter();
+  private final ByteWriter unsent = new ByteWriter();
   private @Nullable GZIPOutputStream gzip;
   private boolean over;
 
@@ -64,7 +64,7 @@ public final class ResponseStream extends OutputStream {
 
   @Override
   public void write(int value) throws IOException {
-    held.writeByte(value);
+    unsent.writeByte(value);
     flushIfFull();
   }
 
@@ -72,7 +72,7 @@ public final class ResponseStream extends OutputStream {
   public void write(byte[] bytes, int offset, int count) throws IOException {
     Objects.checkFromIndexSize(offset, count, bytes.length);
     if (count < CHUNK_BYTES) {
-      held.write(bytes, offset, count);
+      unsent.write(bytes, offset, count);
       flushIfFull();
       return;
     }
@@ -85,16 +85,16 @@ public final class ResponseStream extends OutputStream {
   }
 
   private void flushIfFull() throws IOException {
-    if (held.size() >= CHUNK_BYTES) {
+    if (unsent.size() >= CHUNK_BYTES) {
       flush();
     }
   }
 
   @Override
   public void flush() throws IOException {
-    if (held.size() > 0) {
-      send(held.array(), 0, held.size());
-      held.reset();
+    if (unsent.size() > 0) {
+      send(unsent.array(), 0, unsent.size());
+      unsent.reset();
     }
   }
 

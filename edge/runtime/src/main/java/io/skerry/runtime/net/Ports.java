@@ -20,7 +20,7 @@ public final class Ports implements Closeable {
   private static final int BLOCK = 32;
   private static final int BLOCKS = (32_768 - FIRST) / BLOCK;
 
-  private final List<ServerSocket> held = new ArrayList<>();
+  private final List<ServerSocket> sockets = new ArrayList<>();
   private final int firstBlock;
   private final int reserved;
   private int blocksTried;
@@ -66,7 +66,7 @@ public final class Ports implements Closeable {
       int port = FIRST + (firstBlock + blocksTried++) % BLOCKS * BLOCK;
       try {
         if (port != reserved) {
-          held.add(listen(port));
+          sockets.add(listen(port));
           return port;
         }
       } catch (IOException taken) {
@@ -82,7 +82,7 @@ public final class Ports implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    for (ServerSocket socket : held) {
+    for (ServerSocket socket : sockets) {
       socket.close();
     }
   }

@@ -100,11 +100,11 @@ sealed interface Groups permits Groups.Folding, Picks {
         values.add(new double[0]);
         lengths = group < lengths.length ? lengths : Arrays.copyOf(lengths, 2 * group);
       }
-      double[] held = values.get(group);
-      if (lengths[group] + more.length > held.length) {
+      double[] gathered = values.get(group);
+      if (lengths[group] + more.length > gathered.length) {
         double[] grown = budget.doubles(2L * lengths[group] + more.length);
-        System.arraycopy(held, 0, grown, 0, lengths[group]);
-        budget.release(8L * held.length);
+        System.arraycopy(gathered, 0, grown, 0, lengths[group]);
+        budget.release(8L * gathered.length);
         values.set(group, grown);
       }
       System.arraycopy(more, 0, values.get(group), lengths[group], more.length);
@@ -134,12 +134,12 @@ sealed interface Groups permits Groups.Folding, Picks {
 
     double[] presentAt(int group, int step) {
       budget.check();
-      double[] held = values.get(group);
+      double[] gathered = values.get(group);
       double[] present = new double[lengths[group] / steps];
       int count = 0;
       for (int i = step; i < lengths[group]; i += steps) {
-        if (Row.present(held[i])) {
-          present[count++] = held[i];
+        if (Row.present(gathered[i])) {
+          present[count++] = gathered[i];
         }
       }
       return Arrays.copyOf(present, count);

@@ -122,7 +122,7 @@ public final class Founding {
       Member node = fullestFirst.get(rank);
       int share = total / nodes.size() + (rank < total % nodes.size() ? 1 : 0);
       node.leads.stream().skip(share).map(regions::get).forEach(spare::add);
-      for (int held = node.leads.size(); held < share && !spare.isEmpty(); held++) {
+      for (int led = node.leads.size(); led < share && !spare.isEmpty(); led++) {
         Region region = spare.remove();
         steps.add(new Step(region, roster.get(region.placement.leader()), node));
       }

@@ -19,7 +19,7 @@ public record SettingsClaim(long holder, List<Long> calls) {
 
   private static final int CALLS_KEPT = 64;
 
-  public SettingsClaim heldBy(long newHolder) {
+  public SettingsClaim claimedBy(long newHolder) {
     return new SettingsClaim(newHolder, calls);
   }
 

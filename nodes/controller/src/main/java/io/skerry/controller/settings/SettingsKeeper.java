@@ -225,7 +225,7 @@ public final class SettingsKeeper {
     if (!claiming && claim.holder() != holder) {
       throw new Superseded();
     }
-    return stored.with(SettingsClaim.SETTING, claim.heldBy(holder));
+    return stored.with(SettingsClaim.SETTING, claim.claimedBy(holder));
   }
 
   private static ClusterSettings apply(

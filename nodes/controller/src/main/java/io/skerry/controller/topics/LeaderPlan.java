@@ -68,7 +68,7 @@ final class LeaderPlan {
         .sorted(Comparator.comparing(Member::id))
         .forEach(node -> uncovered.put(node, new ArrayList<>()));
     Map<String, List<Integer>> byId = new HashMap<>();
-    uncovered.forEach((node, held) -> byId.put(node.id(), held));
+    uncovered.forEach((node, itsTopics) -> byId.put(node.id(), itsTopics));
     for (int topic = 0; topic < topics.count(); topic++) {
       for (String voter : topics.voters(topic)) {
         byId.getOrDefault(voter, new ArrayList<>()).add(topic);
@@ -76,7 +76,7 @@ final class LeaderPlan {
     }
     Set<String> zones = new HashSet<>();
     while (true) {
-      uncovered.values().forEach(held -> held.removeIf(topic -> leaders[topic] != null));
+      uncovered.values().forEach(itsTopics -> itsTopics.removeIf(topic -> leaders[topic] != null));
       uncovered.values().removeIf(List::isEmpty);
       if (uncovered.isEmpty()) {
         return leaders;

@@ -38,9 +38,9 @@ final class NodeScan {
   /** Owed regions of which some points have been passed on, so they cannot be asked for again. */
   private final BitSet halfDelivered = new BitSet();
 
-  private final List<Slice> held = new ArrayList<>();
+  private final List<Slice> undelivered = new ArrayList<>();
   private final List<Slice> chunkPieces = new ArrayList<>();
-  private long heldBytes;
+  private long chargedBytes;
   private long scanNanos;
 
   /** The run that page 0 came from. */
@@ -147,7 +147,7 @@ final class NodeScan {
       read.fail(overBudget);
       return;
     }
-    heldBytes += page.bytes().length();
+    chargedBytes += page.bytes().length();
     chunkPieces.add(page.bytes());
     page.refused().forEach(refusal -> owed.clear(refusal.region()));
     read.retryRefused(
@@ -170,7 +170,7 @@ final class NodeScan {
         this,
         false,
         () -> {
-          held.forEach(read::deliver);
+          undelivered.forEach(read::deliver);
           read.onScanEnd(this);
         });
   }
@@ -189,7 +189,7 @@ final class NodeScan {
       boolean keepsTurn = read.request.splitsSeries() && SeriesStream.endsInsideSeries(chunk);
       read.turns.add(this, keepsTurn, () -> pass(chunk, progress));
     } else {
-      held.add(chunk);
+      undelivered.add(chunk);
     }
   }
 
@@ -210,7 +210,7 @@ final class NodeScan {
       halfDelivered.clear(region);
     }
     progress.unfinished().ifPresent(halfDelivered::set);
-    heldBytes -= chunk.length();
+    chargedBytes -= chunk.length();
     read.deliver(chunk);
     if (!read.over()) {
       pull();
@@ -228,7 +228,7 @@ final class NodeScan {
     }
     close();
     read.turns.drop(this);
-    read.budget.release(heldBytes);
+    read.budget.release(chargedBytes);
     read.retry(owed.stream().boxed().toList(), cause);
     read.onScanEnd(this);
   }

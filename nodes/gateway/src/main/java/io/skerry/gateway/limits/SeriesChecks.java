@@ -154,7 +154,7 @@ final class SeriesChecks {
     private void finish() {
       deadline.cancel();
       open.remove(id);
-      heldBytes -= bytes;
+      waitingBytes -= bytes;
       unanswered.values().forEach(question -> unchecked += question.rows);
       uncheckedRows.add(unchecked);
       onDone.accept(this);
@@ -167,7 +167,7 @@ final class SeriesChecks {
   private final Metrics.Counter uncheckedRows;
   private final Map<Long, Check> open = new HashMap<>();
   private long nextId;
-  private long heldBytes;
+  private long waitingBytes;
 
   SeriesChecks(NodeContext context, GatewayNode gateway, Network.Channel<SeriesMessage> channel) {
     loop = context.loop();
@@ -184,13 +184,13 @@ final class SeriesChecks {
   }
 
   boolean isFull() {
-    return heldBytes >= gateway.settings().memoryBytes() / 4;
+    return waitingBytes >= gateway.settings().memoryBytes() / 4;
   }
 
   void count(RoutedRows rows, String host, Consumer<Check> onDone) {
     Check check = new Check(rows, host, onDone);
     open.put(check.id, check);
-    heldBytes += check.bytes;
+    waitingBytes += check.bytes;
     check.ask();
     check.finishIfAnswered();
   }

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * right disks can still be put back.
  */
 public final class RollbackGuard {
-  /** How a replica's {@code waiting} starts while its topic is held. */
+  /** How a replica's {@code waiting} starts while its topic is blocked. */
   public static final String BEHIND = "its log is behind the object store";
 
   /** The same, while only its clients have the proof. */
@@ -37,7 +37,7 @@ public final class RollbackGuard {
 
   private static final Logger LOG = LoggerFactory.getLogger(RollbackGuard.class);
   private static final int TICKS_AFTER_FAILURE = 5;
-  private static final int TICKS_BETWEEN_READS_WHILE_HELD = 100;
+  private static final int TICKS_BETWEEN_READS_WHILE_BLOCKED = 100;
 
   /** A leader that has been replaced may be behind its clients too, but steps down sooner. */
   private static final int TICKS_UNTIL_COMPLAINT = 20;
@@ -202,7 +202,7 @@ public final class RollbackGuard {
       mark = null;
       read();
     } else if (ticksUntilReading == 0 && !reading) {
-      ticksUntilReading = TICKS_BETWEEN_READS_WHILE_HELD;
+      ticksUntilReading = TICKS_BETWEEN_READS_WHILE_BLOCKED;
       int topic = replica.log().topic();
       complaint = BEHIND + ", which holds " + proof + wayOut(replica);
       LOG.error("topic {} serves nothing: {}", topic, complaint);

@@ -15,10 +15,10 @@ import java.util.Set;
  * writers; once those pass an allowance of their own, the oldest readers are ended.
  */
 public final class Snapshots {
-  private record Held(RevocableSnapshot snapshot, List<Buffer> buffers, List<FileInfo> files) {}
+  private record Reader(RevocableSnapshot snapshot, List<Buffer> buffers, List<FileInfo> files) {}
 
   private final Services services;
-  private final Map<Long, Held> held = new LinkedHashMap<>();
+  private final Map<Long, Reader> readers = new LinkedHashMap<>();
   private long nextId;
 
   public Snapshots(Services services) {
@@ -43,14 +43,14 @@ public final class Snapshots {
     long id = nextId++;
     RevocableSnapshot snapshot = new RevocableSnapshot(view, () -> release(id));
     buffers.forEach(Buffer::pin);
-    held.put(id, new Held(snapshot, buffers, data.manifest().files()));
+    readers.put(id, new Reader(snapshot, buffers, data.manifest().files()));
     return snapshot;
   }
 
   /** The keys of the files that readers on this node may still open. */
   public Set<String> filesInUse() {
     Set<String> keys = new HashSet<>();
-    held.values().forEach(reader -> reader.files.forEach(file -> keys.add(file.name())));
+    readers.values().forEach(reader -> reader.files.forEach(file -> keys.add(file.name())));
     return keys;
   }
 
@@ -58,7 +58,7 @@ public final class Snapshots {
     if (!services.memory().readersHoldTooMuch()) {
       return;
     }
-    for (Held oldest : List.copyOf(held.values())) {
+    for (Reader oldest : List.copyOf(readers.values())) {
       if (services.memory().readersHoldTooMuch()
           && oldest.buffers.stream().anyMatch(Buffer::dropped)) {
         services.metrics().readsRevoked.increment();
@@ -68,7 +68,7 @@ public final class Snapshots {
   }
 
   private void release(long id) {
-    Held released = held.remove(id);
+    Reader released = readers.remove(id);
     if (released != null) {
       released.buffers.forEach(Buffer::unpin);
     }

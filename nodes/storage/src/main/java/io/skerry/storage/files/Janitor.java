@@ -158,10 +158,12 @@ public final class Janitor {
             () -> {
               store.deleteAll(lapsed);
               List<String> holds = Holds.list(store);
-              List<String> held =
+              List<String> folders =
                   holds.stream().flatMap(hold -> Holds.folders(hold, layout).stream()).toList();
               List<String> spared =
-                  patient.stream().filter(key -> held.stream().anyMatch(key::startsWith)).toList();
+                  patient.stream()
+                      .filter(key -> folders.stream().anyMatch(key::startsWith))
+                      .toList();
               List<String> doomed = keys.stream().filter(key -> !spared.contains(key)).toList();
               doomed.forEach(services.files()::forget);
               ObjectKeys.delete(store, doomed);

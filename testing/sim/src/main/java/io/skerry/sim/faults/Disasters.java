@@ -120,7 +120,9 @@ public final class Disasters {
     hosts.forEach(host -> world.store().limitUploads(host.id(), stalled ? 1 : 0));
   }
 
-  /** The topics serve until the writers wake, and must then be held, through a full restart too. */
+  /**
+   * The topics serve until the writers wake, and must then be blocked, through a full restart too.
+   */
   private void rollBackWhileTheWritersSleep(Map<SimHost, SimDisk.Image> old, long flushedNanos) {
     clients.stop();
     List<SimHost> others = world.hosts().stream().filter(host -> !old.containsKey(host)).toList();
@@ -259,7 +261,8 @@ public final class Disasters {
   }
 
   private void stallUntilOneIsGone(List<String> files) throws IOException {
-    boolean held = !Holds.list(world.store()).isEmpty() && files.stream().allMatch(this::isStored);
+    boolean underHold =
+        !Holds.list(world.store()).isEmpty() && files.stream().allMatch(this::isStored);
     for (int second = 0;
         second < LONGEST_STALL_SECONDS && files.stream().allMatch(this::isStored);
         second++) {
@@ -267,7 +270,7 @@ public final class Disasters {
     }
     boolean overruled =
         SettingsStore.load(world.store()).get(Deletes.SETTING).hastenedThrough() > 0;
-    if (held && !overruled && !files.stream().allMatch(this::isStored)) {
+    if (underHold && !overruled && !files.stream().allMatch(this::isStored)) {
       throw world.failure("HeldFilesStay: one of " + files + " was deleted under a hold");
     }
   }

@@ -88,21 +88,21 @@ final class ExportScenarios {
       throws Exception {
     prepare();
     amend();
-    List<HeldExport> exports = new ArrayList<>();
+    List<StalledExport> exports = new ArrayList<>();
     try {
       for (String source : sources) {
         // A follower may lag, but the first edit, which alone is not atomic, is long flushed.
         exports.add(open(source, source.equals("follower") ? 1 : ledger.acknowledged()));
       }
-      for (HeldExport export : exports) {
+      for (StalledExport export : exports) {
         export.awaitSlowPart();
       }
       fault.run();
     } finally {
-      exports.forEach(HeldExport::release);
+      exports.forEach(StalledExport::release);
     }
     List<IOException> breaks = new ArrayList<>();
-    for (HeldExport export : exports) {
+    for (StalledExport export : exports) {
       export.awaitEnd().ifPresent(breaks::add);
     }
     System.out.printf(
@@ -113,10 +113,10 @@ final class ExportScenarios {
     }
   }
 
-  private HeldExport open(String readFrom, int oldest) throws IOException {
+  private StalledExport open(String readFrom, int oldest) throws IOException {
     StoreClient gateway = new StoreClient(List.of(exportingGateway().url()), null);
     var body = gateway.open("GET", ledger.exportPath() + "&read_from=" + readFrom);
-    return new HeldExport(ledger, oldest, body, random.nextInt(QUICK_BYTES_MAX));
+    return new StalledExport(ledger, oldest, body, random.nextInt(QUICK_BYTES_MAX));
   }
 
   private NodeProcess exportingGateway() {

@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  * An export whose client reads the first bytes quickly, and then slowly until it is released. That
  * keeps the storage nodes in the middle of a series while a fault strikes.
  */
-final class HeldExport {
+final class StalledExport {
   private static final int SLOW_READ_BYTES = 8 << 10;
   private static final Duration SLOW_READ_GAP = Duration.ofMillis(40);
 
@@ -26,7 +26,7 @@ final class HeldExport {
   private volatile boolean released;
 
   /** Checks {@code body} in the background, against the ledger's states from {@code oldest} on. */
-  HeldExport(Ledger ledger, int oldest, InputStream body, long quickBytes) {
+  StalledExport(Ledger ledger, int oldest, InputStream body, long quickBytes) {
     this.quickBytes = quickBytes;
     this.outcome = Background.call(() -> check(ledger, oldest, new Paced(body)));
   }
