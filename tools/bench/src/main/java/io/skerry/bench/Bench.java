@@ -9,6 +9,7 @@ import io.skerry.bench.load.Pacer;
 import io.skerry.bench.load.Querier;
 import io.skerry.bench.load.Schedule;
 import io.skerry.bench.load.Tally;
+import io.skerry.bench.load.Tempo;
 import io.skerry.bench.load.Trace;
 import io.skerry.bench.load.Writer;
 import io.skerry.bench.store.ClusterFile;
@@ -132,9 +133,9 @@ public final class Bench {
     files.takeCounts();
     meter.reset();
     double generatorCpuBefore = ownCpuSeconds();
-    long rate = Math.ceilDiv(options.rate, options.shards);
+    Tempo tempo = options.tempo(ledger.workload().pointsPerBatch());
     long start = System.nanoTime();
-    Schedule schedule = new Schedule(ledger, rate, duration, maxPoints);
+    Schedule schedule = new Schedule(ledger, tempo, duration, maxPoints);
     running = schedule;
     if (stopped) {
       schedule.stop();

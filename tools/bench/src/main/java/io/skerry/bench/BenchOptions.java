@@ -2,6 +2,7 @@ package io.skerry.bench;
 
 import io.skerry.bench.grid.Grid;
 import io.skerry.bench.grid.Workload;
+import io.skerry.bench.load.Tempo;
 import io.skerry.bench.store.StoreKind;
 import io.skerry.bench.wire.Encoder;
 import io.skerry.bench.wire.GzipEncoder;
@@ -103,6 +104,12 @@ final class BenchOptions {
   long rate;
 
   @Option(
+      names = "--burst-rate",
+      converter = Count.class,
+      description = "Send at this rate for 2 s of every 10, with --rate as the mean.")
+  long burstRate;
+
+  @Option(
       names = "--connections",
       description = "Requests in flight at most (default: 32 closed, 256 open).")
   @Nullable Integer connections;
@@ -199,6 +206,11 @@ final class BenchOptions {
     if (checkSites < 0) {
       throw new IllegalArgumentException("--check-sites cannot be negative");
     }
+    if (burstRate != 0 && (burstRate < rate || burstRate >= Tempo.MAX_BURST_FACTOR * rate)) {
+      throw new IllegalArgumentException(
+          "--burst-rate must be at least --rate, and under %d times that"
+              .formatted(Tempo.MAX_BURST_FACTOR));
+    }
     if (remoteWrite && gzip) {
       throw new IllegalArgumentException("remote write is always Snappy, so it cannot be gzip");
     }
@@ -222,6 +234,11 @@ final class BenchOptions {
         start != null ? start.toEpochMilli() : now / 1000 * 1000,
         Math.ceilDiv(pace, shards),
         labels - Workload.BASE_LABELS);
+  }
+
+  Tempo tempo(long pointsPerBatch) {
+    double pointsPerRequest = (double) pointsPerBatch * shards;
+    return new Tempo(rate / pointsPerRequest, Math.max(rate, burstRate) / pointsPerRequest);
   }
 
   int connections() {

@@ -24,24 +24,23 @@ public final class Schedule {
   private record Repeat(int batch, boolean correction, long afterRequests) {}
 
   private final Ledger ledger;
-  private final double periodNanos;
+  private final Tempo tempo;
   private final long maxRequests;
   private final long startNanos = System.nanoTime();
   private final Queue<Repeat> repeats = new ArrayDeque<>();
   private volatile long endNanos;
   private long issued;
 
-  /** A rate of 0 makes a closed loop, where each writer sends as soon as it has an answer. */
-  public Schedule(Ledger ledger, long pointsPerSecond, Duration duration, long maxPoints) {
+  public Schedule(Ledger ledger, Tempo tempo, Duration duration, long maxPoints) {
     long pointsPerBatch = ledger.workload().pointsPerBatch();
     this.ledger = ledger;
-    this.periodNanos = pointsPerSecond == 0 ? 0 : 1e9 * pointsPerBatch / pointsPerSecond;
+    this.tempo = tempo;
     this.maxRequests = Math.ceilDiv(maxPoints, pointsPerBatch);
     this.endNanos = startNanos + duration.toNanos();
   }
 
   synchronized @Nullable Ticket next() {
-    long due = startNanos + (long) (issued * periodNanos);
+    long due = startNanos + tempo.nanosUntil(issued);
     if (issued == maxRequests || due >= endNanos || isOver()) {
       return null;
     }
@@ -56,7 +55,7 @@ public final class Schedule {
 
   /** Sleeps until a request is due, and returns the time from which its wait counts. */
   long awaitTurn(Ticket ticket) {
-    if (periodNanos == 0) {
+    if (tempo.isClosedLoop()) {
       return System.nanoTime();
     }
     while (ticket.dueNanos > System.nanoTime() && ticket.dueNanos < endNanos) {
@@ -95,7 +94,7 @@ public final class Schedule {
 
   /** Returns how many requests fell due but were never sent, because every writer was waiting. */
   public synchronized long unsent() {
-    long due = periodNanos == 0 ? 0 : (long) ((endNanos - startNanos) / periodNanos);
+    long due = tempo.requestsWithin(endNanos - startNanos);
     return Math.max(0, Math.min(due, maxRequests) - issued);
   }
 }
