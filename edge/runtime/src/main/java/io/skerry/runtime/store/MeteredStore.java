@@ -24,8 +24,6 @@ public final class MeteredStore implements ObjectStore {
   private static final Logger LOG = LoggerFactory.getLogger(MeteredStore.class);
   private static final long WARN_EVERY_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private static final int TURNS_PER_SECOND = 20;
-
   /** The metrics of one kind of call, and its warnings. */
   private static final class Meter {
     private final String name;
@@ -157,20 +155,16 @@ public final class MeteredStore implements ObjectStore {
         });
   }
 
-  /**
-   * Waits until a link of the allowed rate would have carried these bytes. Uploads take turns on
-   * it, as on a real one, or a flush would wait for the whole of a large merge's file.
-   */
+  /** Waits until a link of the allowed rate would have carried these bytes after earlier ones. */
   private void awaitTurn(int bytes) {
-    for (long left = bytes; left > 0 && uploadBytesPerSecond > 0; ) {
-      long turnBytes = Math.min(left, Math.ceilDiv(uploadBytesPerSecond, TURNS_PER_SECOND));
-      left -= turnBytes;
-      long now = System.nanoTime();
-      long cost = (long) (turnBytes * 1e9 / uploadBytesPerSecond);
-      long due = uploadsDoneNanos.updateAndGet(done -> (done - now > 0 ? done : now) + cost);
-      while (due - System.nanoTime() > 0) {
-        LockSupport.parkNanos(due - System.nanoTime());
-      }
+    if (uploadBytesPerSecond == 0) {
+      return;
+    }
+    long now = System.nanoTime();
+    long cost = bytes * 1_000_000_000L / uploadBytesPerSecond;
+    long due = uploadsDoneNanos.updateAndGet(done -> (done - now > 0 ? done : now) + cost);
+    while (due - System.nanoTime() > 0) {
+      LockSupport.parkNanos(due - System.nanoTime());
     }
   }
 }
