@@ -14,6 +14,7 @@ import io.skerry.series.retention.Erasure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * A node's way to the files of all its regions. Safe for any thread. It neither knows manifests nor
@@ -25,6 +26,8 @@ public final class FileStore {
   private final Output flushed;
   private final Output compacted;
   private final long mergeHeapBytes;
+  private final LongSupplier clockNanos;
+  private final UploadPace pace = new UploadPace();
 
   private record Output(Metrics.Counter files, Metrics.Counter bytes, Metrics.Counter points) {
     static Output of(Metrics metrics, String cause) {
@@ -37,7 +40,13 @@ public final class FileStore {
   }
 
   /** Of {@code cacheDisk}, it uses only the files whose names start with {@code cache-}. */
-  public FileStore(ObjectStore store, Disk cacheDisk, Metrics metrics, LsmSettings settings) {
+  public FileStore(
+      ObjectStore store,
+      Disk cacheDisk,
+      Metrics metrics,
+      LsmSettings settings,
+      LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
     DiskCache disk = new DiskCache(cacheDisk, settings.diskCacheBytes(), size(metrics, "disk"));
     objects = new CachedObjects(store, disk, metrics);
     files =
@@ -62,7 +71,7 @@ public final class FileStore {
   /** Prepares a compaction, of which nothing is read or written yet. */
   public Merge merge(Compaction compaction) {
     return new Merge(
-        compaction, objects, mergeHeapBytes, (name, image) -> store(name, image, compacted));
+        compaction, objects, mergeHeapBytes, pace, (name, image) -> store(name, image, compacted));
   }
 
   /** Whether a compaction may drop points by its erasures. It reads indexes only. Blocks. */
@@ -115,7 +124,9 @@ public final class FileStore {
   }
 
   private void store(String name, FileImage image, Output output) throws IOException {
+    long startNanos = clockNanos.getAsLong();
     objects.put(name, image.content());
+    pace.record(image.content().length(), clockNanos.getAsLong() - startNanos);
     output.files.increment();
     output.bytes.add(image.content().length());
     output.points.add(image.points());

@@ -29,10 +29,11 @@ public final class Merge {
   private final List<FileInfo> outputs = new ArrayList<>();
   private final Compaction compaction;
   private final long heapBytes;
+  private final UploadPace pace;
   private final Sink sink;
   private @Nullable FileMerge merge;
 
-  Merge(Compaction compaction, CachedObjects objects, long heapBytes, Sink sink) {
+  Merge(Compaction compaction, CachedObjects objects, long heapBytes, UploadPace pace, Sink sink) {
     long cacheBytes = heapBytes / CACHE_DIVISOR;
     OpenFiles files = new OpenFiles(objects, new MemoryCache(cacheBytes, _ -> {}));
     for (int index = 0; index < compaction.inputs().size(); index++) {
@@ -42,6 +43,7 @@ public final class Merge {
     }
     this.compaction = compaction;
     this.heapBytes = heapBytes - cacheBytes;
+    this.pace = pace;
     this.sink = sink;
   }
 
@@ -67,7 +69,7 @@ public final class Merge {
             };
         merge = new FileMerge(inputs, compaction.retainFromNanos(), heapBytes, encoder);
       }
-      image = merge.next();
+      image = merge.next(pace.fileBytes());
     } catch (UncheckedIOException e) {
       throw new IOException(e.getMessage(), e);
     }

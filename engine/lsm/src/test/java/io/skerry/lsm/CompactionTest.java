@@ -55,6 +55,31 @@ final class CompactionTest {
   }
 
   @Test
+  void aMergesFilesEachTakeAboutASecondToUpload() throws IOException {
+    assertThat(mergeSixMegabytes(2_000)).hasSizeBetween(12, 30).allMatch(f -> f.bytes() < 600_000);
+    assertThat(mergeSixMegabytes(20)).hasSize(1);
+  }
+
+  private List<FileInfo> mergeSixMegabytes(long uploadNanosPerByte) throws IOException {
+    Fixtures fixtures = new Fixtures();
+    fixtures.nanosPerByte = uploadNanosPerByte;
+    store = fixtures.start(SETTINGS);
+    Random random = new Random(1);
+    List<FileInfo> files = new ArrayList<>();
+    for (int file = 0; file < 8; file++) {
+      BatchBuilder batch = new BatchBuilder();
+      for (int point = 0; point < 100_000; point++) {
+        batch.point(
+            "m", Map.of("d", "d" + point % 2_000), file * 100_000L + point, random.nextLong());
+      }
+      files.add(flush(batch));
+    }
+    List<FileInfo> merged = compact(files, new Compaction(files, 0, Coding.QUICK));
+    assertThat(merged.stream().mapToLong(FileInfo::points).sum()).isEqualTo(800_000);
+    return merged;
+  }
+
+  @Test
   void aWrongClockNeitherWidensReadsNorKeepsExpiredPoints() throws IOException {
     BatchBuilder batch = new BatchBuilder().point("m", Map.of("clock", "wrong"), 9000 * DAY, 1);
     for (int time = 0; time < 100; time++) {

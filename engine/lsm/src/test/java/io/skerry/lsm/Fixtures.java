@@ -19,10 +19,21 @@ final class Fixtures {
   final Map<String, byte[]> diskFiles = new ConcurrentSkipListMap<>();
   final SimMetrics metrics = new SimMetrics();
   boolean diskFull;
+  long nanosPerByte;
 
   /** A node that has just started, with empty caches. */
   FileStore start(LsmSettings settings) {
-    return new FileStore(objects, new LocalDisk(), metrics, settings);
+    return new FileStore(objects, new LocalDisk(), metrics, settings, this::uploadNanos);
+  }
+
+  /** A clock that moves only as objects are stored. */
+  private long uploadNanos() {
+    return nanosPerByte == 0
+        ? 0
+        : nanosPerByte
+            * objects.list("").stream()
+                .mapToLong(key -> objects.get(key).orElseThrow().length)
+                .sum();
   }
 
   static BufferSnapshot buffer(Slice... batches) {

@@ -79,7 +79,8 @@ public final class StorageNode implements Node {
             context,
             settings,
             new LogClient(context, this::review),
-            new FileStore(context.store(), context.disk(), context.metrics(), settings.lsm()),
+            new FileStore(
+                context.store(), context.disk(), context.metrics(), settings.lsm(), loop::nowNanos),
             new MemoryBudget(settings.writeBufferBytes(), this::reviewSoon),
             new StorageMetrics(context.metrics()),
             new PartEntry(),

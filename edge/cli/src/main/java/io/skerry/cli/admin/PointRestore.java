@@ -37,7 +37,8 @@ final class PointRestore implements Closeable {
     LsmSettings caches = LsmSettings.defaults().withDiskCacheBytes(DISK_CACHE_BYTES);
     return new BackupScan(
         backups,
-        new FileStore(backups, new LocalDisk(cache), new PrometheusMetrics(), caches),
+        new FileStore(
+            backups, new LocalDisk(cache), new PrometheusMetrics(), caches, System::nanoTime),
         number);
   }
 

@@ -67,11 +67,13 @@ public final class FileMerge {
     return metric == null && !ranges.hasNext();
   }
 
-  /** The next file, or none if no point was left. */
-  public Optional<FileImage> next() {
+  /**
+   * The next file, or none if no point was left. A new range's files have about this size at most.
+   */
+  public Optional<FileImage> next(long fileBytes) {
     while (!isDone()) {
       if (metric == null) {
-        startRange();
+        startRange(fileBytes);
       }
       FileWriter output = new FileWriter(range.keys(), encoder);
       while (metric != null && mergeMetric(output, metric)) {
@@ -85,11 +87,11 @@ public final class FileMerge {
     return Optional.empty();
   }
 
-  private void startRange() {
+  private void startRange(long fileBytes) {
     // The last range's keys and inputs must not be held while the next is gathered.
     range = KeyRanges.Range.empty();
     Arrays.fill(active, null);
-    range = ranges.next(rangeChunkHeapBytes);
+    range = ranges.next(rangeChunkHeapBytes, fileBytes);
     rangeChunkHeapBytes = 0;
     range.inputs().forEach(MergeInput::rewindMetrics);
     startMetric();

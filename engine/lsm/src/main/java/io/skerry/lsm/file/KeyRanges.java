@@ -42,6 +42,7 @@ final class KeyRanges {
   private final List<MergeInput> open = new ArrayList<>();
   private final MergeInput[] lowest;
   private double inputBytes;
+  private long fileHeapBytes;
 
   /** Learnt from each range for the next, since short series shrink much when merged. */
   private double heapPerInputByte = FileWriter.HEAP_PER_BYTE;
@@ -64,7 +65,8 @@ final class KeyRanges {
   }
 
   /** Ends the use of the last range, whose chunks took {@code lastChunkHeapBytes} in all. */
-  Range next(long lastChunkHeapBytes) {
+  Range next(long lastChunkHeapBytes, long fileBytes) {
+    fileHeapBytes = FileWriter.HEAP_PER_BYTE * Math.min(fileBytes, heapBytes);
     if (inputBytes > 0) {
       heapPerInputByte =
           Math.max(HEAP_PER_INPUT_BYTE_MIN, MARGIN * lastChunkHeapBytes / inputBytes);
@@ -132,12 +134,14 @@ final class KeyRanges {
     return bytes;
   }
 
-  /** The heap that the open indexes leave for the output. */
+  /**
+   * The heap that the open indexes leave for the output, or that a file of the wanted size takes.
+   */
   private long room() {
     long room = heapBytes;
     for (int at = 0; at < open.size(); at++) {
       room -= open.get(at).index.heapBytes();
     }
-    return Math.max(room, heapBytes / 4);
+    return Math.min(fileHeapBytes, Math.max(room, heapBytes / 4));
   }
 }

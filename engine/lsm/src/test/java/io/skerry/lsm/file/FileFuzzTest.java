@@ -120,7 +120,7 @@ final class FileFuzzTest {
       FileMerge merge =
           new FileMerge(List.of(() -> input, () -> input), 100, 20_000, ChunkEncoder.dense());
       while (!merge.isDone()) {
-        merge.next().ifPresent(image -> assertThat(image.points()).isPositive());
+        merge.next(Long.MAX_VALUE).ifPresent(image -> assertThat(image.points()).isPositive());
       }
       return true;
     } catch (MalformedException _) {

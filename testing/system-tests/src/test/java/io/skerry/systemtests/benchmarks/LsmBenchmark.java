@@ -119,7 +119,9 @@ public final class LsmBenchmark implements Callable<Integer> {
   public Integer call() throws IOException {
     objects = new DirectoryStore(Files.createDirectories(dir.resolve("store")));
     LocalDisk disk = new LocalDisk(dir.resolve("cache"));
-    store = new FileStore(objects, disk, new PrometheusMetrics(), LsmSettings.defaults());
+    store =
+        new FileStore(
+            objects, disk, new PrometheusMetrics(), LsmSettings.defaults(), System::nanoTime);
     for (int region = 0; region < regionCount; region++) {
       regions.add(new Region());
     }
