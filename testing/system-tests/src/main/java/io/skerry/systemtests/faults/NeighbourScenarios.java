@@ -23,6 +23,13 @@ final class NeighbourScenarios {
   private static final String FIRST_WRITER = "any{grid=\"\",zone=\"\",writer=\"0\"}";
   private static final int GREEDY_CLIENTS = 32;
 
+  /** It drops the metrics' names, so it fails once it finds two series with equal labels. */
+  private static final String REFUSED_QUERY = "quantile_over_time(0.9, {grid!=\"\"}[1h])";
+
+  /** It keeps the names, and needs every series' value at every step. */
+  private static final String SERVED_QUERY =
+      "quantile by (__name__) (0.9, last_over_time({grid!=\"\"}[1h]))";
+
   /** Too short for any node to be given up. */
   private static final Duration STOPPED = Duration.ofMillis(400);
 
@@ -46,7 +53,9 @@ final class NeighbourScenarios {
         new Scenario("hot-region", BYSTANDER, () -> heat(_ -> {})),
         new Scenario("hot-region-move", BYSTANDER, () -> heat(this::move)),
         new Scenario("hot-region-kill-leader", RESUMES_IN_10_S, () -> heat(this::killLeader)),
-        new Scenario("greedy-queries", BYSTANDER, () -> pester(this::queryEverything)),
+        new Scenario(
+            "greedy-queries", BYSTANDER, () -> pester(() -> queryEverything(REFUSED_QUERY))),
+        new Scenario("greedy-served-queries", BYSTANDER, this::askServedQueries),
         new Scenario("greedy-writes", BYSTANDER, this::sendLargeRequests),
         new Scenario(
             "crawling-storage",
@@ -88,9 +97,14 @@ final class NeighbourScenarios {
     OutageScenarios.restartTogether(List.of(cluster.regionLeader(region)));
   }
 
-  private void queryEverything() throws IOException {
+  private void askServedQueries() throws Exception {
+    if (pester(() -> queryEverything(SERVED_QUERY)) == 0) {
+      throw new AssertionError("no query over everything was served");
+    }
+  }
+
+  private void queryEverything(String query) throws IOException {
     long now = System.currentTimeMillis() / 1000;
-    String query = "quantile_over_time(0.9, {grid!=\"\"}[1h])";
     String path = "/api/v1/query_range?step=1&start=%d&end=%d&query=".formatted(now - 600, now);
     try (InputStream answer = cluster.client().open("GET", path + StoreClient.escape(query))) {
       answer.transferTo(OutputStream.nullOutputStream());
@@ -108,8 +122,8 @@ final class NeighbourScenarios {
         });
   }
 
-  /** Many clients send one request after another, whatever they are told. */
-  private static void pester(Request request) throws Exception {
+  /** Many clients send one request after another, whatever they are told. Counts the served. */
+  private static long pester(Request request) throws Exception {
     long endNanos = System.nanoTime() + LENGTH.toNanos();
     AtomicLong served = new AtomicLong();
     AtomicLong failed = new AtomicLong();
@@ -129,6 +143,7 @@ final class NeighbourScenarios {
           }
         });
     System.out.printf("  %d were served and %d failed%n", served.get(), failed.get());
+    return served.get();
   }
 
   /** The node runs for a tenth of the time. */
