@@ -27,6 +27,12 @@ final class Admission {
    */
   static final int FULL_TICK_ROWS = 1 << 17;
 
+  /**
+   * One region may have this fraction of its node's credit on the way. A flood then arrives in
+   * steps small enough for the node to slow it while there is still room for everyone else.
+   */
+  private static final int REGION_SHARES = 8;
+
   private final GatewaySettings settings;
   private final RegionTree tree;
   private final Destinations destinations;
@@ -177,6 +183,8 @@ final class Admission {
         && peer.reachable
         && !destinations.stalled[region]
         && hasRoom(peer, small)
+        && hasRoom(
+            destinations.heldBytes(region), Math.ceilDiv(peer.creditBytes(), REGION_SHARES), small)
         && !(peer.restricts() && peer.closes(region));
   }
 

@@ -67,6 +67,7 @@ final class Destinations {
       next.unconfirm(region);
     }
     if (last != null) {
+      next.takeLimit(region, last);
       last.regions--;
       last.heldBytes -= heldBytes[region];
     }

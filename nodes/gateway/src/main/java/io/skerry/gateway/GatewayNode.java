@@ -220,6 +220,7 @@ public final class GatewayNode implements Node {
     if (current != null) {
       admission.release(current.retransmitter.sweep(loop.nowNanos(), admission.isHalfFull()));
       for (Peer peer : destinations.peers()) {
+        peer.onSweep();
         peer.wanted |= peer.isOverdue(loop.nowNanos());
         if ((peer.wanted || peer.heldBytes > 0) && ++peer.silentSweeps >= SWEEPS_UNTIL_COMPLAINT) {
           link.complainOfSilence();

@@ -19,6 +19,8 @@ final class Peer {
 
   private static final long OVERDUE_NANOS = WriteMessage.REPLY_INTERVAL.toNanos() * 3 / 2;
 
+  private static final int STAND_IN_SWEEPS = 20;
+
   final Address address;
   private final int rank;
   final NodeClock clock = new NodeClock();
@@ -70,6 +72,17 @@ final class Peer {
   private Map<Integer, RegionLimit> limits = Map.of();
   private boolean restricts;
 
+  /** The limits that it had when its connection broke, for its regions' next leaders. */
+  private Map<Integer, RegionLimit> lostLimits = Map.of();
+
+  /**
+   * The limits that regions had at their last leader. A new leader needs a moment to replay and
+   * measure a flood, which would meanwhile fill the room that it keeps for light senders.
+   */
+  private final Map<Integer, RegionLimit> standIns = new HashMap<>();
+
+  private int sweepsUntilStandInsEnd;
+
   Peer(Address address) {
     this.address = address;
     rank = address.toString().hashCode();
@@ -91,7 +104,30 @@ final class Peer {
   }
 
   @Nullable RegionLimit limitOf(int region) {
-    return limits.get(region);
+    RegionLimit own = limits.get(region);
+    return own != null ? own : standIns.get(region);
+  }
+
+  /** Goes on holding back the heavy senders of a region that has come from another node. */
+  void takeLimit(int region, Peer last) {
+    RegionLimit known = last.limitOf(region);
+    RegionLimit limit = known != null ? known : last.lostLimits.get(region);
+    if (limit != null && limit.hasHeavyFlows() && !limits.containsKey(region)) {
+      standIns.put(region, limit.forNextLeader());
+      sweepsUntilStandInsEnd = STAND_IN_SWEEPS;
+      noteRestrictions();
+    }
+  }
+
+  void onSweep() {
+    if (!standIns.isEmpty() && --sweepsUntilStandInsEnd == 0) {
+      standIns.clear();
+      noteRestrictions();
+    }
+  }
+
+  private void noteRestrictions() {
+    restricts = !unconfirmed.isEmpty() || !limits.isEmpty() || !standIns.isEmpty();
   }
 
   boolean isUnconfirmed(int region) {
@@ -110,7 +146,7 @@ final class Peer {
   /** Says whether the region was unconfirmed. */
   boolean confirm(int region) {
     boolean was = unconfirmed.remove(region);
-    restricts = !unconfirmed.isEmpty() || !limits.isEmpty();
+    noteRestrictions();
     return was;
   }
 
@@ -149,6 +185,7 @@ final class Peer {
   void heard(Room latest) {
     owesReply = false;
     reachable = true;
+    lostLimits = Map.of();
     silentSweeps = 0;
     if (latest.replaces(room)) {
       setRoom(latest);
@@ -159,6 +196,7 @@ final class Peer {
     reachable = false;
     takesNumbers = false;
     takesInquiries = false;
+    lostLimits = limits;
     setRoom(Room.INITIAL);
   }
 
@@ -167,9 +205,11 @@ final class Peer {
       Map<Integer, RegionLimit> earlier = limits;
       limits = new HashMap<>();
       for (Room.Limit limit : latest.limits()) {
-        limits.put(limit.region(), new RegionLimit(limit, earlier.get(limit.region())));
+        RegionLimit standIn = standIns.remove(limit.region());
+        limits.put(
+            limit.region(), new RegionLimit(limit, earlier.getOrDefault(limit.region(), standIn)));
       }
-      restricts = !unconfirmed.isEmpty() || !limits.isEmpty();
+      noteRestrictions();
     }
     room = latest;
     creditBytes = latest.creditBytes();

@@ -50,6 +50,7 @@ final class RegionLimit {
   private static final class Flow {
     double levelBytes;
     long filledNanos;
+    long arrivedNanos;
     boolean heavy;
   }
 
@@ -76,6 +77,19 @@ final class RegionLimit {
             && !earlier.closed()
             && limit.heavyBytesPerSecond() > earlier.limit.heavyBytesPerSecond();
     flows = earlier == null || afresh ? new LinkedHashMap<>(16, 0.75f, true) : earlier.flows;
+  }
+
+  boolean hasHeavyFlows() {
+    return flows.values().stream().anyMatch(flow -> flow.heavy);
+  }
+
+  /** What stands in for it at the region's next leader, and holds back only the known flows. */
+  RegionLimit forNextLeader() {
+    int never = Integer.MAX_VALUE;
+    var open = new Room.Limit(limit.region(), Room.Closure.NONE, never, never, limit.creditBytes());
+    var next = new RegionLimit(open, null);
+    next.flows.putAll(flows);
+    return next;
   }
 
   Room.Closure closure() {
@@ -122,14 +136,14 @@ final class RegionLimit {
           if (flow.heavy) {
             return;
           }
-          fill(flow, bytes, limit.burstBytes(), nowNanos);
+          fill(flow, bytes, limit.burstBytes(), share.write, nowNanos);
           if (flow.heavy) {
             // The key explains its sender's excess, so the sender's other keys start afresh.
             whole.levelBytes = 0;
             whole.heavy = false;
           } else {
             // A larger burst, so that one hot key is found first.
-            fill(whole, bytes, 2 * limit.burstBytes(), nowNanos);
+            fill(whole, bytes, 2 * limit.burstBytes(), share.write, nowNanos);
           }
         });
     while (flows.size() > MAX_FLOWS) {
@@ -141,14 +155,23 @@ final class RegionLimit {
     return flows.computeIfAbsent(key, _ -> new Flow());
   }
 
-  /** The level is judged before it rises, so that no single request makes a flow heavy. */
-  private void fill(Flow flow, long bytes, long burstBytes, long nowNanos) {
+  /**
+   * The level is judged before it rises, so that no single request makes a flow heavy. Nor does a
+   * pause, after which a light flow's requests are admitted all at once.
+   */
+  private void fill(Flow flow, long bytes, long burstBytes, Write write, long nowNanos) {
     if (flow.levelBytes > 0) {
-      double leakedBytes = (nowNanos - flow.filledNanos) / 1e9 * limit.heavyBytesPerSecond();
+      long rate = limit.heavyBytesPerSecond();
+      long waitingRate = Math.min(rate, limit.burstBytes() * Room.Limit.BURSTS_PER_SECOND);
+      double leakedBytes =
+          Math.max(
+              (nowNanos - flow.filledNanos) / 1e9 * rate,
+              (write.arrivedNanos - flow.arrivedNanos) / 1e9 * waitingRate);
       flow.levelBytes = Math.max(0, flow.levelBytes - leakedBytes);
     }
     flow.heavy |= flow.levelBytes > burstBytes;
     flow.levelBytes += bytes;
     flow.filledNanos = nowNanos;
+    flow.arrivedNanos = write.arrivedNanos;
   }
 }

@@ -216,6 +216,32 @@ class GatewayNodeTest {
     assertThat(later.took).isBetween(ofSeconds(2), ofSeconds(3));
   }
 
+  @Test
+  void aLightSendersRequestsThatWaitedTogetherDoNotMakeItHeavy() {
+    announceRoom(0);
+    List<Sent> light = new ArrayList<>();
+    for (int request = 0; request < 30; request++) {
+      light.add(rig.write(0));
+      rig.world.runFor(ofMillis(100));
+    }
+    rig.nodes.getFirst().setRoom(1 << 20, new Room.Limit(0, Room.Closure.NONE, 1_000, 100, 0));
+
+    light.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(Stored.class));
+  }
+
+  @Test
+  void aHeavySenderWaitsUntilTheNextLeaderHasHadTimeToJudgeTheRegion() {
+    announceRoom(1 << 20, new Room.Limit(0, Room.Closure.NONE, 1_000, 500, 0));
+    becomeHeavy();
+    Sent heavy = rig.write(0);
+    rig.move(0, 1);
+    rig.announce(0);
+
+    assertThat(rig.await(rig.write(0, 1, 1, 1))).isInstanceOf(Stored.class);
+    assertThat(rig.await(heavy)).isInstanceOf(Stored.class);
+    assertThat(heavy.took).isBetween(ofSeconds(1), ofSeconds(3));
+  }
+
   private void becomeHeavy() {
     for (int batch = 0; batch < 2; batch++) {
       assertThat(rig.await(rig.writeMany(0, 50))).isInstanceOf(Stored.class);

@@ -33,6 +33,9 @@ public record Room(long incarnation, long version, long creditBytes, List<Limit>
    */
   public record Limit(
       int region, Closure closure, long heavyBytesPerSecond, long burstBytes, int creditBytes) {
+    /** Requests that had to wait count as spread over their wait, at up to this many bursts. */
+    public static final int BURSTS_PER_SECOND = 8;
+
     public static Limit closing(int region, Closure cause) {
       return new Limit(region, cause, 0, 0, 0);
     }

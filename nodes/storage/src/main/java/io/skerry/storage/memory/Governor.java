@@ -21,8 +21,6 @@ import java.util.List;
 public final class Governor {
   private static final long ASK_PERIOD_NANOS = 200_000_000;
 
-  private static final int NEARLY_LEVEL_ENTRIES = 100;
-
   private final Services services;
   private final Workers workers;
   private final Regions regions;
@@ -118,10 +116,7 @@ public final class Governor {
     }
   }
 
-  /**
-   * A small region may replay even under pressure, or a hot one would hold up its reads. So may one
-   * that is nearly level, or all its new writes would pile up behind the last few entries.
-   */
+  /** A small region may replay even under pressure, or a hot one would hold up its reads. */
   private void rationReplay() {
     boolean roomy = memory.used() < memory.slowLevel();
     boolean followersFit = followerBytes < memory.followerStopLevel();
@@ -134,11 +129,13 @@ public final class Governor {
     }
   }
 
-  /** A leader's reads wait for its replay, so that may take the room of heavy senders. */
+  /**
+   * A leader's reads wait for its replay, so that may take the room of heavy senders. It stops
+   * short of the light ones', or one failover would close all of the node's regions until the next
+   * flush.
+   */
   private boolean mayFinishReplay(Region region) {
-    boolean nearlyLevel = region.wantedSequence() - region.data().applied() <= NEARLY_LEVEL_ENTRIES;
-    return region.role() instanceof Leader
-        && memory.used() < (nearlyLevel ? memory.creditLevel() : memory.closeLevel());
+    return region.role() instanceof Leader && memory.used() < memory.closeLevel();
   }
 
   private List<Room.Limit> limits() {

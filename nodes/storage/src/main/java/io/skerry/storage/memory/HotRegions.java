@@ -35,6 +35,9 @@ final class HotRegions {
 
   private static final long MAX_PERIOD_NANOS = 1_000_000_000;
 
+  /** Requests that have waited come in together, so a rate over less than this means little. */
+  private static final long RATE_NANOS = 50_000_000;
+
   /** A sender with less than one part in this many of a region's bytes is never heavy. */
   private static final int LIGHT_DIVISOR = 10;
 
@@ -44,7 +47,7 @@ final class HotRegions {
     boolean slowed;
     boolean closed;
 
-    /** The least that it has held since it was slowed. */
+    /** The least that it has held since it was slowed, or since its replay. */
     long leastBytes;
 
     long periodStartNanos;
@@ -55,6 +58,9 @@ final class HotRegions {
     long peakBytesPerSecond;
 
     long heavyBytesPerSecond;
+
+    /** Whether a flood changed that rate in the last period. */
+    boolean finding;
   }
 
   private final Loop loop;
@@ -62,7 +68,7 @@ final class HotRegions {
   private final Lineage lineage;
   private final Map<Leader, Hot> hot = new LinkedHashMap<>();
   private long slowAboveBytes;
-  private long typicalBytes;
+  private long firstSlowAboveBytes;
   private long closeAboveBytes;
   private int gateways;
 
@@ -76,11 +82,16 @@ final class HotRegions {
   void review(List<Leader> leaders, long followerBytes, int activeGateways) {
     gateways = Math.max(1, activeGateways);
     slowAboveBytes = Long.MAX_VALUE;
+    firstSlowAboveBytes = Long.MAX_VALUE;
     closeAboveBytes = Long.MAX_VALUE;
     if (memory.bufferBytes() > memory.slowLevel()) {
       long[] sizes = leaders.stream().mapToLong(leader -> leader.data().bytes()).toArray();
-      typicalBytes = typicalBytes(sizes);
+      long typicalBytes = typicalBytes(sizes);
       slowAboveBytes = shareAt(memory.slowLevel(), sizes, followerBytes);
+      // Whatever its neighbours hold, no large region may take the node's last credit.
+      firstSlowAboveBytes =
+          Math.clamp(
+              typicalBytes, slowAboveBytes, shareAt(memory.crowdedLevel(), sizes, followerBytes));
       if (sizes.length > 1) {
         closeAboveBytes =
             Math.max(typicalBytes, shareAt(memory.closeLevel(), sizes, followerBytes));
@@ -95,7 +106,7 @@ final class HotRegions {
     long bytes = leader.data().bytes() + leader.intake().deferredBytes();
     Hot region = hot.isEmpty() ? null : hot.get(leader);
     // A region that has proved hot is held to its share, even when its neighbours are as large.
-    long shareBytes = region == null ? Math.max(typicalBytes, slowAboveBytes) : slowAboveBytes;
+    long shareBytes = region == null ? firstSlowAboveBytes : slowAboveBytes;
     boolean slowed = bytes > Math.min(shareBytes, memory.regionLevel()) || delaysReads(leader);
     if (region == null && slowed) {
       region = new Hot();
@@ -103,7 +114,7 @@ final class HotRegions {
     }
     Intake intake = leader.intake();
     if (region != null) {
-      judge(region, intake, bytes, slowed);
+      judge(region, leader, bytes, slowed);
     }
     if ((region != null && region.closed) || intake.deferredBytes() > memory.limit() / 4) {
       return Room.Limit.closing(leader.region(), Room.Closure.MEMORY);
@@ -114,7 +125,7 @@ final class HotRegions {
             leader.region(),
             Room.Closure.NONE,
             region.heavyBytesPerSecond,
-            memory.slowedGrowthBytes() / 8,
+            memory.lightBytesPerSecond() / Room.Limit.BURSTS_PER_SECOND,
             region.slowed ? 0 : pacedCreditBytes());
   }
 
@@ -131,10 +142,11 @@ final class HotRegions {
 
   /** What all gateways let in at once must not be enough to close the region. */
   private int pacedCreditBytes() {
-    return Math.clamp(memory.slowedGrowthBytes() / gateways, 1, PACED_CREDIT_BYTES);
+    return Math.clamp(memory.lightBytesPerSecond() / gateways, 1, PACED_CREDIT_BYTES);
   }
 
-  private void judge(Hot region, Intake intake, long bytes, boolean slowed) {
+  private void judge(Hot region, Leader leader, long bytes, boolean slowed) {
+    Intake intake = leader.intake();
     long now = loop.nowNanos();
     if (slowed && !region.slowed) {
       region.leastBytes = bytes;
@@ -143,11 +155,16 @@ final class HotRegions {
     region.slowed = slowed;
     if (slowed) {
       region.pacedUntilNanos = now + PACED_NANOS;
-      region.leastBytes = Math.min(region.leastBytes, bytes);
+      // What a new leader replays is no sender's doing, and closing the region would not stop it.
+      region.leastBytes =
+          intake.behind() ? leader.data().bytes() : Math.min(region.leastBytes, bytes);
     }
     measure(region, intake, bytes, now);
-    region.closed =
-        bytes > closeAboveBytes && bytes - region.leastBytes > memory.slowedGrowthBytes();
+    region.closed = bytes > closeAboveBytes && keepsGrowing(region, bytes);
+  }
+
+  private boolean keepsGrowing(Hot region, long bytes) {
+    return region.slowed && bytes - region.leastBytes > memory.slowedGrowthBytes();
   }
 
   private static void startPeriod(Hot region, Intake intake, long heldBytes, long now) {
@@ -158,28 +175,40 @@ final class HotRegions {
 
   /**
    * Halves the rate that makes a sender heavy, until the slowed region's own has halved, and again
-   * if it nears closing. A flood that comes later than the first measurement raises it again.
+   * if it keeps growing. A flood that comes later than the first measurement raises it again.
    */
   private void measure(Hot region, Intake intake, long heldBytes, long now) {
     long nanos = now - region.periodStartNanos;
     long bytes = intake.writtenBytes() - region.periodStartBytes;
     boolean flood = nanos > 0 && heldBytes - region.periodStartHeldBytes > memory.floodBytes();
-    if (!flood
-        && nanos < (bytes < memory.slowedGrowthBytes() ? MAX_PERIOD_NANOS : MIN_PERIOD_NANOS)) {
+    boolean brief = region.finding || bytes >= memory.lightBytesPerSecond();
+    if (!flood && nanos < (brief ? MIN_PERIOD_NANOS : MAX_PERIOD_NANOS)) {
       return;
     }
     startPeriod(region, intake, heldBytes, now);
-    long bytesPerSecond = (long) (bytes * 1e9 / nanos);
-    boolean nearsClosing = heldBytes - slowAboveBytes > (closeAboveBytes - slowAboveBytes) / 2;
+    long bytesPerSecond = 1 + (long) (bytes * 1e9 / Math.max(RATE_NANOS, nanos));
+    long rateBefore = region.heavyBytesPerSecond;
+    boolean outruns =
+        keepsGrowing(region, heldBytes)
+            && (heldBytes > closeAboveBytes || heldBytes - region.leastBytes > memory.chunkBytes());
+    // The flood may be over or held back, and the largest sender that is left is then no cause.
+    long light = outruns ? 0 : memory.lightBytesPerSecond();
     if (region.peakBytesPerSecond == 0) {
-      region.heavyBytesPerSecond = bytesPerSecond / 2;
-    } else if (region.slowed && (2 * bytesPerSecond > region.peakBytesPerSecond || nearsClosing)) {
-      region.heavyBytesPerSecond /= 2;
+      region.heavyBytesPerSecond = Math.max(light, bytesPerSecond / 2);
+    } else if (region.slowed && (2 * bytesPerSecond > region.peakBytesPerSecond || outruns)) {
+      region.heavyBytesPerSecond =
+          Math.clamp(light, region.heavyBytesPerSecond / 2, region.heavyBytesPerSecond);
     }
     region.peakBytesPerSecond = Math.max(region.peakBytesPerSecond, bytesPerSecond);
     // A sender may spread its requests over all gateways, each of which judges it alone.
     long least = region.peakBytesPerSecond / LIGHT_DIVISOR / gateways;
     region.heavyBytesPerSecond = Math.max(least, region.heavyBytesPerSecond);
+    // Until gateways have acted on a flood's new rate, growth is not the other senders' doing.
+    boolean finding = flood && region.heavyBytesPerSecond != rateBefore;
+    if (finding || region.finding) {
+      region.leastBytes = heldBytes;
+    }
+    region.finding = finding;
   }
 
   /**

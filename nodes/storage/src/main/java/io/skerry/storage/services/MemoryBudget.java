@@ -106,6 +106,11 @@ public final class MemoryBudget {
     return limit * 6 / 10;
   }
 
+  /** Above this a large region is slowed even if its neighbours are as large. */
+  public long crowdedLevel() {
+    return limit * 68 / 100;
+  }
+
   public long closeLevel() {
     return limit * 78 / 100;
   }
@@ -120,6 +125,11 @@ public final class MemoryBudget {
    * neighbours grow, and closing it then would save next to nothing.
    */
   public long slowedGrowthBytes() {
+    return limit / 20;
+  }
+
+  /** A sender at this rate leaves a slowed region's flushes some seconds to make room. */
+  public long lightBytesPerSecond() {
     return limit / 64;
   }
 
