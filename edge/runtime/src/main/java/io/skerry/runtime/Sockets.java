@@ -16,9 +16,13 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
+import io.skerry.base.env.Network.Packets;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
@@ -26,6 +30,14 @@ import java.util.concurrent.Executor;
 public final class Sockets {
   private static final boolean EPOLL = Epoll.isAvailable();
   private static final int BACKLOG = 4096;
+
+  /** Linux's {@code struct tcp_info}, of which Netty's own copy ends before the fields needed. */
+  private static final ChannelOption<ByteBuffer> TCP_INFO =
+      new RawUnixChannelOption("TCP_INFO", 6, 11, 224);
+
+  private static final int TOTAL_RETRANS_AT = 100;
+  private static final int DATA_SEGS_OUT_AT = 156;
+  private static final int DSACK_DUPS_AT = 216;
 
   private Sockets() {}
 
@@ -70,6 +82,17 @@ public final class Sockets {
           .setTcpKeepIntvl(1);
     }
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+  }
+
+  /** The kernel's counts. A packet that the peer got twice was only acknowledged late, not lost. */
+  public static Packets packets(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel) || !channel.isActive()) {
+      return Packets.NONE;
+    }
+    ByteBuffer info = channel.config().getOption(TCP_INFO).clear().order(ByteOrder.nativeOrder());
+    return new Packets(
+        Integer.toUnsignedLong(info.getInt(DATA_SEGS_OUT_AT)),
+        info.getInt(TOTAL_RETRANS_AT) - info.getInt(DSACK_DUPS_AT));
   }
 
   /** The class of outgoing connections that suits {@link #newEventLoops}. */

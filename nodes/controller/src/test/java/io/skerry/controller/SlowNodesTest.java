@@ -3,6 +3,7 @@ package io.skerry.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.timing.TimingMessage;
@@ -11,6 +12,7 @@ import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -191,6 +193,62 @@ final class SlowNodesTest {
           .allMatch(node -> node.address().startsWith("m2:") && node.leads() == 0);
       heal();
     }
+  }
+
+  /** As on a busy connection, where no ping is late for it. */
+  private void loseAndResendQuickly(String machine) {
+    cluster
+        .world
+        .network()
+        .slow(machine, new SimNetwork.Drag(Duration.ZERO, 0.1, false, Duration.ofMillis(20)));
+  }
+
+  @Test
+  void lossThatIsMendedQuicklyIsFoundToo() {
+    start(6);
+    loseAndResendQuickly("s1");
+    delayed.add("s1");
+    cluster.await("s1 to be empty", 5_000, () -> cluster.ledBy("s1").isEmpty());
+    assertThat(slow()).singleElement().asString().contains("id=s1", "packets from it");
+  }
+
+  @Test
+  void lossEverywhereOrAtOneGatewaySetsNobodyAside() {
+    for (int seed = 0; seed < 10; seed++) {
+      startOnMachines(seed);
+      (seed % 2 == 0 ? List.of("m0", "m1", "m2", "g1") : List.of("g1"))
+          .forEach(this::loseAndResendQuickly);
+      IntStream.range(16, 30).forEach(i -> delayed.add("s" + i));
+      cluster.run(10_000);
+      heal();
+      cluster.run(5_000);
+      assertThat(slow()).as("seed %d", seed).isEmpty();
+    }
+  }
+
+  @Test
+  void aSlowThirdIsFoundThoughItHasMostOfTheWitnesses() {
+    List<Address> witnesses = new ArrayList<>();
+    start(12);
+    cluster
+        .world
+        .network()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof TimingMessage.Watch watch && witnesses.isEmpty()) {
+                witnesses.addAll(watch.witnesses());
+              }
+              return true;
+            });
+    cluster.run(2_000);
+    List<String> third = witnesses.stream().limit(4).map(Address::host).toList();
+    third.forEach(node -> cluster.world.network().slow(node, new SimNetwork.Drag(DELAY, 0, true)));
+    // A healthy node's wait starts the examination, and the four stay witnesses.
+    delayed.add(witnesses.getLast().host());
+    cluster.await(
+        "all four to be empty",
+        5_000,
+        () -> third.stream().allMatch(node -> cluster.ledBy(node).isEmpty()));
   }
 
   @Test

@@ -49,16 +49,25 @@ public final class SimNetwork {
    *
    * @param loss the chance that a message must be sent again, which holds up those behind it too
    * @param bothWays whether it applies to what a host receives, as well as to what it sends
+   * @param resend how long it takes to send a lost message again: less if others follow it closely
    */
-  public record Drag(Duration delay, double loss, boolean bothWays) {
+  public record Drag(Duration delay, double loss, boolean bothWays, Duration resend) {
     public static final Drag NONE = new Drag(Duration.ZERO, 0, false);
-  }
 
-  private static final long RETRANSMISSION_NANOS = 200_000_000;
+    /** With a quiet connection's time to send again. */
+    public Drag(Duration delay, double loss, boolean bothWays) {
+      this(delay, loss, bothWays, Duration.ofMillis(200));
+    }
+  }
 
   private record Link(String from, String to) {}
 
   private record Detour(String from, Class<?> kind, Duration delay) {}
+
+  private static final class Counts {
+    long sent;
+    long lost;
+  }
 
   private final List<Detour> detours = new ArrayList<>();
   private final SimWorld world;
@@ -152,7 +161,8 @@ public final class SimNetwork {
     return world.random().nextLong(50_000, 400_000);
   }
 
-  private long dragNanos(String from, String to) {
+  private long dragNanos(String from, String to, Counts counts) {
+    counts.sent++;
     if ((drags.isEmpty() && slowLinks.isEmpty()) || from.equals(to)) {
       return 0;
     }
@@ -163,7 +173,9 @@ public final class SimNetwork {
       return nanos;
     }
     for (int losses = 0; losses < 2 && world.chance(drag.loss); losses++) {
-      nanos += RETRANSMISSION_NANOS << losses;
+      nanos += drag.resend.toNanos() << losses;
+      counts.sent++;
+      counts.lost++;
     }
     return nanos + drag.delay.toNanos();
   }
@@ -188,6 +200,8 @@ public final class SimNetwork {
     /** By every peer that this process has a connection with. */
     private final Map<Address, Long> lastArrivalNanos = new LinkedHashMap<>();
 
+    private final Map<Address, Counts> counts = new HashMap<>();
+
     Endpoint(SimProcess process, IdentityCheck check) {
       this.process = process;
       this.check = check;
@@ -209,6 +223,12 @@ public final class SimNetwork {
           "a protocol is opened once");
       return (to, message) ->
           send(to, message, new Packet(address, protocol.id(), protocol.codec().encode(message)));
+    }
+
+    @Override
+    public Packets packetsTo(Address peer) {
+      Counts known = counts.get(peer);
+      return known == null ? Packets.NONE : new Packets(known.sent, known.lost);
     }
 
     private void send(Address to, Object message, Packet packet) {
@@ -241,7 +261,9 @@ public final class SimNetwork {
       }
       long arrival =
           Math.max(
-              world.nowNanos() + latencyNanos() + dragNanos(id, to.host()),
+              world.nowNanos()
+                  + latencyNanos()
+                  + dragNanos(id, to.host(), counts.computeIfAbsent(to, _ -> new Counts())),
               lastArrivalNanos.getOrDefault(to, 0L));
       lastArrivalNanos.put(to, arrival);
       long delay = world.chance(faults.delay) ? longDelayNanos() : arrival - world.nowNanos();

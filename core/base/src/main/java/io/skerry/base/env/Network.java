@@ -11,6 +11,20 @@ public interface Network {
   /** Starts to speak a protocol. A process opens each protocol once. */
   <M> Channel<M> open(Protocol<M> protocol, Receiver<M> receiver);
 
+  /** What this process has sent on its present connection to a peer. It takes a system call. */
+  Packets packetsTo(Address peer);
+
+  /**
+   * Running counts of a connection's packets.
+   *
+   * @param lost sent again because they had not arrived. It falls if one proves to have arrived
+   *     after all
+   */
+  record Packets(long sent, long lost) {
+    /** There is no connection, or the system does not count. */
+    public static final Packets NONE = new Packets(0, 0);
+  }
+
   /** The sending side of a protocol. */
   interface Channel<M> {
     /**

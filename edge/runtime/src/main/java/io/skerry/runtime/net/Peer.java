@@ -5,6 +5,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
+import io.skerry.base.env.Network.Packets;
+import io.skerry.runtime.Sockets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +51,10 @@ final class Peer {
 
   long queuedBytes() {
     return queuedBytes;
+  }
+
+  Packets packets() {
+    return connections.isEmpty() ? Packets.NONE : Sockets.packets(connections.getLast().channel());
   }
 
   /** Copies in a whole frame, to leave at the end of this turn. */

@@ -127,6 +127,11 @@ public final class TcpNetwork implements Network {
     };
   }
 
+  @Override
+  public Packets packetsTo(Address to) {
+    return peer(to).packets();
+  }
+
   private <M> void enqueue(Peer peer, Protocol<M> protocol, M message) {
     long queued = peer.queuedBytes();
     if (queued > queueBudgetBytes / 4

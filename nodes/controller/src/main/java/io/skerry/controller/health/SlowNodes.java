@@ -76,6 +76,9 @@ public final class SlowNodes {
       Map<Address, String> evidence = new HashMap<>();
       findings.slow().forEach(finding -> evidence.put(finding.node(), finding.evidence()));
       votes.put(from, new Vote(findings.believed(), evidence, around.ticks().now()));
+      if (!findings.believed()) {
+        suspects.forgetExcuses();
+      }
       if (!evidence.isEmpty()) {
         judged().filter(node -> evidence.containsKey(node.address())).forEach(this::judge);
       }

@@ -65,6 +65,11 @@ final class Suspects {
     }
   }
 
+  /** Call when an examiner cannot tell. An examination that decided nothing excuses nobody. */
+  void forgetExcuses() {
+    excuses.clear();
+  }
+
   void review(WaitBoard board) {
     long now = around.ticks().now();
     examinedUntil.values().removeIf(until -> until <= now);
@@ -95,7 +100,7 @@ final class Suspects {
 
   /**
    * Witnesses stay for as long as they can, since their timings take seconds to gather. New ones
-   * are spread over machines.
+   * are spread over machines, and then over zones.
    */
   private void renewWitnesses() {
     witnesses.removeIf(node -> !fitToWitness(node));
@@ -107,7 +112,11 @@ final class Suspects {
           .forEach(others::add);
       Collections.shuffle(others, around.loop().random());
       while (witnesses.size() < WITNESSES && !others.isEmpty()) {
-        Member next = Collections.min(others, Comparator.comparingLong(this::witnessesBeside));
+        Member next =
+            Collections.min(
+                others,
+                Comparator.comparingLong(this::witnessesBeside)
+                    .thenComparingLong(this::witnessesInZone));
         others.remove(next);
         witnesses.add(next);
       }
@@ -118,6 +127,10 @@ final class Suspects {
     return witnesses.stream()
         .filter(other -> other.address().host().equals(node.address().host()))
         .count();
+  }
+
+  private long witnessesInZone(Member node) {
+    return witnesses.stream().filter(other -> other.zone().equals(node.zone())).count();
   }
 
   private boolean fitToWitness(Member node) {

@@ -1,5 +1,6 @@
 package io.skerry.control.timing;
 
+import io.skerry.base.env.Network.Packets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -11,6 +12,9 @@ import java.util.Deque;
  */
 final class Examinee {
   static final long WINDOW_NANOS = 5_000_000_000L;
+
+  /** A node that has shown no trouble for this long may have recovered along with the others. */
+  static final long STILL_NANOS = WINDOW_NANOS / 3;
 
   /** Under the 200 ms that TCP takes to send a lost packet again. */
   private static final long LATE_NANOS = 100_000_000;
@@ -27,6 +31,8 @@ final class Examinee {
 
   private final Deque<Sample> lateAnswers = new ArrayDeque<>();
   private final Deque<DiskTime> diskTimes = new ArrayDeque<>();
+  private final Losses fromNode = new Losses();
+  private final Losses toNode = new Losses();
   private boolean awaited;
   private long askedNanos = -GIVE_UP_NANOS;
   private long answeredNanos = -WINDOW_NANOS;
@@ -42,7 +48,7 @@ final class Examinee {
     return true;
   }
 
-  void onPong(TimingMessage.Pong pong, long nowNanos) {
+  void onPong(TimingMessage.Pong pong, Packets packetsToNode, long nowNanos) {
     if (pong.sentNanos() < answeredNanos) {
       return;
     }
@@ -55,6 +61,8 @@ final class Examinee {
     }
     long spanNanos = Math.min(nowNanos - answeredNanos, LONGEST_SPAN_NANOS);
     diskTimes.addLast(new DiskTime(nowNanos, spanNanos, pong.diskNanos()));
+    fromNode.record(pong.packets(), nowNanos);
+    toNode.record(packetsToNode, nowNanos);
     awaited = false;
     answeredNanos = nowNanos;
     busyNanos = pong.busyNanos();
@@ -73,6 +81,21 @@ final class Examinee {
   void forgetOld(long nowNanos) {
     lateAnswers.removeIf(sample -> nowNanos - sample.atNanos > WINDOW_NANOS);
     diskTimes.removeIf(sample -> nowNanos - sample.atNanos > DISK_WINDOW_NANOS);
+    fromNode.forgetOld(nowNanos);
+    toNode.forgetOld(nowNanos);
+  }
+
+  /** Whether it has shown any trouble lately, and so is worth pinging closely. */
+  boolean doubtful() {
+    return !lateAnswers.isEmpty() || fromNode.doubtful() || toNode.doubtful();
+  }
+
+  Losses fromNode() {
+    return fromNode;
+  }
+
+  Losses toNode() {
+    return toNode;
   }
 
   boolean answers(long nowNanos) {
@@ -80,7 +103,7 @@ final class Examinee {
   }
 
   boolean stillLate(long nowNanos) {
-    return !lateAnswers.isEmpty() && nowNanos - lateAnswers.getLast().atNanos < WINDOW_NANOS / 3;
+    return !lateAnswers.isEmpty() && nowNanos - lateAnswers.getLast().atNanos < STILL_NANOS;
   }
 
   int lateCount() {

@@ -15,21 +15,24 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's part in finding slow nodes. It reports its writes' waits, pings the nodes that the
- * controller names, and says which of them stand out. A node that has been late is pinged closely
- * whatever the controller says, so a new controller has the findings at once.
+ * controller names, and says which of them stand out. A node that has been late or lost packets is
+ * pinged closely whatever the controller says, so a new controller has the findings at once.
  */
 public final class Examiner {
   /** At this pace, a loss of one packet in ten shows within three seconds. */
   private static final long CLOSE_GAP_NANOS = 20_000_000;
 
-  private static final long LOOSE_GAP_NANOS = 200_000_000;
+  private static final long LOOSE_GAP_NANOS = 100_000_000;
   private static final long WATCH_LIFE_NANOS = 15_000_000_000L;
 
   /** A node is slow with this many late answers that took this long, if the witnesses had none. */
@@ -44,10 +47,18 @@ public final class Examiner {
   private static final double NOISE_KEPT_PER_BEAT = 0.983;
 
   private static final int MIN_WITNESSES = 2;
+
+  /**
+   * This many prompt witnesses clear the gateway and the network, even if they are not most. A
+   * third of the cluster may be slow, and a sample of seven often has four from that third.
+   */
+  private static final int ENOUGH_WITNESSES = 3;
+
   private static final long SLOW_DISK_NANOS = 40_000_000;
   private static final int SLOW_DISK_FACTOR = 4;
 
   private final Loop loop;
+  private final Network network;
   private final String machine;
   private final Network.Channel<TimingMessage> channel;
   private final Supplier<@Nullable Address> controller;
@@ -61,7 +72,7 @@ public final class Examiner {
   /** What to take from the loop's clock to get one that stands still while this process does. */
   private long clockOffsetNanos;
 
-  /** How many late answers the median witness has had lately. */
+  /** How many late answers the usual witness has had lately. */
   private double noise;
 
   private boolean accusing;
@@ -71,7 +82,8 @@ public final class Examiner {
     machine = context.self().address().host();
     this.controller = controller;
     clockOffsetNanos = loop.nowNanos();
-    channel = context.network().open(TimingMessage.PROTOCOL, this::receive);
+    network = context.network();
+    channel = network.open(TimingMessage.PROTOCOL, this::receive);
   }
 
   public WaitMeter waits() {
@@ -105,7 +117,7 @@ public final class Examiner {
         .removeIf(
             node ->
                 !named.contains(node.getKey())
-                    && (node.getValue().lateCount() == 0 || !findings.believed()));
+                    && (!node.getValue().doubtful() || !findings.believed()));
   }
 
   private void tell(TimingMessage message) {
@@ -119,7 +131,7 @@ public final class Examiner {
     if (message instanceof TimingMessage.Pong pong) {
       Examinee examinee = examinees.get(from);
       if (examinee != null) {
-        examinee.onPong(pong, awakeNanos());
+        examinee.onPong(pong, network.packetsTo(from), awakeNanos());
       }
     } else if (message instanceof Watch next && from.equals(controller.get())) {
       watch = next;
@@ -148,7 +160,7 @@ public final class Examiner {
     Set<Address> closely = new HashSet<>(watch.suspects());
     examinees.forEach(
         (node, examinee) -> {
-          if (examinee.lateCount() > 0) {
+          if (examinee.doubtful()) {
             closely.add(node);
           }
         });
@@ -173,12 +185,12 @@ public final class Examiner {
   private Findings judge(long nowNanos) {
     Collection<List<Examinee>> machines = witnessesByMachine(nowNanos);
     int witnesses = machines.stream().mapToInt(List::size).sum();
-    long usualCount = median(machines, nodes -> median(nodes, Examinee::lateCount));
+    long usualCount = usual(machines, Examinee::lateCount);
     noise = Math.clamp((double) usualCount, noise, 2 * NOISE_LIMIT);
     if (noise >= NOISE_LIMIT) {
       return new Findings(false, List.of());
     }
-    long usualLateNanos = median(machines, nodes -> median(nodes, Examinee::lateNanos));
+    long usualLateNanos = usual(machines, Examinee::lateNanos);
     List<Examinee> writers =
         examinees.values().stream().filter(node -> node.usualDiskNanos() > 0).toList();
     long usualDiskNanos = median(writers, Examinee::usualDiskNanos);
@@ -193,9 +205,54 @@ public final class Examiner {
           } else if (examinee.diskSlowerThan(
               Math.max(SLOW_DISK_NANOS, SLOW_DISK_FACTOR * usualDiskNanos))) {
             slow.add(new Finding(node, diskTime(examinee, usualDiskNanos)));
+          } else if (witnesses >= MIN_WITNESSES) {
+            loss(examinee, Examinee::fromNode, "from", machines, nowNanos)
+                .or(() -> loss(examinee, Examinee::toNode, "to", machines, nowNanos))
+                .ifPresent(evidence -> slow.add(new Finding(node, evidence)));
           }
         });
     return new Findings(true, slow);
+  }
+
+  /**
+   * The evidence, if the node loses packets in one direction and meanwhile the witnesses do not.
+   */
+  private static Optional<String> loss(
+      Examinee node,
+      Function<Examinee, Losses> direction,
+      String preposition,
+      Collection<List<Examinee>> machines,
+      long nowNanos) {
+    Losses losses = direction.apply(node);
+    long beganNanos = losses.beganNanos();
+    if (!losses.lossy(nowNanos)
+        || !mostAreSound(machines, witness -> direction.apply(witness).soundSince(beganNanos))) {
+      return Optional.empty();
+    }
+    Network.Packets packets = losses.since(beganNanos);
+    return Optional.of(
+        "its network lost %d of the last %d packets %s it, against under 1%% for other nodes"
+            .formatted(packets.lost(), packets.sent(), preposition));
+  }
+
+  private static boolean mostAreSound(
+      Collection<List<Examinee>> machines, Predicate<Examinee> sound) {
+    long count =
+        machines.stream()
+            .filter(nodes -> 2 * nodes.stream().filter(sound).count() > nodes.size())
+            .count();
+    return count >= Math.min(machines.size() / 2 + 1, ENOUGH_WITNESSES);
+  }
+
+  /** The figure of the median machine, or of the last of enough good ones. */
+  private static long usual(Collection<List<Examinee>> machines, ToLongFunction<Examinee> figure) {
+    List<Long> best =
+        machines.stream()
+            .map(nodes -> median(nodes, figure))
+            .sorted()
+            .limit(2 * ENOUGH_WITNESSES - 1)
+            .toList();
+    return median(best, Long::longValue);
   }
 
   /**

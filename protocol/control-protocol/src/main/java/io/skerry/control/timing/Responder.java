@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 /** A storage or log node's answers to the gateways that time it. */
 public final class Responder {
   private final Loop loop;
+  private final Network network;
   private final LongSupplier diskNanos;
   private final Network.Channel<TimingMessage> channel;
 
@@ -24,13 +25,16 @@ public final class Responder {
   private Responder(NodeContext context, LongSupplier diskNanos) {
     loop = context.loop();
     this.diskNanos = diskNanos;
-    channel = context.network().open(TimingMessage.PROTOCOL, this::receive);
+    network = context.network();
+    channel = network.open(TimingMessage.PROTOCOL, this::receive);
   }
 
   private void receive(Address from, TimingMessage message) {
     if (message instanceof TimingMessage.Ping(long sentNanos)) {
       channel.send(
-          from, new TimingMessage.Pong(sentNanos, loop.busyNanos(), diskNanos.getAsLong()));
+          from,
+          new TimingMessage.Pong(
+              sentNanos, loop.busyNanos(), diskNanos.getAsLong(), network.packetsTo(from)));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.skerry.control.timing;
 
 import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
 import io.skerry.base.env.Protocol;
 import java.util.List;
 
@@ -41,9 +42,11 @@ public sealed interface TimingMessage {
    *
    * @param busyNanos the node's {@link io.skerry.base.env.Loop#busyNanos}
    * @param diskNanos how long a log node's writes take at present; otherwise 0
+   * @param packets what the node has sent to this gateway
    */
   @Tag(4)
-  record Pong(long sentNanos, long busyNanos, long diskNanos) implements TimingMessage {}
+  record Pong(long sentNanos, long busyNanos, long diskNanos, Network.Packets packets)
+      implements TimingMessage {}
 
   /**
    * From a gateway that pings to the controller, at least once a second.
