@@ -57,7 +57,8 @@ final class SimProcess implements Loop {
 
   @Override
   public long nowNanos() {
-    return world.nowNanos() + clockOffsetNanos;
+    // A job runs in one instant, but sees the time that its calls have cost.
+    return world.nowNanos() + clockOffsetNanos + (inJob ? jobNanos : 0);
   }
 
   @Override

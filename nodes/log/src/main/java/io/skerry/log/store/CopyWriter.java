@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
 final class CopyWriter {
   private static final Logger LOG = LoggerFactory.getLogger(CopyWriter.class);
 
+  /** Longer than the gaps between one replica's pages. */
+  private static final long FETCH_GAP_NANOS = 500_000_000;
+
   /**
    * Consecutive entries of a region, each as a varint length and its bytes.
    *
@@ -27,11 +30,18 @@ final class CopyWriter {
   private final Catalog catalog;
   private List<Part> fetched = new ArrayList<>();
   private boolean writingFetched;
+  private long fetchEndsNanos;
 
   CopyWriter(NodeContext context, LogSettings settings, Catalog catalog) {
     this.settings = settings;
     this.context = context;
     this.catalog = catalog;
+    fetchEndsNanos = context.loop().nowNanos();
+  }
+
+  /** Whether entries from peers have been arriving just now. */
+  boolean fetching() {
+    return context.loop().nowNanos() - fetchEndsNanos < 0;
   }
 
   /** A side file holds one region, so that it goes as soon as that region flushes. */
@@ -41,6 +51,7 @@ final class CopyWriter {
 
   /** Parts that arrive together share a file, or a sync for each region would set the pace. */
   void keepFetched(Part part) {
+    fetchEndsNanos = context.loop().nowNanos() + FETCH_GAP_NANOS;
     fetched.add(part);
     writeFetched();
   }

@@ -118,7 +118,7 @@ final class EntryReader {
 
   /** While commits are slow, whether for the disk or the processor, one read runs at a time. */
   private int allowed(int usually) {
-    return journal.slow() ? 1 : usually;
+    return journal.times().slow() ? 1 : usually;
   }
 
   private void start(Request request) {

@@ -19,8 +19,6 @@ final class Journal {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final int RECENT_CHUNKS = 4;
-  private static final long LATELY_NANOS = 500_000_000;
-  private static final long SLOW_NANOS = 20_000_000;
 
   /** Whole batches that lie one after another in a segment. */
   private static final class Chunk {
@@ -40,6 +38,7 @@ final class Journal {
 
   private final Loop loop;
   private final SegmentWriter writer;
+  private final WriteTimes times;
   private final int chunkBytes;
   private final Runnable onDurable;
   private final Metrics.Counter writtenBytes;
@@ -56,15 +55,14 @@ final class Journal {
   private long imageRequired;
   private long imageDurable;
   private long pendingBytes;
-  private long writeBeganNanos;
-  private long lastWriteNanos;
-  private boolean writing;
+
   private boolean failing;
 
   Journal(
       NodeContext context, int chunkBytes, StoredFile segment, long nextBatch, Runnable onDurable) {
     loop = context.loop();
     writer = new SegmentWriter(context.disk());
+    times = new WriteTimes(loop);
     this.chunkBytes = chunkBytes;
     this.segment = segment;
     this.nextBatch = nextBatch;
@@ -93,24 +91,12 @@ final class Journal {
     return pendingBytes;
   }
 
-  /** The age of the write under way, or the time that the last one took if it ended lately. */
-  long writeNanos() {
-    long sinceNanos = loop.nowNanos() - writeBeganNanos;
-    if (writing) {
-      return Math.max(sinceNanos, lastWriteNanos);
-    }
-    return sinceNanos < lastWriteNanos + LATELY_NANOS ? lastWriteNanos : 0;
+  WriteTimes times() {
+    return times;
   }
 
   boolean failing() {
     return failing;
-  }
-
-  /** Whether the write under way, or one that has just ended, has kept its appends waiting. */
-  boolean slow() {
-    long sinceNanos = loop.nowNanos() - writeBeganNanos;
-    return (writing && sinceNanos > SLOW_NANOS)
-        || (lastWriteNanos > SLOW_NANOS && sinceNanos < 2 * lastWriteNanos);
   }
 
   /** Adds a record, which ends at what is now the segment's size. */
@@ -176,7 +162,7 @@ final class Journal {
 
   /** Starts to write what has been appended, unless a write is under way. */
   void flush() {
-    if (writing) {
+    if (times.writing()) {
       return;
     }
     if (closed.isEmpty() && imageRequired <= imageDurable) {
@@ -184,8 +170,7 @@ final class Journal {
     }
     Batch batch = closed.peekFirst();
     if (batch != null && batch.image <= imageDurable) {
-      writing = true;
-      writeBeganNanos = loop.nowNanos();
+      times.begin();
       write(batch);
     }
   }
@@ -202,23 +187,26 @@ final class Journal {
   private void write(Batch batch) {
     loop.offload(
         Loop.Pool.JOURNAL,
-        () -> {
-          long startNanos = loop.nowNanos();
-          Slice bytes = batch.bytes;
-          BatchHeader.stamp(
-              bytes.array(), bytes.offset(), bytes.end(), batch.number, batch.segment.generation);
-          writer.write(batch.segment, batch.position, bytes);
-          return loop.nowNanos() - startNanos;
-        },
-        nanos -> {
-          syncs.recordNanos(nanos);
+        () ->
+            times.time(
+                () -> {
+                  Slice bytes = batch.bytes;
+                  BatchHeader.stamp(
+                      bytes.array(),
+                      bytes.offset(),
+                      bytes.end(),
+                      batch.number,
+                      batch.segment.generation);
+                  writer.write(batch.segment, batch.position, bytes);
+                }),
+        took -> {
+          syncs.recordNanos(took.nanos());
           writtenBytes.add(batch.bytes.length());
           closed.removeFirst();
           batch.segment.unsyncedBytes -= batch.bytes.length();
           pendingBytes -= batch.bytes.length();
           durableBatch = batch.number;
-          lastWriteNanos = loop.nowNanos() - writeBeganNanos;
-          writing = false;
+          times.end(took);
           failing = false;
           onDurable.run();
         },

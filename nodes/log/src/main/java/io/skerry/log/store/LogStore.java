@@ -186,9 +186,12 @@ public final class LogStore {
     return uncommittedBytes > (long) TAILS * settings.tailBytes();
   }
 
-  /** How long a write to the journal takes at present; 0 if there has been none lately. */
+  /**
+   * How long the disk takes over a write to the journal at present. It is 0 if there has been none
+   * lately, and while this node rebuilds a replica, which keeps even a good disk's queue full.
+   */
   public long diskNanos() {
-    return journal.writeNanos();
+    return copies.fetching() ? 0 : journal.times().diskNanos();
   }
 
   public long journalledBytes() {
