@@ -107,7 +107,8 @@ final class ActiveController implements ControllerNode.Duty {
     regionKeeper = new RegionKeeper(around, roster, regions, moves);
     storeChecks = new StoreChecks(around, roster, this::onChange);
     WaitBoard waits = new WaitBoard(around.loop());
-    slowNodes = new SlowNodes(around, roster, waits, this::onChange);
+    slowNodes =
+        new SlowNodes(around, roster, waits, regionKeeper.recovery()::burdens, this::onChange);
     quarantine = new Quarantine(around, roster, regions, moves);
     drainer = new Drainer(around.ticks(), roster, regions, moves);
     surveys = new Surveys(around, regions);
@@ -205,7 +206,10 @@ final class ActiveController implements ControllerNode.Duty {
     splitter.tick(founding.placed());
     admin.tick();
     if (ticks.every(Ticks.PER_SECOND)) {
-      if (founding.placed() && !regionKeeper.gathering() && !drainer.working()) {
+      if (founding.placed()
+          && !regionKeeper.gathering()
+          && !regionKeeper.recovery().underWay()
+          && !drainer.working()) {
         balancer.everySecond(this::placer);
         splitPolicy.everySecond();
       }

@@ -56,7 +56,8 @@ final class ModelStorage implements StorageLink.Listener {
     void open() {
       boolean held = orders.get(id) instanceof RegionOrder.Lead lead && lead.held();
       boolean poisoned = cluster.poisoned.contains(id);
-      link.report(RegionReport.leading(id, epochOf(id), 1500, held || poisoned, held));
+      link.report(
+          RegionReport.leading(id, epochOf(id), 1500, held || poisoned || replaysSlowly, held));
       if (poisoned && !held) {
         context.loop().after(Duration.ofMillis(300), () -> cluster.crash(context.self().id()));
       }
@@ -89,6 +90,7 @@ final class ModelStorage implements StorageLink.Listener {
   final StorageLink link;
   final Map<Integer, RegionOrder> orders = new TreeMap<>();
   boolean declining;
+  boolean replaysSlowly;
   boolean logSilent;
   boolean backlogged;
   private final ModelCluster cluster;
@@ -107,6 +109,11 @@ final class ModelStorage implements StorageLink.Listener {
   long epochOf(int region) {
     Held one = held.get(region);
     return one == null || one.writer == null ? 0 : one.writer.epoch();
+  }
+
+  void finishReplays() {
+    replaysSlowly = false;
+    held.values().stream().filter(region -> region.writer != null).forEach(Held::open);
   }
 
   /** Appends to every region that it leads, which is also how it learns of a fence. */

@@ -252,6 +252,29 @@ final class SlowNodesTest {
   }
 
   @Test
+  void nothingMovesForItsSpeedWhileADeadNodesRegionsAreReplayed() {
+    start(6);
+    cluster.storage.values().forEach(node -> node.replaysSlowly = true);
+    cluster.world.host("s6").kill();
+    cluster.awaitServed(1_000);
+    String heir =
+        List.of("s1", "s2", "s3", "s4", "s5").stream()
+            .filter(id -> cluster.ledBy(id).size() > 4)
+            .findFirst()
+            .orElseThrow();
+    long epochs = cluster.epochs();
+    delayed.add(heir);
+    cluster.world.network().slow(heir, new SimNetwork.Drag(DELAY, 0, false));
+    cluster.start(cluster.world.host("s6"));
+    cluster.run(15_000);
+    assertThat(slow()).isEmpty();
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+
+    cluster.storage.forEach((id, node) -> cluster.world.host(id).post(node::finishReplays));
+    cluster.await("the heir to be empty", 3_000, () -> cluster.ledBy(heir).isEmpty());
+  }
+
+  @Test
   void atMostAThirdAreSetAside() {
     start(30);
     delay(13);

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,15 +53,28 @@ public final class SlowNodes {
   private final WaitBoard board;
   private final Suspects suspects;
   private final LaggingLeaders leaders = new LaggingLeaders();
+  private final Predicate<Member> recovering;
   private final Consumer<Member> onChange;
   private final Map<Address, Vote> votes = new HashMap<>();
   private List<Member> examiners = List.of();
   private Watch watch = Watch.NOTHING;
 
-  public SlowNodes(Surroundings around, Roster roster, WaitBoard board, Consumer<Member> onChange) {
+  /**
+   * Starts with no node aside.
+   *
+   * @param recovering whether a node's machine is busy taking over from dead nodes, which excuses
+   *     it
+   */
+  public SlowNodes(
+      Surroundings around,
+      Roster roster,
+      WaitBoard board,
+      Predicate<Member> recovering,
+      Consumer<Member> onChange) {
     this.around = around;
     this.roster = roster;
     this.board = board;
+    this.recovering = recovering;
     this.onChange = onChange;
     suspects = new Suspects(around, roster);
   }
@@ -130,7 +144,7 @@ public final class SlowNodes {
 
   private void setAside(Member node, String evidence) {
     boolean wasSlow = node.pace.slow();
-    if (!node.up() || (!wasSlow && !makeRoom(node.role()))) {
+    if (!node.up() || (!wasSlow && (recovering.test(node) || !makeRoom(node.role())))) {
       suspects.add(node);
       return;
     }

@@ -31,6 +31,7 @@ public final class RegionKeeper {
   private final Roster roster;
   private final RegionMap regions;
   private final Moves moves;
+  private final Recovery recovery;
 
   /** Regions that lack a leader or follower for want of a node. */
   private final Set<Integer> wanting = new TreeSet<>();
@@ -48,6 +49,11 @@ public final class RegionKeeper {
     this.roster = roster;
     this.regions = regions;
     this.moves = moves;
+    recovery = new Recovery(around.ticks(), roster);
+  }
+
+  public Recovery recovery() {
+    return recovery;
   }
 
   public boolean gathering() {
@@ -57,6 +63,7 @@ public final class RegionKeeper {
   public void tick() {
     ticksWithANodeUp = Math.min(ticksWithANodeUp + 1, JOINING_TICKS);
     reviewGathering();
+    recovery.tick();
   }
 
   /** Looks at the storage nodes as a whole. Failover waits for this, so call it when one joins. */
@@ -124,6 +131,9 @@ public final class RegionKeeper {
       wanting.add(region.id);
     } else {
       moves.failOver(region, heir, reason);
+      if (reason == Reason.FAILOVER) {
+        recovery.add(region);
+      }
     }
   }
 
