@@ -204,11 +204,10 @@ final class SlowNodesTest {
   }
 
   @Test
-  void lossThatIsMendedQuicklyIsFoundToo() {
+  void lossThatShowsInNoWaitOrPingIsFoundToo() {
     start(6);
     loseAndResendQuickly("s1");
-    delayed.add("s1");
-    cluster.await("s1 to be empty", 5_000, () -> cluster.ledBy("s1").isEmpty());
+    cluster.await("s1 to be empty", 8_000, () -> cluster.ledBy("s1").isEmpty());
     assertThat(slow()).singleElement().asString().contains("id=s1", "packets from it");
   }
 

@@ -25,6 +25,7 @@ public final class StorageLink extends ControlLink {
   private final Feed reports = new Feed();
   private final LoadMeter meter;
   private final StoreMonitor store;
+  private final Responder responder;
   private final Network.Channel<RollCallMessage> rollCall;
   private FeedCursor cursor = new FeedCursor(reports);
   private @Nullable Supplier<ControlMessage.DeleteProgress> deleter;
@@ -80,7 +81,7 @@ public final class StorageLink extends ControlLink {
     meter = new LoadMeter(listener::usage);
     this.listener = listener;
     rollCall = context.network().open(RollCallMessage.PROTOCOL, this::answerRollCall);
-    Responder.start(context, () -> 0);
+    responder = Responder.start(context, () -> 0);
   }
 
   /** Tells the controller of a region's new phase. A drop needs no report. */
@@ -181,6 +182,7 @@ public final class StorageLink extends ControlLink {
   protected void beforeBeat(boolean withStatus) {
     if (withStatus) {
       meter.sample(context.loop().nowNanos());
+      responder.reportLosses(active());
     }
     store.beat(listener.waitsForStore());
     cursor.beat();

@@ -64,11 +64,6 @@ public final class SimNetwork {
 
   private record Detour(String from, Class<?> kind, Duration delay) {}
 
-  private static final class Counts {
-    long sent;
-    long lost;
-  }
-
   private final List<Detour> detours = new ArrayList<>();
   private final SimWorld world;
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
@@ -161,8 +156,8 @@ public final class SimNetwork {
     return world.random().nextLong(50_000, 400_000);
   }
 
-  private long dragNanos(String from, String to, Counts counts) {
-    counts.sent++;
+  private long dragNanos(String from, String to, Consumer<Network.Packets> count) {
+    count.accept(new Network.Packets(1, 0));
     if ((drags.isEmpty() && slowLinks.isEmpty()) || from.equals(to)) {
       return 0;
     }
@@ -174,8 +169,7 @@ public final class SimNetwork {
     }
     for (int losses = 0; losses < 2 && world.chance(drag.loss); losses++) {
       nanos += drag.resend.toNanos() << losses;
-      counts.sent++;
-      counts.lost++;
+      count.accept(new Network.Packets(1, 1));
     }
     return nanos + drag.delay.toNanos();
   }
@@ -200,7 +194,7 @@ public final class SimNetwork {
     /** By every peer that this process has a connection with. */
     private final Map<Address, Long> lastArrivalNanos = new LinkedHashMap<>();
 
-    private final Map<Address, Counts> counts = new HashMap<>();
+    private final Map<Address, Packets> counts = new HashMap<>();
 
     Endpoint(SimProcess process, IdentityCheck check) {
       this.process = process;
@@ -227,8 +221,12 @@ public final class SimNetwork {
 
     @Override
     public Packets packetsTo(Address peer) {
-      Counts known = counts.get(peer);
-      return known == null ? Packets.NONE : new Packets(known.sent, known.lost);
+      return counts.getOrDefault(peer, Packets.NONE);
+    }
+
+    @Override
+    public Packets packetsToAll() {
+      return counts.values().stream().reduce(Packets.NONE, Packets::plus);
     }
 
     private void send(Address to, Object message, Packet packet) {
@@ -263,7 +261,7 @@ public final class SimNetwork {
           Math.max(
               world.nowNanos()
                   + latencyNanos()
-                  + dragNanos(id, to.host(), counts.computeIfAbsent(to, _ -> new Counts())),
+                  + dragNanos(id, to.host(), more -> counts.merge(to, more, Packets::plus)),
               lastArrivalNanos.getOrDefault(to, 0L));
       lastArrivalNanos.put(to, arrival);
       long delay = world.chance(faults.delay) ? longDelayNanos() : arrival - world.nowNanos();

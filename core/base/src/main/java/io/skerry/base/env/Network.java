@@ -14,6 +14,9 @@ public interface Network {
   /** What this process has sent on its present connection to a peer. It takes a system call. */
   Packets packetsTo(Address peer);
 
+  /** The sum over all present connections. */
+  Packets packetsToAll();
+
   /**
    * Running counts of a connection's packets.
    *
@@ -23,6 +26,14 @@ public interface Network {
   record Packets(long sent, long lost) {
     /** There is no connection, or the system does not count. */
     public static final Packets NONE = new Packets(0, 0);
+
+    public Packets plus(Packets other) {
+      return new Packets(sent + other.sent, lost + other.lost);
+    }
+
+    public Packets minus(Packets other) {
+      return new Packets(sent - other.sent, lost - other.lost);
+    }
   }
 
   /** The sending side of a protocol. */

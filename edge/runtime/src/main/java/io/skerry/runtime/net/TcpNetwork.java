@@ -132,6 +132,11 @@ public final class TcpNetwork implements Network {
     return peer(to).packets();
   }
 
+  @Override
+  public Packets packetsToAll() {
+    return peers.values().stream().map(Peer::packets).reduce(Packets.NONE, Packets::plus);
+  }
+
   private <M> void enqueue(Peer peer, Protocol<M> protocol, M message) {
     long queued = peer.queuedBytes();
     if (queued > queueBudgetBytes / 4

@@ -37,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
@@ -138,6 +140,21 @@ class TcpNetworkTest {
   void stop() {
     ends.forEach(end -> end.loop.close());
     assertThat(crashes).isEmpty();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theKernelCountsPacketsAndAHealthyConnectionLosesNone() throws Exception {
+    End sender = new End(free());
+    End receiver = new End(free());
+    for (int i = 0; i < 100; i++) {
+      sender.send(receiver.address, HELLO);
+      assertThat(receiver.next()).isInstanceOf(Heard.class);
+    }
+    sender.loop.post(() -> sender.events.add(sender.network.packetsToAll()));
+    Network.Packets packets = (Network.Packets) sender.next();
+    assertThat(packets.sent()).isBetween(100L, 110L);
+    assertThat(packets.lost()).isZero();
   }
 
   @Test

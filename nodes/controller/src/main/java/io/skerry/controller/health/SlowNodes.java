@@ -86,6 +86,8 @@ public final class SlowNodes {
         suspects.review(board);
         direct(false);
       }
+    } else if (message instanceof TimingMessage.Losing) {
+      suspects.addLosing(from);
     } else if (message instanceof Findings findings) {
       Map<Address, String> evidence = new HashMap<>();
       findings.slow().forEach(finding -> evidence.put(finding.node(), finding.evidence()));
@@ -228,7 +230,9 @@ public final class SlowNodes {
     Watch next = Watch.NOTHING;
     if (!board.nodeMicros().isEmpty() || judged().anyMatch(node -> node.pace.slow())) {
       List<Member> loosely =
-          judged().filter(node -> node.role() == Role.LOG || node.pace.slow()).toList();
+          judged()
+              .filter(node -> node.role() == Role.LOG || node.pace.slow() || suspects.losing(node))
+              .toList();
       next =
           new Watch(addresses(suspects.all()), addresses(loosely), addresses(suspects.witnesses()));
     }

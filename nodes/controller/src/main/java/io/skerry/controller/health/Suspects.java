@@ -1,6 +1,7 @@
 package io.skerry.controller.health;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.process.Surroundings;
@@ -24,6 +25,8 @@ final class Suspects {
   private static final int WITNESSES = 7;
   private static final int EXAMINATION_TICKS = 2 * Ticks.PER_SECOND;
 
+  private static final int LOSING_TICKS = 5 * Ticks.PER_SECOND;
+
   /** A node stands out if its wait is over the median by this much, and by a quarter. */
   private static final long MIN_EXCESS_MICROS = 15_000;
 
@@ -38,6 +41,7 @@ final class Suspects {
   private final Surroundings around;
   private final Roster roster;
   private final Map<Member, Long> examinedUntil = new LinkedHashMap<>();
+  private final Map<Address, Long> losingUntil = new HashMap<>();
   private final Map<Member, Excuse> excuses = new HashMap<>();
   private final List<Member> witnesses = new ArrayList<>();
 
@@ -65,6 +69,20 @@ final class Suspects {
     }
   }
 
+  /**
+   * Has a node that says it loses packets pinged loosely. It may stay a witness, since every node
+   * says so if the fault is the whole network's.
+   */
+  void addLosing(Address node) {
+    if (losingUntil.size() < MAX_SUSPECTS || losingUntil.containsKey(node)) {
+      losingUntil.put(node, around.ticks().now() + LOSING_TICKS);
+    }
+  }
+
+  boolean losing(Member node) {
+    return losingUntil.containsKey(node.address());
+  }
+
   /** Call when an examiner cannot tell. An examination that decided nothing excuses nobody. */
   void forgetExcuses() {
     excuses.clear();
@@ -73,6 +91,7 @@ final class Suspects {
   void review(WaitBoard board) {
     long now = around.ticks().now();
     examinedUntil.values().removeIf(until -> until <= now);
+    losingUntil.values().removeIf(until -> until <= now);
     excuses.values().removeIf(excuse -> excuse.until <= now);
     List<Long> waits = board.nodeMicros();
     long median = WaitBoard.median(waits);

@@ -13,9 +13,6 @@ import java.util.Deque;
 final class Examinee {
   static final long WINDOW_NANOS = 5_000_000_000L;
 
-  /** A node that has shown no trouble for this long may have recovered along with the others. */
-  static final long STILL_NANOS = WINDOW_NANOS / 3;
-
   /** Under the 200 ms that TCP takes to send a lost packet again. */
   private static final long LATE_NANOS = 100_000_000;
 
@@ -86,8 +83,8 @@ final class Examinee {
   }
 
   /** Whether it has shown any trouble lately, and so is worth pinging closely. */
-  boolean doubtful() {
-    return !lateAnswers.isEmpty() || fromNode.doubtful() || toNode.doubtful();
+  boolean doubtful(long nowNanos) {
+    return !lateAnswers.isEmpty() || fromNode.doubtful(nowNanos) || toNode.doubtful(nowNanos);
   }
 
   Losses fromNode() {
@@ -103,7 +100,7 @@ final class Examinee {
   }
 
   boolean stillLate(long nowNanos) {
-    return !lateAnswers.isEmpty() && nowNanos - lateAnswers.getLast().atNanos < STILL_NANOS;
+    return !lateAnswers.isEmpty() && nowNanos - lateAnswers.getLast().atNanos < WINDOW_NANOS / 3;
   }
 
   int lateCount() {

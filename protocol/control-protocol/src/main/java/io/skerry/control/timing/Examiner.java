@@ -117,7 +117,7 @@ public final class Examiner {
         .removeIf(
             node ->
                 !named.contains(node.getKey())
-                    && (!node.getValue().doubtful() || !findings.believed()));
+                    && (!node.getValue().doubtful(nowNanos) || !findings.believed()));
   }
 
   private void tell(TimingMessage message) {
@@ -160,7 +160,7 @@ public final class Examiner {
     Set<Address> closely = new HashSet<>(watch.suspects());
     examinees.forEach(
         (node, examinee) -> {
-          if (examinee.doubtful()) {
+          if (examinee.doubtful(nowNanos)) {
             closely.add(node);
           }
         });
@@ -224,12 +224,12 @@ public final class Examiner {
       Collection<List<Examinee>> machines,
       long nowNanos) {
     Losses losses = direction.apply(node);
-    long beganNanos = losses.beganNanos();
+
     if (!losses.lossy(nowNanos)
-        || !mostAreSound(machines, witness -> direction.apply(witness).soundSince(beganNanos))) {
+        || !mostAreSound(machines, witness -> direction.apply(witness).sound(nowNanos))) {
       return Optional.empty();
     }
-    Network.Packets packets = losses.since(beganNanos);
+    Network.Packets packets = losses.lately(nowNanos);
     return Optional.of(
         "its network lost %d of the last %d packets %s it, against under 1%% for other nodes"
             .formatted(packets.lost(), packets.sent(), preposition));

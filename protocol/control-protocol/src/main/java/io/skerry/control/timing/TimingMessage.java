@@ -56,6 +56,10 @@ public sealed interface TimingMessage {
   @Tag(5)
   record Findings(boolean believed, List<Finding> slow) implements TimingMessage {}
 
+  /** From a storage node to the controller, after a second in which it lost many packets. */
+  @Tag(6)
+  record Losing() implements TimingMessage {}
+
   /** A node that stands out, and why, in words for an operator. */
   record Finding(Address node, String evidence) {}
 }
