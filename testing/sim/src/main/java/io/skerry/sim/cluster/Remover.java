@@ -1,9 +1,11 @@
 package io.skerry.sim.cluster;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.logclient.Baseline;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
@@ -17,6 +19,8 @@ import io.skerry.sim.history.History;
 import io.skerry.sim.history.Removal;
 import io.skerry.sim.history.Write;
 import io.skerry.sim.promises.PointsGoOnlyWhenAsked;
+import io.skerry.storage.backup.RecoveryBaseline;
+import io.skerry.storage.manifest.StoredRegion;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
@@ -319,7 +323,26 @@ public final class Remover {
                 ? new Deletes.Reach(
                     List.of(cluster.shape().regionOf(region)), cluster.shape().regions())
                 : Deletes.Reach.EVERYWHERE),
-        () -> removal.done(world.nowNanos()));
+        () -> {
+          removal.done(world.nowNanos());
+          checkManifestsShowDeletes();
+        });
+  }
+
+  /** A restore or forced recovery takes a manifest that lacks a finished delete for an old one. */
+  private void checkManifestsShowDeletes() {
+    try {
+      int topics = RegionLayout.load(world.cluster(), world.store()).topics();
+      for (int topic = 0; topic < topics; topic++) {
+        Baseline found = StoredRegion.baseline(world.store(), world.cluster(), topic);
+        Baseline prepared = RecoveryBaseline.prepare(world.store(), world.cluster(), topic);
+        if (!found.manifests().containsAll(prepared.manifests())) {
+          throw world.failure("ManifestsShowDeletes: " + found + " would become " + prepared);
+        }
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private long anyTime() {
