@@ -188,9 +188,7 @@ class RemovalTest {
     try (Stream<Path> store = Files.walk(cluster.dataDir())) {
       for (Path object : store.filter(Files::isRegularFile).toList()) {
         try {
-          // A process's own output names the rules that were set.
-          if (!object.toString().endsWith(".log")
-              && Files.readString(object, ISO_8859_1).contains(text)) {
+          if (Files.readString(object, ISO_8859_1).contains(text)) {
             names.add(object.toString());
           }
         } catch (NoSuchFileException _) {

@@ -31,6 +31,11 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
 
   /** Conditions that must all hold. */
   public record MaskedSelector(List<MaskedCondition> conditions) {
+    static MaskedSelector of(Selector clear, String salt) {
+      return new MaskedSelector(
+          clear.conditions().stream().map(each -> MaskedCondition.of(each, salt)).toList());
+    }
+
     @Override
     public String toString() {
       return conditions.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
@@ -71,14 +76,7 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
   public static AuditLine ofDelete(Deletes.Delete delete, String asker, String salt) {
     Deletion clear = delete.deletion();
     List<MaskedSelector> selectors =
-        clear.selectors().stream()
-            .map(
-                selector ->
-                    new MaskedSelector(
-                        selector.conditions().stream()
-                            .map(condition -> MaskedCondition.of(condition, salt))
-                            .toList()))
-            .toList();
+        clear.selectors().stream().map(selector -> MaskedSelector.of(selector, salt)).toList();
     return new AuditLine(
         delete.id(),
         delete.startedAtMillis(),

@@ -81,11 +81,15 @@ public record Policy(long periodMillis, List<Rule> rules) {
                 rule -> rule.periodMillis < old.periodOf(rule.selector).orElse(old.periodMillis));
   }
 
-  /** For logs. */
-  @Override
-  public String toString() {
+  /** With the audit's digests in place of label values, since no purge reaches what is printed. */
+  public String forLogs(String salt) {
     return rules.stream()
-        .map(rule -> ", " + describe(rule.periodMillis) + " for " + rule.selector)
+        .map(
+            rule ->
+                ", "
+                    + describe(rule.periodMillis)
+                    + " for "
+                    + AuditLine.MaskedSelector.of(rule.selector, salt))
         .collect(Collectors.joining("", describe(periodMillis), ""));
   }
 

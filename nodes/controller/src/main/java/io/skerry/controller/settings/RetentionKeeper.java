@@ -105,8 +105,8 @@ public final class RetentionKeeper {
           if (reply instanceof AdminReply.Done) {
             LOG.warn(
                 "retention was [{}] and is now [{}], with a grace of {}{}",
-                before.policy(),
-                current().policy(),
+                before.policy().forLogs(around.cluster().id()),
+                current().policy().forLogs(around.cluster().id()),
                 Duration.ofMillis(current().graceMillis()),
                 change.acceptClock() ? ", by the nodes' clocks" : "");
             onDone.accept(new AdminReply.RetentionState(before, current(), wall.getAsLong(), true));
