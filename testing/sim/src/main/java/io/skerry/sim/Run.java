@@ -38,7 +38,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -136,8 +135,7 @@ public final class Run {
         case SICK_NODE -> ail(Ailments::spoilOneLinkToTheStore, Duration.ofSeconds(15));
         case PAUSE_IN_OUTAGE ->
             ail(Ailments::pauseALeaderWhileTheStoreIsDown, Duration.ofSeconds(4));
-        case POISONED_REGION ->
-            ail(Ailments::poisonARegion, Duration.ofSeconds(10), Ailments.REGION);
+        case POISONED_REGION -> ail(Ailments::poisonARegion, Duration.ofSeconds(10));
         case SLOW_LOG_LEADER -> promises.add(slowdowns().slowALogLeader());
         case SLOW_STORAGE_MACHINE -> promises.add(slowdowns().slowAStorageMachine());
         case NOBODY_IS_SLOW -> slowdowns().slowNobodyInParticular();
@@ -410,10 +408,11 @@ public final class Run {
     new VoterChurn(cluster).run();
   }
 
-  private void ail(Consumer<Ailments> ailment, Duration longestStop, Integer... excused) {
-    promises.add(new EveryRegionKeepsTakingWrites(longestStop, Set.of(excused)));
+  private void ail(Consumer<Ailments> ailment, Duration longestStop) {
+    Ailments ailments = new Ailments(cluster);
+    promises.add(new EveryRegionKeepsTakingWrites(longestStop, ailments::excuses));
     warmUp();
-    ailment.accept(new Ailments(cluster));
+    ailment.accept(ailments);
   }
 
   private void converge() {

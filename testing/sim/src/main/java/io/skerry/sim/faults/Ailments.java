@@ -3,32 +3,49 @@ package io.skerry.sim.faults;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.NodeStatus;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.query.node.RegionSource;
 import io.skerry.sim.cluster.SimCluster;
+import io.skerry.sim.history.Write;
 import io.skerry.storage.StorageNode;
 import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Faults of one storage node or region that must not spread, each dealt to a running cluster. */
 public final class Ailments {
   /** The region that ails, or whose leader does. */
-  public static final int REGION = 0;
+  private static final int REGION = 0;
 
   private static final Duration STEP = Duration.ofMillis(100);
 
   /** Three leaders to suspect a region, three trials among six regions, and one retry. */
   private static final int MOST_LEADERS = 7;
 
+  /** With the store down, a region that holds this much of a buffer may refuse writes. */
+  private static final double FULL_SHARE = 0.4;
+
+  /** How often a storage node reports its memory. */
+  private static final long REPORT_NANOS = 1_000_000_000;
+
   private final SimCluster cluster;
   private final SimWorld world;
+  private Predicate<Write> excused = _ -> false;
 
   public Ailments(SimCluster cluster) {
     this.cluster = cluster;
     world = cluster.world();
+  }
+
+  /** Whether the ailment may hold up this write. */
+  public boolean excuses(Write write) {
+    return excused.test(write);
   }
 
   /** A leader loses the object store, or all but a trickle of it. */
@@ -45,16 +62,38 @@ public final class Ailments {
   public void pauseALeaderWhileTheStoreIsDown() {
     call(new AdminRequest.FlushAll());
     SimHost leader = world.host(leader());
+    List<Long> fullAtNanos = new ArrayList<>();
+    SimNetwork.Filter watcher =
+        (_, _, message) -> {
+          if (reportsAFullRegion(message)) {
+            fullAtNanos.add(world.nowNanos());
+          }
+          return true;
+        };
+    world.network().addFilter(watcher);
     world.store().setErrorChance(1);
     leader.pause();
     world.runFor(Duration.ofSeconds(2));
     leader.resume();
     world.runFor(Duration.ofSeconds(4));
     world.store().setErrorChance(0);
+    world.network().removeFilter(watcher);
+    if (!fullAtNanos.isEmpty()) {
+      long fromNanos = fullAtNanos.getFirst() - REPORT_NANOS;
+      long untilNanos = world.nowNanos();
+      excused = write -> write.sentNanos() >= fromNanos && write.sentNanos() < untilNanos;
+    }
+  }
+
+  private static boolean reportsAFullRegion(Object message) {
+    return message instanceof ControlMessage.Heartbeat heartbeat
+        && heartbeat.status() instanceof NodeStatus.Storage memory
+        && (double) memory.largestRegionBytes() > FULL_SHARE * (double) memory.bufferLimit();
   }
 
   /** Any node dies as soon as it can show one region's data, and is restarted within a second. */
   public void poisonARegion() {
+    excused = write -> write.batches().stream().anyMatch(batch -> batch.region() == REGION);
     List<SimHost> dead = new ArrayList<>();
     for (int step = 1; step <= 400; step++) {
       for (SimHost host : world.hosts(Role.STORAGE)) {

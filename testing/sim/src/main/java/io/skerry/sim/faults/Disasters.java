@@ -148,8 +148,12 @@ public final class Disasters {
   }
 
   private void forceEveryTopic() throws IOException {
-    LOG.info("FORCE every topic");
-    for (Map.Entry<Integer, List<String>> topic : ForcedRecovery.voters(world.store()).entrySet()) {
+    force(ForcedRecovery.voters(world.store()));
+  }
+
+  private void force(Map<Integer, List<String>> votersByTopic) throws IOException {
+    LOG.info("FORCE topics {}", votersByTopic.keySet());
+    for (Map.Entry<Integer, List<String>> topic : votersByTopic.entrySet()) {
       List<String> voters = topic.getValue();
       ForcedRecovery.force(
           world.store(),
@@ -163,21 +167,30 @@ public final class Disasters {
   /**
    * The other nodes run on, and the right disks are put back in the end, so nothing may be lost.
    */
-  private void rollBackAndRepent(Map<SimHost, SimDisk.Image> old) {
+  private void rollBackAndRepent(Map<SimHost, SimDisk.Image> old) throws IOException {
     old.keySet().forEach(SimHost::losePower);
     Map<SimHost, SimDisk.Image> right = logDisks();
-    for (Map<SimHost, SimDisk.Image> disks : List.of(old, right)) {
-      LOG.info("REPLACE every log disk");
-      disks.keySet().forEach(SimHost::losePower);
-      disks.forEach((host, image) -> host.disk().restore(image));
-      disks.keySet().forEach(cluster::start);
-      if (disks.equals(old)) {
-        // A topic that served would now demote this node.
-        runUpTo(4);
-        world.pick(world.hosts(Role.LOG)).kill();
-      }
-      world.runFor(QUIET);
+    NewTopics newTopics = new NewTopics(world);
+    replaceLogDisks(old);
+    // A topic that served would now demote this node.
+    runUpTo(4);
+    world.pick(world.hosts(Role.LOG)).kill();
+    world.runFor(QUIET);
+    Map<Integer, List<String>> wentOn = newTopics.thatWentOn();
+    replaceLogDisks(right);
+    world.runFor(QUIET);
+    if (!wentOn.isEmpty() && !right.keySet().stream().allMatch(cluster::ready)) {
+      // For these topics the right disks were a rollback too, which takes an operator.
+      stopEverything();
+      force(wentOn);
     }
+  }
+
+  private void replaceLogDisks(Map<SimHost, SimDisk.Image> disks) {
+    LOG.info("REPLACE every log disk");
+    disks.keySet().forEach(SimHost::losePower);
+    disks.forEach((host, image) -> host.disk().restore(image));
+    disks.keySet().forEach(cluster::start);
   }
 
   /** Loses every disk, and starts again on a store restored from a backup or from the old store. */

@@ -6,21 +6,21 @@ import io.skerry.sim.history.Write;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * P8: whatever ails one node or region, none is stopped for long. A region is stopped from a write
  * that is refused or kept waiting, until one is acknowledged.
  *
- * @param excused regions that may stop, along with any request that touches them
+ * @param excused the writes that may be held up
  */
-public record EveryRegionKeepsTakingWrites(Duration limit, Set<Integer> excused)
+public record EveryRegionKeepsTakingWrites(Duration limit, Predicate<Write> excused)
     implements Promise {
   @Override
   public void check(History history) {
     Map<Integer, Write> firstUnserved = new HashMap<>();
     for (Write write : history.writes()) {
-      if (write.batches().stream().anyMatch(batch -> excused.contains(batch.region()))) {
+      if (excused.test(write)) {
         continue;
       }
       for (Batch batch : write.batches()) {
