@@ -38,6 +38,37 @@ save most of that and add about 0.4 s to the double fault. We kept the simpler w
   runbook, not by a test. Generations are now also reserved in the object store. Deriving them from the clock
   would have been simpler, but would add three bytes to every log entry and make safety depend on a clock.
 
+## A machine or zone that falls silent
+
+On separate machines at 5M points/s, a silent storage machine cost a wait of 2.0 s against a target of 1.5, of which 1.2 s was detection.
+On a busy cluster some node has nearly always been late in the last minute, which stretches everyone's timeout by up to half.
+
+| Option | Why not, or why |
+| --- | --- |
+| Halve the timeout | A collection or a stutter of 0.3 s would then fail a node over |
+| More heartbeats | They gain at most 0.2 s, and are most of an idle node's wake-ups |
+| Gateways and log nodes hear nothing either | That clears the controller's own network, but a paused process is silent to them too |
+| Ask the node's kernel, by a new connection | It tells a pause from a dead machine, even for a lone node. But it needs a second timeout, a new call in the transport, and a model of it in the simulator |
+| **All of a machine's or zone's nodes are silent** | Chosen, and the only one built (28e42159). A pause silences one process, not ten. It needs no message and no timer |
+
+A place with three nodes or more gets half the timeout, unstretched. Most other nodes must have been heard over a beat later, which a cut at
+the controller cannot bring about. A place that comes back at once, as a stuttering machine does, gets the full timeout for a minute, and
+is examined for [slowness](slow-nodes.md) before the balancer fills it. A standby judges the active controller by its zone too.
+
+These are the milliseconds until every region is served, in `SilentPlacesTest`'s model, over 20 seeds. They leave out the log's election and replay.
+
+| Fault | Before | After |
+| --- | --- | --- |
+| A machine of four nodes, a second after another node stalled | 1,290 to 1,600, median 1,550 | 390 to 690, median 550 |
+| A zone, with the active controller | 950 to 1,200, median 1,060 | 440 to 700, median 510 |
+
+We expected timers between the verdict and the new routes, and found none: orders, claims and routes all follow messages. A *new* controller had two. It
+looked at who was down, and at whether the rest had joined, only on its 100 ms tick. With only the second removed, the zone's row still reached 800.
+
+On real processes under load, a zone of three storage nodes that got SIGSTOP was down after 0.43, 0.48, 0.56 and 0.56 s, and one of them alone after 1.07 and 1.10 s.
+
+A node that is alone on its machine keeps the full second, unless its zone goes too. The runs on separate machines were not repeated.
+
 ## A node that only the gateways have lost
 
 Such a node kept its heartbeats and its log, so it kept its regions, and they took no writes until the cut

@@ -307,7 +307,7 @@ One run each, with seeds that had not been used. The points are those of the bul
 | `--spares --seed 5910` | 2 | 17.0M | Passed |
 
 In `lossy-log` the leader had not been set aside after 10 s. No write failed, and the longest pause was 0.7 s. In its two earlier runs that took 9.0 and 6.7 s. The limit
-stays, so the default suite will fail now and then until packet loss is found sooner. Histograms of the storage nodes' heaps, under the default load, showed translations of
+stayed, and loss is now [found sooner](slow-nodes.md#loss-on-a-busy-connection). Histograms of the storage nodes' heaps, under the default load, showed translations of
 gateways' numbers on all four, and batches in flight for nodes that write to two topics.
 
 Of 103 planted bugs, 102 were caught within seeds 0 to 1,999. `undo-writes-nothing` was missed there, and caught by seed 4,103. Of 50,400 new seeds, three failed.
@@ -315,9 +315,18 @@ Of 103 planted bugs, 102 were caught within seeds 0 to 1,999. `undo-writes-nothi
 | Seed | What happened | Verdict |
 | --- | --- | --- |
 | 9034373 | Moves to one storage node hung for good | A real fault. A split ended a topic while each log node owed that node a page of it. Log nodes ignored the read and its probes, so the node never asked them for any page again. Fixed in 24d348d |
-| 9025806 | With the store down, the only region passed 40% of its buffer, and its sender got 503 | Allowed by P4, and not by the scenario, which is older than that level. Left failing |
-| 9000846 | A topic was founded just before all log disks went back, and then took its first writes. Putting the later disks back was a second rollback, and the topic rightly waited for an operator | The scenario expects too much. Left failing |
+| 9025806 | With the store down, the only region passed 40% of its buffer, and its sender got 503 | Allowed by P4, and not by the scenario, which is older than that level. See below |
+| 9000846 | A topic was founded just before all log disks went back, and then took its first writes. Putting the later disks back was a second rollback, and the topic rightly waited for an operator | The scenario expects too much. See below |
 
-On 24d348d, the 13 scenarios with splits passed again (`--seed 5913`), and 56,000 further seeds ran. One failed, and is left failing. In 91094956 a machine with three storage
-nodes and a log node got 300 ms of delay. They were set aside 9 to 16 s later, where the scenario allows 10, and meanwhile a write waited 1.7 s. Why was not
-looked into. The other modes and the planted bugs were not run again.
+On 24d348d, the 13 scenarios with splits passed again (`--seed 5913`), and 56,000 further seeds ran. One failed. In 91094956 a machine with three storage
+nodes and a log node got 300 ms of delay. They were set aside 9 to 16 s later, where the scenario allows 10, and meanwhile a write waited 1.7 s. That was
+[a real fault](slow-nodes.md#a-slow-third-among-the-witnesses), since fixed. The other modes and the planted bugs were not run again.
+
+A second look at the other two seeds agreed that the system kept its promises. In 9025806 the region held 41% of the buffer 0.15 s before the write that was refused. In 9000846 no writer had
+heard of a commit in the new topic, so nothing could show its rollback. A larger buffer, or no splits before a rollback, would have changed every seed of those scenarios. Instead each
+has an exception that holds only where the run shows its cause, and both seeds pass with it on the code on which they failed.
+
+| Scenario | Only if | Then |
+| --- | --- | --- |
+| `PAUSE_IN_OUTAGE` | A storage node reports a region over 40% of its buffer while the store is down | Writes sent from a second before that report until the store returns may be refused |
+| `ROLLED_BACK_LOG`, `BRIEF_ROLLBACK` | A topic that a split added, and that had no manifest, answered a client or changed members on the old disks, and the log is not ready on the later ones | The operator forces that topic alone. No acknowledged write may be lost, as before |

@@ -96,6 +96,6 @@ is more gateways, or a cheaper way to send a backlog.
 - A gateway that has just started is given its whole share at once. It is silent for over a second, and writes wait up to 4 s.
 - A storage machine that starts ten JVMs is given regions while they still fill its cores. Writes waited up to 2.1 s, on and off for 30 s.
 - Log nodes were set aside a dozen times with no fault injected, always for writes of 50 to 220 ms against their peers' 2 ms. Most had hosts that took a
-  third of their cores, or had just rebuilt their replicas. We did not find out whether rebuilding is the cause. No storage node was.
+  third of their cores, or had just rebuilt their replicas. The node's own work [counted as its disk's time](slow-nodes.md#a-log-nodes-own-work-is-not-its-disk), and no longer does. No storage node was.
 - A controller restarted during the storage nodes' rolling restart, before 39bb1f7, cost 4.7 s and 1,180 refusals.
 - After a zone's return, its replicas and leaders take three minutes to move back.

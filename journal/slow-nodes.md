@@ -29,21 +29,21 @@ queries a second and three clients that counted every series, at 3.6 s a query.
 
 ## What is the evidence?
 
-Only the last option was built.
+At first only the last option was built.
 
 | Option | Why not, or why |
 | --- | --- |
 | The waits of real writes | They are free, and are what matters. But a hot region, a move or a slow topic looks the same as a slow node. A lone log leader has no peer. And the evidence ends with the cure, so only a relapse could show that a node is still slow |
 | The lateness of heartbeats | Also free. But four a second are too few for 10% loss, and the judge would be the controller, which may be the slow one |
 | Ping every node all the time | 24,000 more messages a second at 1,000 nodes, for four samples a second at each of three gateways |
-| TCP's count of retransmissions | Sharp for loss, blind to the other three faults, and unknown to the simulator |
+| TCP's count of retransmissions | Sharp for loss, blind to the other three faults, and unknown to the simulator. It was [added later](#loss-on-a-busy-connection) |
 | **Waits raise a suspicion, and pings decide** | Chosen. Followers and empty nodes answer pings as leaders do. Log nodes are few, so they are always pinged, which saves a second of their five |
 
-In calm, each gateway sends one report a second, and three of them ping each log node five times a second. `SlowNodesTest` counts under
+In calm, each gateway sends one report a second, and three of them ping each log node ten times a second (five at first). `SlowNodesTest` counts under
 ten messages a second for 200 storage nodes, a number that does not depend on how many there are.
 
 **One ping at a time.** With pings on a clock, one long pause makes many of them late. With the next one sent only after an answer, a pause
-of any length makes one. So "three late answers" needs no rule about pauses. It also makes loss show: a lost answer has no
+of any length makes one. So "three late answers" needs no rule about pauses. It also makes loss show on a quiet connection: a lost answer has no
 packet behind it to prompt a quick resend, and costs the full 200 ms.
 
 **Busy is not slow.** A node that is late through a hot region, heavy queries or a cold JVM would pass the trouble on with its regions. Each
@@ -72,5 +72,56 @@ which runs seven times too slowly when the controller itself stutters.
 - **A node that had recovered held the only place aside,** of three log nodes, for up to 15 minutes. It now makes way.
 - **The P8 checker first failed on waits that no slow node caused.** The simulator's 16 KiB tail drops appends whenever a few large ones
   meet, and they are sent again up to half a second later. The slow scenarios run with a tail of 1 MiB, and the checker's limit stayed.
+
+## Loss on a busy connection
+
+The fault suite's `lossy-log` failed now and then: a leader that lost 10% of its packets was not set aside in 10 s. We printed every ping. An
+idle log node answered 9 to 14% of them late, as designed. **The leader answered 1.5 to 6% late,** since its receipts share the connection,
+and the next receipt has a lost answer sent again within milliseconds. That is 0.5 to 1.4 late answers a second, where the rule needs about six in 5 s at both gateways at once.
+The simulator could not show it: its losses always took 200 ms.
+
+| Option | Why not, or why |
+| --- | --- |
+| Fewer late answers, or the sum over gateways | On a crowded machine healthy nodes had up to two in 10 s, and the leader as few as five |
+| A connection for pings alone | It restores the 10%, but changes the handshake, and 0.4.0 would send its own traffic on it |
+| **The kernel's counts for the connection** | Chosen (9dd2d891). One system call gives packets sent, sent again, and found to have arrived twice. It sees every loss, mended or not |
+
+A share is compared, not a count, so a hot node with ordinary congestion stays. The witnesses must have lost next to nothing over the same seconds.
+
+That left storage nodes slow to be found. They are pinged only once their mean wait stands out, which such loss hardly brings about. And we first measured the share from the
+oldest loss remembered, so one stray loss diluted it for seconds ("85 of the last 2,830"). Now a storage node says when it loses packets, and loss is judged by the second
+(e0e3968b). The two went in together.
+
+Seconds until the node is set aside and leads nothing, with eleven nodes and their load on four cores of a shared machine, some runs beside a build:
+
+| Build | `lossy-log` | `lossy-storage` |
+| --- | --- | --- |
+| 04b67c2c | 6.5, 6.7, 7.2, 7.4, 9.2, and one over 10 | Not run |
+| The same, printing each ping | 5.4, 8.6, and three over 10 | Not run |
+| With the kernel's counts, and ten pings a second | 2.6 to 4.0 in four runs | 4.2, 5.8, 8.0, 9.5 |
+| And the storage node's word | 2.6 to 3.0 in four runs | 3.1 to 4.0 in four runs |
+
+## A slow third among the witnesses
+
+In seed 91094956, four of twelve nodes were slow, and all four were among the seven witnesses, as they are one time in fourteen. The median witness was late, so the only gateway
+doubted itself. The nodes that it could not judge were then excused for 30 s as if it had cleared them, and its memory of the noise asked for more late
+answers than a 600 ms round trip allows. Now three prompt machines clear a gateway, an examination that decides nothing excuses nobody, and witnesses are spread
+over zones (9dd2d891). The first alone decides `aSlowThirdIsFoundThoughItHasMostOfTheWitnesses`.
+
+## A log node's own work is not its disk
+
+In [the runs at full size](faults-at-full-size.md), log nodes were set aside twelve times with no fault, for "writes of 50 to 220 ms". A write was timed on the loop, from handing
+it to the writing thread until its callback ran. So a busy loop, a collection and a wait for a core all counted as the disk, although pings forgive the same three.
+`DiskTimeTest` shows that with a disk of 2 ms. On real processes (16 nodes on four cores, three minutes with a cold start, a drain and three more JVMs starting), 243 writes took over 40 ms
+by that clock, for 13.8 s in all. Only 3.1 s of it was on the writing thread, and only 1.9 s the disk's. Two writes stayed over 40 ms.
+
+A write is now timed on its own thread, less that thread's running, its wait for a core and collections (4a6c5f17). Those take system calls to read, so they are read only
+for 5 s after a slow write. A node that rebuilds a replica writes and syncs files back to back, and gives no figure meanwhile. Regrouping still counts: it syncs every 2 MiB, and its
+peers do as much. So does time that a virtual machine's host takes, which the guest cannot assign to a thread. We do not know how many of the twelve were that.
+
+## Recovery must not feed itself
+
+After a lost zone, with about twelve JVMs on two cores, 4 of the 24 survivors were set aside while they replayed, and 546 more regions moved. The balancer began too.
+Both now wait until the dead nodes' regions are replayed, or for 30 s (54fab274). The price is that a truly slow heir is found that much later.
 
 Not covered: a link that is slow only between a storage node and the log, and a storage node's slow cache disk.
