@@ -15,7 +15,7 @@ import io.skerry.log.state.Entry;
 import io.skerry.log.state.Membership;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
-import io.skerry.log.store.Room;
+import io.skerry.log.store.DiskReport;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.LogMessage;
@@ -120,7 +120,7 @@ class ReplicaRulesTest {
           true,
           index,
           index,
-          new Room(Long.MAX_VALUE, true),
+          new DiskReport(Long.MAX_VALUE, true),
           false,
           false,
           !hasGaps,

@@ -4,7 +4,7 @@ import io.skerry.base.Invariant;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Position;
-import io.skerry.log.store.DiskRoom;
+import io.skerry.log.store.DiskSpace;
 import io.skerry.log.store.TopicLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -187,7 +187,7 @@ final class Follower implements Phase {
   }
 
   private long roomBytes() {
-    DiskRoom room = replica.host().store().exactRoom();
+    DiskSpace room = replica.host().store().exactRoom();
     return ticksHoldingUp < TICKS_UNTIL_BLOCKING ? room.forAppends() : room.forBlockingAppends();
   }
 

@@ -5,8 +5,8 @@ import io.skerry.base.env.Address;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Membership;
+import io.skerry.log.store.DiskReport;
 import io.skerry.log.store.LogStore;
-import io.skerry.log.store.Room;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.LogMessage;
 import java.util.ArrayList;
@@ -194,14 +194,14 @@ final class Leader implements Phase {
     return reachedByQuorum(own ? 1 : 0, follower -> ofFollower.test(follower) ? 1 : 0) == 1;
   }
 
-  /** Whether a quorum of the disks has {@link Room#plenty}. */
+  /** Whether a quorum of the disks has {@link DiskReport#plenty}. */
   boolean quorumHasPlenty() {
     return holdsForQuorum(
         replica.host().store().room().plenty(),
         follower -> follower.present() && follower.room().plenty());
   }
 
-  /** The {@link Room#spareBytes} that a quorum of the disks has, this node's among them. */
+  /** The {@link DiskReport#spareBytes} that a quorum of the disks has, this node's among them. */
   long spareBytesOnQuorum() {
     long own = replica.host().store().room().spareBytes();
     return Math.min(
@@ -209,7 +209,7 @@ final class Leader implements Phase {
         reachedByQuorum(own, follower -> follower.present() ? follower.room().spareBytes() : 0));
   }
 
-  /** The {@link Room#spareBytes} of the fullest voter's disk, as last heard. */
+  /** The {@link DiskReport#spareBytes} of the fullest voter's disk, as last heard. */
   long leastSpareBytes() {
     long least = replica.host().store().room().spareBytes();
     for (Progress follower : followers.values()) {

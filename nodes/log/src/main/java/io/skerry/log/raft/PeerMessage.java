@@ -6,7 +6,7 @@ import io.skerry.base.env.Protocol;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
-import io.skerry.log.store.Room;
+import io.skerry.log.store.DiskReport;
 import java.util.List;
 
 /** What the replicas of a topic say to each other. */
@@ -62,7 +62,7 @@ public sealed interface PeerMessage {
       boolean accepted,
       long matched,
       long durable,
-      Room room,
+      DiskReport room,
       boolean busy,
       boolean declining,
       boolean complete,

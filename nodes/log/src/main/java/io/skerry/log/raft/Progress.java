@@ -2,7 +2,7 @@ package io.skerry.log.raft;
 
 import io.skerry.log.LogSettings;
 import io.skerry.log.state.Entry;
-import io.skerry.log.store.Room;
+import io.skerry.log.store.DiskReport;
 import io.skerry.log.store.TopicLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,7 @@ final class Progress {
   private boolean streaming;
 
   private int silentTicks;
-  private @Nullable Room room;
+  private @Nullable DiskReport room;
   private boolean stopping;
   private boolean declining;
   private int decliningTicks;
@@ -71,7 +71,7 @@ final class Progress {
   }
 
   /** Taken to be like the leader's until the follower has said otherwise. */
-  Room room() {
+  DiskReport room() {
     return room == null ? replica.host().store().room().report() : room;
   }
 

@@ -7,8 +7,8 @@ import io.skerry.base.env.Address;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.TopicState;
-import io.skerry.log.store.DiskRoom;
-import io.skerry.log.store.Room;
+import io.skerry.log.store.DiskReport;
+import io.skerry.log.store.DiskSpace;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.logclient.LogMessage;
@@ -137,12 +137,12 @@ final class Requests implements TopicLog.Listener {
 
   private boolean disksCanTake(int bytes) {
     long backlog = uncommitted();
-    DiskRoom room = backlog == 0 ? host.store().exactRoom() : host.store().room();
-    Room quorum = new Room(leader.spareBytesOnQuorum(), leader.quorumHasPlenty());
+    DiskSpace room = backlog == 0 ? host.store().exactRoom() : host.store().room();
+    DiskReport quorum = new DiskReport(leader.spareBytesOnQuorum(), leader.quorumHasPlenty());
     return room.leaderMayLog(
         bytes,
         backlog,
-        new DiskRoom.Members(quorum, leader.leastSpareBytes(), host.store().topics().size()));
+        new DiskSpace.Members(quorum, leader.leastSpareBytes(), host.store().topics().size()));
   }
 
   /** Checked before it is logged, since every replica would stop at a frame that it cannot read. */

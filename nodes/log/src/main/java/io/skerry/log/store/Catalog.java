@@ -181,7 +181,7 @@ final class Catalog {
   }
 
   /** Deletes dead files, but keeps segments for reuse while the topics' budgets have room. */
-  void deleteGarbage(DiskRoom room) {
+  void deleteGarbage(DiskSpace room) {
     if (deleting) {
       return;
     }

@@ -87,8 +87,8 @@ final class EntryReader {
   }
 
   private int addFromMemory(Extent extent, long from, long until, PageBuilder page) {
-    if (extent instanceof HeldExtent held) {
-      return held.copyTo(page, from, until);
+    if (extent instanceof MemoryExtent inMemory) {
+      return inMemory.copyTo(page, from, until);
     }
     Slice entry = recent(extent, from);
     if (entry == null || !page.fits(entry.length())) {
@@ -151,7 +151,7 @@ final class EntryReader {
     long bytes = 0;
     while (sequence <= request.until && bytes < request.maxBytes && pieces.size() < MAX_PIECES) {
       Extent extent = request.region.find(sequence);
-      if (extent == null || extent instanceof HeldExtent) {
+      if (extent == null || extent instanceof MemoryExtent) {
         break;
       }
       long average = extent.bytes / extent.count + (extent.chunks == null ? 2 : 0);

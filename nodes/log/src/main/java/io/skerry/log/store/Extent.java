@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Consecutive committed entries of one region in one file. If they lie together it has {@link
  * Chunks}. Otherwise it has {@link Slots}, in memory only until the next index file is written.
  */
-sealed class Extent permits HeldExtent {
+sealed class Extent permits MemoryExtent {
   final RegionIndex region;
   final StoredFile data;
   final long first;

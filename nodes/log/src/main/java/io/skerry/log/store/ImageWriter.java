@@ -27,7 +27,7 @@ final class ImageWriter {
 
   private record Regrouped(
       StoredFile file,
-      List<HeldExtent> extents,
+      List<MemoryExtent> extents,
       List<RunFile.Content> contents,
       RunMemory.Lease memory) {}
 
@@ -77,18 +77,18 @@ final class ImageWriter {
   void capture(Collection<TopicLog> topics) {
     Image image = new Image(journal.nextBatch(), topics.stream().map(TopicLog::image).toList());
     List<Extent> extents = new ArrayList<>();
-    List<HeldExtent> held = new ArrayList<>();
+    List<MemoryExtent> unwritten = new ArrayList<>();
     for (TopicLog log : topics) {
       for (Extent extent : log.takeUnwrittenExtents()) {
-        if (extent instanceof HeldExtent inMemory) {
-          held.add(inMemory);
+        if (extent instanceof MemoryExtent inMemory) {
+          unwritten.add(inMemory);
         } else {
           extents.add(extent);
         }
       }
     }
-    List<RunFile.Content> contents = held.stream().map(HeldExtent::close).toList();
-    var regrouped = new Regrouped(catalog.describeRegrouped(), held, contents, memory.close());
+    List<RunFile.Content> contents = unwritten.stream().map(MemoryExtent::close).toList();
+    var regrouped = new Regrouped(catalog.describeRegrouped(), unwritten, contents, memory.close());
     StoredFile file = catalog.describe(StoredFile.Kind.INDEX);
     catalog.onImageTaken(file.generation, image);
     pendingBytes += image.unappliedBytes();
@@ -138,7 +138,7 @@ final class ImageWriter {
 
   private void finish(Regrouped regrouped, Layout layout) {
     for (int i = 0; i < regrouped.extents.size(); i++) {
-      HeldExtent extent = regrouped.extents.get(i);
+      MemoryExtent extent = regrouped.extents.get(i);
       extent.region.replace(extent, layout.runs().get(i), regrouped.file);
       regrouped.file.charge(extent.region.topic(), layout.runs().get(i).bytes());
     }

@@ -66,7 +66,7 @@ public final class LogStore {
     catalog = new Catalog(context, settings, contents, space);
     memory = contents.memory;
     StoredFile segment = catalog.nextSegment();
-    if (new DiskRoom(settings.diskReserveBytes(), contents.freeBytes, 0)
+    if (new DiskSpace(settings.diskReserveBytes(), contents.freeBytes, 0)
         .mayRegroup(settings.segmentBytes())) {
       segment.regroupedIn = memory;
     }
@@ -139,13 +139,13 @@ public final class LogStore {
   }
 
   /** The disk's room, with what was uncommitted at the last batch. */
-  public DiskRoom room() {
+  public DiskSpace room() {
     long freeBytes = failing() ? 0 : space.bytes() - images.pendingBytes();
-    return new DiskRoom(settings.diskReserveBytes(), freeBytes, uncommittedBytes);
+    return new DiskSpace(settings.diskReserveBytes(), freeBytes, uncommittedBytes);
   }
 
   /** As {@link #room}, but counted afresh over all topics, which is too slow for each entry. */
-  public DiskRoom exactRoom() {
+  public DiskSpace exactRoom() {
     countUncommitted();
     return room();
   }

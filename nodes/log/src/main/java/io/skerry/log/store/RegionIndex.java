@@ -139,18 +139,18 @@ public final class RegionIndex {
     open = null;
   }
 
-  HeldExtent beginHeld(StoredFile segment, long sequence) {
-    HeldExtent extent = new HeldExtent(this, segment, sequence);
+  MemoryExtent beginInMemory(StoredFile segment, long sequence) {
+    MemoryExtent extent = new MemoryExtent(this, segment, sequence);
     extents.add(extent);
     segment.extents.add(extent);
     return extent;
   }
 
   /** Lets go of entries that were held in memory, now that they are durable in a file of runs. */
-  void replace(HeldExtent held, Layout.Placed placed, StoredFile file) {
-    int place = extents.lastIndexOf(held);
+  void replace(MemoryExtent inMemory, Layout.Placed placed, StoredFile file) {
+    int place = extents.lastIndexOf(inMemory);
     if (place >= 0) {
-      held.release();
+      inMemory.release();
       extents.set(place, durable(placed, file, file));
     }
   }

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a topic's interleaved entries to their regions' {@link HeldExtent}s, by a counting sort.
+ * Copies a topic's interleaved entries to their regions' {@link MemoryExtent}s, by a counting sort.
  * Noting an entry touches only a few small arrays. Thousands are then copied at once, so that a
  * region's extent and memory are fetched once for many entries.
  */
@@ -28,7 +28,7 @@ final class Regrouper {
   private record Source(byte[] array, int firstNote) {}
 
   private final RegionIndex[] regions;
-  private final @Nullable HeldExtent[] extents;
+  private final @Nullable MemoryExtent[] extents;
 
   // For each place, what has been noted.
   private final long[] nextSequences;
@@ -51,7 +51,7 @@ final class Regrouper {
 
   Regrouper(RegionIndex[] regions) {
     this.regions = regions;
-    extents = new HeldExtent[regions.length];
+    extents = new MemoryExtent[regions.length];
     nextSequences = new long[regions.length];
     counts = new int[regions.length];
     sizes = new int[regions.length];
@@ -121,11 +121,11 @@ final class Regrouper {
     Arrays.fill(extents, null);
   }
 
-  private HeldExtent extentAt(int place, StoredFile segment, List<Extent> begun) {
+  private MemoryExtent extentAt(int place, StoredFile segment, List<Extent> begun) {
     long first = nextSequences[place] - counts[place];
-    HeldExtent extent = extents[place];
+    MemoryExtent extent = extents[place];
     if (extent == null || !extent.takes(first)) {
-      extent = regions[place].beginHeld(segment, first);
+      extent = regions[place].beginInMemory(segment, first);
       extents[place] = extent;
       begun.add(extent);
     }

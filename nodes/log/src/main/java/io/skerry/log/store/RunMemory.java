@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The memory of a node's {@link HeldExtent}s. It is handed out in blocks, and all that one image
+ * The memory of a node's {@link MemoryExtent}s. It is handed out in blocks, and all that one image
  * took comes back at once when that image is durable. Slabs are reused, since the collector would
  * otherwise copy every byte of the log.
  */
@@ -42,8 +42,8 @@ final class RunMemory {
    * A block for an extent that holds so much already. One for a few bytes has room for more, since
    * each block costs an object. A quiet region's stay small.
    */
-  Slice allocate(int leastBytes, long heldBytes) {
-    int usual = (int) Math.min(blockBytes, Math.max(FIRST_BLOCK_BYTES, heldBytes));
+  Slice allocate(int leastBytes, long usedBytes) {
+    int usual = (int) Math.min(blockBytes, Math.max(FIRST_BLOCK_BYTES, usedBytes));
     int size = leastBytes > blockBytes / 4 ? leastBytes : Math.max(leastBytes, usual);
     openBytes += size;
     if (size > slabBytes / 4) {

@@ -126,7 +126,7 @@ final class Scrubber {
   private void check(StoredFile file, Runnable then) {
     List<Extent> extents =
         file.extents.stream()
-            .filter(extent -> extent.data == file && !(extent instanceof HeldExtent))
+            .filter(extent -> extent.data == file && !(extent instanceof MemoryExtent))
             .toList();
     List<DiskRead.Piece> pieces = extents.stream().map(DiskRead.Piece::liveOf).toList();
     boolean withFraming =

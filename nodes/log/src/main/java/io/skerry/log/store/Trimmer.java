@@ -146,7 +146,7 @@ final class Trimmer {
     List<Extent> pinned =
         sparse.stream()
             .flatMap(file -> file.extents.stream())
-            .filter(extent -> !(extent instanceof HeldExtent))
+            .filter(extent -> !(extent instanceof MemoryExtent))
             .toList();
     for (Extent extent : pinned) {
       if (moving.size() < MAX_MOVES

@@ -8,7 +8,7 @@ import java.util.List;
  * An extent whose entries are gathered in memory as they are applied, until the next image puts
  * them in a {@link RunFile}. Its segment is what a start would get them from meanwhile.
  */
-final class HeldExtent extends Extent {
+final class MemoryExtent extends Extent {
   private static final byte[] NO_BLOCK = {};
 
   private final List<Block> full = new ArrayList<>();
@@ -21,7 +21,7 @@ final class HeldExtent extends Extent {
   private int end;
   private int countBefore;
 
-  HeldExtent(RegionIndex region, StoredFile segment, long first) {
+  MemoryExtent(RegionIndex region, StoredFile segment, long first) {
     super(region, segment, first);
   }
 

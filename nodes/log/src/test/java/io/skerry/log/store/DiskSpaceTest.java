@@ -6,7 +6,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The table of docs/log.md, with a reserve of 1,600 bytes. */
-class DiskRoomTest {
+class DiskSpaceTest {
   private static final long RESERVE = 1600;
 
   @ParameterizedTest
@@ -31,8 +31,8 @@ class DiskRoomTest {
       long sideFiles,
       long appends,
       long blockingAppends) {
-    DiskRoom room = new DiskRoom(RESERVE, free, uncommitted);
-    assertThat(room.report()).isEqualTo(new Room(spare, plenty));
+    DiskSpace room = new DiskSpace(RESERVE, free, uncommitted);
+    assertThat(room.report()).isEqualTo(new DiskReport(spare, plenty));
     assertThat(room.forSideFiles()).isEqualTo(sideFiles);
     assertThat(room.forAppends()).isEqualTo(appends);
     assertThat(room.forBlockingAppends()).isEqualTo(blockingAppends);
@@ -61,16 +61,16 @@ class DiskRoomTest {
       long leastFree,
       int topics,
       boolean logged) {
-    DiskRoom leader = new DiskRoom(RESERVE, quorumFree, 0);
-    long leastSpare = new DiskRoom(RESERVE, leastFree, 0).spareBytes();
-    var members = new DiskRoom.Members(leader.report(), leastSpare, topics);
+    DiskSpace leader = new DiskSpace(RESERVE, quorumFree, 0);
+    long leastSpare = new DiskSpace(RESERVE, leastFree, 0).spareBytes();
+    var members = new DiskSpace.Members(leader.report(), leastSpare, topics);
     assertThat(leader.leaderMayLog(bytes, backlog, members)).isEqualTo(logged);
   }
 
   @ParameterizedTest
   @CsvSource({"3200, 3200, true", "3200, 3199, false", "3199, 1601, true", "0, 1600, false"})
   void theLeadNeverPassesToADiskThatWouldStopMore(long leader, long follower, boolean passes) {
-    Room report = new DiskRoom(RESERVE, follower, 0).report();
-    assertThat(new DiskRoom(RESERVE, leader, 0).mayPassLeadTo(report)).isEqualTo(passes);
+    DiskReport report = new DiskSpace(RESERVE, follower, 0).report();
+    assertThat(new DiskSpace(RESERVE, leader, 0).mayPassLeadTo(report)).isEqualTo(passes);
   }
 }

@@ -20,11 +20,11 @@ package io.skerry.log.store;
  * @param uncommittedBytes the entries of all topics that are not committed yet. Each index file
  *     repeats them, so they may take room again.
  */
-public record DiskRoom(long reserveBytes, long freeBytes, long uncommittedBytes) {
+public record DiskSpace(long reserveBytes, long freeBytes, long uncommittedBytes) {
   /** An append is written to the journal, and perhaps again to an index file. */
   private static final int COPIES_OF_AN_APPEND = 2;
 
-  /** Room is kept for the next segment's index file, and for those of two restarts. */
+  /** DiskReport is kept for the next segment's index file, and for those of two restarts. */
   private static final int INDEX_FILES_AHEAD = 3;
 
   /** The open segment, its file of runs, the one before it and a spare. */
@@ -39,7 +39,7 @@ public record DiskRoom(long reserveBytes, long freeBytes, long uncommittedBytes)
    * @param leastSpareBytes that of the fullest member
    * @param topics how many topics share the leader's disk
    */
-  public record Members(Room quorum, long leastSpareBytes, int topics) {}
+  public record Members(DiskReport quorum, long leastSpareBytes, int topics) {}
 
   /** Whether new writes may be admitted. Those in flight when this ends must fit in one reserve. */
   public boolean plenty() {
@@ -59,8 +59,8 @@ public record DiskRoom(long reserveBytes, long freeBytes, long uncommittedBytes)
     return Math.max(0, freeBytes - reserveBytes - uncommittedBytes);
   }
 
-  public Room report() {
-    return new Room(spareBytes(), plenty());
+  public DiskReport report() {
+    return new DiskReport(spareBytes(), plenty());
   }
 
   /** Side files free more than they take in the end, so they may use half of the reserve. */
@@ -106,7 +106,7 @@ public record DiskRoom(long reserveBytes, long freeBytes, long uncommittedBytes)
   }
 
   /** Whether a follower's disk is good enough for it to take the lead from this node. */
-  public boolean mayPassLeadTo(Room follower) {
+  public boolean mayPassLeadTo(DiskReport follower) {
     return plenty() ? follower.plenty() : follower.spareBytes() > 0;
   }
 
