@@ -184,14 +184,16 @@ final class Admission {
         && !destinations.stalled[region]
         && hasRoom(peer, small)
         && hasRoom(
-            destinations.heldBytes(region), Math.ceilDiv(peer.creditBytes(), REGION_SHARES), small)
+            destinations.unansweredBytes(region),
+            Math.ceilDiv(peer.creditBytes(), REGION_SHARES),
+            small)
         && !(peer.restricts() && peer.closes(region));
   }
 
   /** No one node, and no set of lagging ones, can take the room that the others need. */
   private boolean hasRoom(Peer peer, boolean small) {
     long roomBytes = settings.memoryBytes() / 2;
-    return hasRoom(peer.heldBytes, Math.min(peer.creditBytes(), roomBytes / 4), small)
+    return hasRoom(peer.unansweredBytes, Math.min(peer.creditBytes(), roomBytes / 4), small)
         && (!peer.lagging || hasRoom(admittedBytes, roomBytes / 4 * 3, small));
   }
 
@@ -210,7 +212,7 @@ final class Admission {
 
   private boolean holdsHeavy(int region) {
     RegionLimit limit = limitOf(region);
-    return limit != null && !limit.admitsHeavy(destinations.heldBytes(region));
+    return limit != null && !limit.admitsHeavy(destinations.unansweredBytes(region));
   }
 
   /** Judged before the write is counted, so that one of any size can get in. */

@@ -10,8 +10,9 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where each region's rows go, and how many bytes of them are held. A shuffled request touches a
- * region for each row, so this state is in flat arrays that stay in the processor's cache.
+ * Where each region's rows go, and how many bytes of them are unanswered. A shuffled request
+ * touches a region for each row, so this state is in flat arrays that stay in the processor's
+ * cache.
  */
 final class Destinations {
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
@@ -20,14 +21,14 @@ final class Destinations {
   private @Nullable Peer[] leaders = {};
 
   /** The bytes of admitted rows that are not acknowledged. They also count in the leader's. */
-  private long[] heldBytes = {};
+  private long[] unansweredBytes = {};
 
   /** Whether its oldest part is so old that more writes would likely end in doubt too. */
   boolean[] stalled = {};
 
   void resize(int regions) {
     leaders = Arrays.copyOf(leaders, regions);
-    heldBytes = Arrays.copyOf(heldBytes, regions);
+    unansweredBytes = Arrays.copyOf(unansweredBytes, regions);
     stalled = Arrays.copyOf(stalled, regions);
   }
 
@@ -39,15 +40,15 @@ final class Destinations {
     return leaders[region];
   }
 
-  long heldBytes(int region) {
-    return heldBytes[region];
+  long unansweredBytes(int region) {
+    return unansweredBytes[region];
   }
 
   void hold(int region, long bytes) {
-    heldBytes[region] += bytes;
+    unansweredBytes[region] += bytes;
     Peer leader = leaders[region];
     if (leader != null) {
-      leader.heldBytes += bytes;
+      leader.unansweredBytes += bytes;
     }
   }
 
@@ -69,17 +70,18 @@ final class Destinations {
     if (last != null) {
       next.takeLimit(region, last);
       last.regions--;
-      last.heldBytes -= heldBytes[region];
+      last.unansweredBytes -= unansweredBytes[region];
     }
     next.regions++;
-    next.heldBytes += heldBytes[region];
+    next.unansweredBytes += unansweredBytes[region];
     leaders[region] = next;
     return next;
   }
 
   /** Forgets a region that has been split, and holds nothing. */
   void retire(int region) {
-    Invariant.check(heldBytes[region] == 0, "a split region's parts have gone to its children");
+    Invariant.check(
+        unansweredBytes[region] == 0, "a split region's parts have gone to its children");
     Peer last = leaders[region];
     if (last != null) {
       last.confirm(region);

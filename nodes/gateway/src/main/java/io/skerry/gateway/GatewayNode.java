@@ -222,10 +222,11 @@ public final class GatewayNode implements Node {
       for (Peer peer : destinations.peers()) {
         peer.onSweep();
         peer.wanted |= peer.isOverdue(loop.nowNanos());
-        if ((peer.wanted || peer.heldBytes > 0) && ++peer.silentSweeps >= SWEEPS_UNTIL_COMPLAINT) {
+        if ((peer.wanted || peer.unansweredBytes > 0)
+            && ++peer.silentSweeps >= SWEEPS_UNTIL_COMPLAINT) {
           link.complainOfSilence();
         }
-        if (peer.wanted || (!peer.reachable && peer.heldBytes > 0)) {
+        if (peer.wanted || (!peer.reachable && peer.unansweredBytes > 0)) {
           peer.wanted = false;
           current.frames.probe(peer);
         }

@@ -26,7 +26,7 @@ final class Peer {
   final NodeClock clock = new NodeClock();
 
   /** The bytes of the unacknowledged parts of the regions that it is believed to lead. */
-  long heldBytes;
+  long unansweredBytes;
 
   /** False from a broken connection until the next reply. */
   boolean reachable = true;

@@ -109,8 +109,8 @@ final class RegionLimit {
   }
 
   /** Whether heavy flows may go on, given what the gateway holds for the region. */
-  boolean admitsHeavy(long heldBytes) {
-    return heldBytes < limit.creditBytes();
+  boolean admitsHeavy(long unansweredBytes) {
+    return unansweredBytes < limit.creditBytes();
   }
 
   boolean isHeavy(Share share) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Retransmitter {
   /** A resend also waits for the held bytes to arrive at this pace: about 16 MB/s. */
-  private static final long NANOS_PER_HELD_BYTE = 64;
+  private static final long NANOS_PER_UNANSWERED_BYTE = 64;
 
   private static final int MAX_DOUBLINGS = 2;
   private static final long MAX_REST_NANOS = 50_000_000;
@@ -307,7 +307,7 @@ final class Retransmitter {
     int doublings = topicLags(region, cut) ? MAX_DOUBLINGS : Math.min(delay.resends, MAX_DOUBLINGS);
     long patienceNanos =
         (settings.resendAfter().toNanos() << doublings)
-            + destinations.heldBytes(region) * NANOS_PER_HELD_BYTE;
+            + destinations.unansweredBytes(region) * NANOS_PER_UNANSWERED_BYTE;
     long silentNanos = leaderOf(region).nanosWithoutProgressTo(cut, nowNanos);
     if (Math.min(silentNanos, nowNanos - delay.resentNanos) >= patienceNanos) {
       delay.resends++;

@@ -17,8 +17,8 @@
  * log. The storage node acknowledges it instead if its entry went outside a batch, if either is
  * short of room, or if the gateway has lately had to repeat a part.
  *
- * <p>Sending again always means <b>all</b> of the region's held parts, oldest first. A gateway does
- * so at once when it learns of a higher epoch (even at the same address), {@link
+ * <p>Sending again always means <b>all</b> of the region's unanswered parts, oldest first. A
+ * gateway does so at once when it learns of a higher epoch (even at the same address), {@link
  * io.skerry.write.WriteMessage#RETRY_AFTER_WAIT} after a wait, and when a broken connection is
  * back. Extra sendings do no harm. When a region makes no progress, the gateway makes an {@link
  * io.skerry.write.WriteMessage.Inquiry}, which draws a wait if a part was lost.

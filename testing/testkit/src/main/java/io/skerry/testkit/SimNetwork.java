@@ -187,7 +187,7 @@ public final class SimNetwork {
     private final Set<Endpoint> accepted = new HashSet<>();
 
     /** What has arrived from each peer that this process has not agreed with yet. */
-    private final Map<Endpoint, List<Packet>> held = new HashMap<>();
+    private final Map<Endpoint, List<Packet>> parked = new HashMap<>();
 
     private final Map<Integer, Listener> listeners = new TreeMap<>();
 
@@ -293,7 +293,7 @@ public final class SimNetwork {
         deliver(from, packet);
         return;
       }
-      List<Packet> waiting = held.computeIfAbsent(from, _ -> new ArrayList<>());
+      List<Packet> waiting = parked.computeIfAbsent(from, _ -> new ArrayList<>());
       waiting.add(packet);
       if (waiting.size() == 1) {
         judge(from, () -> from.judgeInTurn(this));
@@ -314,8 +314,8 @@ public final class SimNetwork {
               return;
             }
             LOG.debug("refusing {}: {}", other.address, verdict);
-            held.remove(other);
-            other.held.remove(this);
+            parked.remove(other);
+            other.parked.remove(this);
             other.process.post(() -> other.check.onRefused(verdict));
             hintDisconnect(other.address);
             other.hintDisconnect(address);
@@ -330,7 +330,7 @@ public final class SimNetwork {
     private void onConnected(Endpoint other) {
       check.onConnected(other.incarnation);
       accepted.add(other);
-      Objects.requireNonNullElse(held.remove(other), List.<Packet>of())
+      Objects.requireNonNullElse(parked.remove(other), List.<Packet>of())
           .forEach(packet -> deliver(other, packet));
     }
 

@@ -28,8 +28,8 @@ final class SimProcess implements Loop {
   private final RandomGenerator random;
   private final Queue<Runnable> turnEnd = new ArrayDeque<>();
   private final Set<SimTimer> timers = new LinkedHashSet<>();
-  private final List<Runnable> heldEvents = new ArrayList<>();
-  private final List<Runnable> heldTimers = new ArrayList<>();
+  private final List<Runnable> pausedEvents = new ArrayList<>();
+  private final List<Runnable> pausedTimers = new ArrayList<>();
   private SimHost host;
   private long clockOffsetNanos;
   private long wallOffsetNanos;
@@ -143,7 +143,7 @@ final class SimProcess implements Loop {
   /** Runs one turn of the loop now, or when the process wakes. */
   void run(Runnable task) {
     if (paused) {
-      heldEvents.add(task);
+      pausedEvents.add(task);
     } else if (alive) {
       world.traceAs(host.id());
       inTurn = true;
@@ -185,9 +185,9 @@ final class SimProcess implements Loop {
   /** A woken process may see its overdue timers before its mail, or after. */
   void resume() {
     paused = false;
-    List<List<Runnable>> held = new ArrayList<>(List.of(heldEvents, heldTimers));
-    Collections.shuffle(held, world.random());
-    for (List<Runnable> tasks : held) {
+    List<List<Runnable>> waiting = new ArrayList<>(List.of(pausedEvents, pausedTimers));
+    Collections.shuffle(waiting, world.random());
+    for (List<Runnable> tasks : waiting) {
       tasks.forEach(this::post);
       tasks.clear();
     }
@@ -218,7 +218,7 @@ final class SimProcess implements Loop {
 
     private void onDue() {
       if (paused) {
-        heldTimers.add(this::fire);
+        pausedTimers.add(this::fire);
       } else if (timers.remove(this)) {
         run(task);
       }

@@ -52,7 +52,7 @@ final class HotRegions {
 
     long periodStartNanos;
     long periodStartBytes;
-    long periodStartHeldBytes;
+    long periodStartBufferBytes;
 
     /** The highest rate at which it has been written; 0 until that is measured. */
     long peakBytesPerSecond;
@@ -167,30 +167,31 @@ final class HotRegions {
     return region.slowed && bytes - region.leastBytes > memory.slowedGrowthBytes();
   }
 
-  private static void startPeriod(Hot region, Intake intake, long heldBytes, long now) {
+  private static void startPeriod(Hot region, Intake intake, long bufferBytes, long now) {
     region.periodStartNanos = now;
     region.periodStartBytes = intake.writtenBytes();
-    region.periodStartHeldBytes = heldBytes;
+    region.periodStartBufferBytes = bufferBytes;
   }
 
   /**
    * Halves the rate that makes a sender heavy, until the slowed region's own has halved, and again
    * if it keeps growing. A flood that comes later than the first measurement raises it again.
    */
-  private void measure(Hot region, Intake intake, long heldBytes, long now) {
+  private void measure(Hot region, Intake intake, long bufferBytes, long now) {
     long nanos = now - region.periodStartNanos;
     long bytes = intake.writtenBytes() - region.periodStartBytes;
-    boolean flood = nanos > 0 && heldBytes - region.periodStartHeldBytes > memory.floodBytes();
+    boolean flood = nanos > 0 && bufferBytes - region.periodStartBufferBytes > memory.floodBytes();
     boolean brief = region.finding || bytes >= memory.lightBytesPerSecond();
     if (!flood && nanos < (brief ? MIN_PERIOD_NANOS : MAX_PERIOD_NANOS)) {
       return;
     }
-    startPeriod(region, intake, heldBytes, now);
+    startPeriod(region, intake, bufferBytes, now);
     long bytesPerSecond = 1 + (long) (bytes * 1e9 / Math.max(RATE_NANOS, nanos));
     long rateBefore = region.heavyBytesPerSecond;
     boolean outruns =
-        keepsGrowing(region, heldBytes)
-            && (heldBytes > closeAboveBytes || heldBytes - region.leastBytes > memory.chunkBytes());
+        keepsGrowing(region, bufferBytes)
+            && (bufferBytes > closeAboveBytes
+                || bufferBytes - region.leastBytes > memory.chunkBytes());
     // The flood may be over or held back, and the largest sender that is left is then no cause.
     long light = outruns ? 0 : memory.lightBytesPerSecond();
     if (region.peakBytesPerSecond == 0) {
@@ -206,7 +207,7 @@ final class HotRegions {
     // Until gateways have acted on a flood's new rate, growth is not the other senders' doing.
     boolean finding = flood && region.heavyBytesPerSecond != rateBefore;
     if (finding || region.finding) {
-      region.leastBytes = heldBytes;
+      region.leastBytes = bufferBytes;
     }
     region.finding = finding;
   }
