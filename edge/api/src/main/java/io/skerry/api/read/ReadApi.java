@@ -20,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +75,12 @@ public final class ReadApi {
   private final ScheduledThreadPoolExecutor deadlines =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().daemon().name("read-deadlines").factory());
+
+  private final StormPacer pacer =
+      new StormPacer(
+          task -> {
+            var _ = deadlines.schedule(task, StormPacer.PACE.toNanos(), TimeUnit.NANOSECONDS);
+          });
 
   /** Call it on the gateway's loop. */
   public ReadApi(NodeContext context, GatewayLink link, ReadSettings settings) {
@@ -180,15 +187,29 @@ public final class ReadApi {
     }
     long startNanos = context.loop().nowNanos();
     Executor pool = export ? exportThreads : threads;
-    pool.execute(
+    int shape = shapeOf(exchange);
+    Runnable read =
         () -> {
           try {
             serve(exchange, job, export);
           } finally {
             permits.release();
             durations.recordNanos(context.loop().nowNanos() - startNanos);
+            pacer.end(shape);
           }
-        });
+        };
+    pacer.add(shape, () -> pool.execute(read));
+    if (QUERIES_MAX - queries.availablePermits() > RunningQueries.QUEUED_MAX) {
+      pacer.startAll();
+    }
+  }
+
+  private static int shapeOf(HttpExchange exchange) {
+    return Stream.of(
+            List.of(exchange.path()), exchange.parameters("query"), exchange.parameters("match[]"))
+        .filter(texts -> !texts.isEmpty())
+        .mapToInt(texts -> StormPacer.shapeOf(texts.getFirst()))
+        .sum();
   }
 
   private void serve(HttpExchange exchange, Job job, boolean export) {

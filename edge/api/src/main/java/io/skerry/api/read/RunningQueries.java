@@ -27,7 +27,7 @@ final class RunningQueries {
   private static final int TEXT_CHARS_MAX = 2000;
 
   /** Queued queries may not take the gateway's last places, which short ones need. */
-  private static final int QUEUED_MAX = ReadApi.QUERIES_MAX / 3 * 2;
+  static final int QUEUED_MAX = ReadApi.QUERIES_MAX / 3 * 2;
 
   /** One read, until it is closed. */
   final class Entry implements AutoCloseable {
