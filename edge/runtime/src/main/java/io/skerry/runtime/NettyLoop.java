@@ -16,6 +16,7 @@ import java.util.Timer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
@@ -56,8 +57,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
           case IO -> Math.clamp(4L * cores, 8, 16);
           case FLUSH -> Math.clamp(cores, 4, 8);
           case BACKGROUND -> Math.clamp(cores / 2, 2, 4);
-          // The scans' scheduler decides how many of these compute at once.
-          case QUERY, LONG_QUERY, FETCH -> 64;
+          case FETCH -> 64;
+          // The scans' scheduler decides how many of these run at once. A pool of fixed size would
+          // have the loop start a thread for each job until it had them all, though some were idle.
+          case QUERY, LONG_QUERY -> 0;
         };
     ThreadFactory named = new DefaultThreadFactory(pool.name().toLowerCase(Locale.ROOT), true);
     boolean givesWay = pool == Pool.BACKGROUND || pool == Pool.LONG_QUERY;
@@ -65,10 +68,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threads,
-            threads,
+            threads == 0 ? Integer.MAX_VALUE : threads,
             30,
             SECONDS,
-            new LinkedBlockingQueue<>(),
+            threads == 0 ? new SynchronousQueue<>() : new LinkedBlockingQueue<>(),
             givesWay ? task -> named.newThread(LowPriority.of(task)) : named,
             new ThreadPoolExecutor.DiscardPolicy());
     executor.allowCoreThreadTimeOut(true);

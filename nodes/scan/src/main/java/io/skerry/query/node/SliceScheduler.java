@@ -18,7 +18,7 @@ final class SliceScheduler {
   /** So that one slice whose thread is kept from its core does not stop all short scans. */
   private static final int SHORT_LANE_WIDTH_MIN = 2;
 
-  /** Each has a thread, so with both lanes they must fit the pool. */
+  /** Each has a thread, and only this and the lanes bound their number. */
   private static final int WAITING_SLICES_MAX = 32;
 
   /** How large a scan is known to be. Each starts as a glance. */
