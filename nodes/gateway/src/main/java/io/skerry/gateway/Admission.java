@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Decides which writes may leave the gateway. A write is admitted whole, waits, or is refused
  * whole.
  *
- * <p>Waiting and admitted writes have separate memory, so those stuck behind a hot region never
- * keep out the rest. Large writes give way first: they may not use the last eighth of any room, and
- * are the first to be refused when too many wait.
+ * <p>Admitted writes have half of the memory, and waiting ones what is left, so those stuck behind
+ * a hot region never keep out the rest. Large writes give way first: they may not use the last
+ * eighth of any room, and are the first to be refused when too many wait.
  */
 final class Admission {
   /**
@@ -245,7 +245,7 @@ final class Admission {
 
   /** Sheds to an eighth under the bound, so that the sort is not paid for at every arrival. */
   private List<Write> shedLargest() {
-    long bound = settings.memoryBytes() / 2;
+    long bound = Math.max(settings.memoryBytes() / 2, settings.memoryBytes() - admittedBytes);
     if (waitingBytes <= bound || waiting.size() == 1) {
       return List.of();
     }

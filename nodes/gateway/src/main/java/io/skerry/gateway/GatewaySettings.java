@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * A gateway's bounds and timers.
  *
- * @param memoryBytes for parsed writes: half for those admitted, half for those that wait
+ * @param memoryBytes for parsed writes: up to half for those admitted, and the rest for those that
+ *     wait
  * @param smallWriteBytes writes up to this size may use the room that is kept from larger ones
  * @param coalesce how long a busy gateway gathers writes; up to four times this when they reach
  *     many nodes and regions

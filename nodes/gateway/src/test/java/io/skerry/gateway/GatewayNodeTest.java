@@ -252,7 +252,13 @@ class GatewayNodeTest {
   void whenTooManyWaitTheLargestAreRefusedFirst() {
     announceRoom(0);
     Sent small = rig.write(0);
-    List<Sent> large = Stream.generate(() -> rig.writeMany(0, 1650)).limit(10).toList();
+    List<Sent> large = new ArrayList<>();
+    Stream.generate(() -> rig.writeMany(0, 1650)).limit(10).forEach(large::add);
+    rig.world.runFor(ofMillis(200));
+    assertThat(large)
+        .as("nothing is admitted, so all memory is theirs")
+        .allMatch(sent -> sent.result == null);
+    Stream.generate(() -> rig.writeMany(0, 1650)).limit(5).forEach(large::add);
     rig.world.runFor(ofMillis(200));
     assertThat(large).filteredOn(sent -> sent.result instanceof Refused).hasSizeBetween(4, 7);
     assertThat(rig.gateway.isSaturated()).as("one full node leaves room for others").isFalse();
