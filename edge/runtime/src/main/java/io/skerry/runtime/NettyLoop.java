@@ -55,6 +55,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         switch (pool) {
           case JOURNAL -> 2;
           case IO -> Math.clamp(4L * cores, 8, 16);
+          case REPLAY -> 16;
           case FLUSH -> Math.clamp(cores, 4, 8);
           case BACKGROUND -> Math.clamp(cores / 2, 2, 4);
           case FETCH -> 64;
@@ -63,7 +64,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
           case QUERY, LONG_QUERY -> 0;
         };
     ThreadFactory named = new DefaultThreadFactory(pool.name().toLowerCase(Locale.ROOT), true);
-    boolean givesWay = pool == Pool.BACKGROUND || pool == Pool.LONG_QUERY;
+    boolean givesWay = pool == Pool.BACKGROUND || pool == Pool.REPLAY || pool == Pool.LONG_QUERY;
     // Callers bound their own jobs, as the Loop contract says.
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(

@@ -24,7 +24,10 @@ class NettyLoopTest {
             () ->
                 loop.offload(
                     pool, NettyLoopTest::nice, seen::complete, seen::completeExceptionally));
-        boolean givesWay = pool == Loop.Pool.LONG_QUERY || pool == Loop.Pool.BACKGROUND;
+        boolean givesWay =
+            pool == Loop.Pool.LONG_QUERY
+                || pool == Loop.Pool.BACKGROUND
+                || pool == Loop.Pool.REPLAY;
         assertThat(seen.get())
             .as("%s", pool)
             .isEqualTo(givesWay ? Math.max(own, LowPriority.NICE) : own);

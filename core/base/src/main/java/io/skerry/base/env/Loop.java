@@ -83,6 +83,8 @@ public interface Loop {
     FLUSH,
     /** Compaction and clean-up. They give way to other threads. */
     BACKGROUND,
+    /** Reads of a log node's entries. They give way to the threads that take appends. */
+    REPLAY,
     /** Short scans for queries. */
     QUERY,
     /** Long scans. They give way to other threads. */

@@ -18,7 +18,11 @@ import org.slf4j.LoggerFactory;
  */
 final class EntryReader {
   private static final Logger LOG = LoggerFactory.getLogger(EntryReader.class);
-  private static final int MAX_RUNNING = 4;
+
+  /** A page takes a small read for each segment, so a disk is only busy with many at once. */
+  private static final int MAX_REPLAYS = 16;
+
+  private static final int MAX_UPKEEP = 2;
   private static final int MAX_QUEUED = 4096;
   private static final int MAX_PIECES = 256;
   private static final int MOVING_TICKS = 2;
@@ -108,10 +112,10 @@ final class EntryReader {
   }
 
   private void proceed() {
-    while (!replays.isEmpty() && running < allowed(MAX_RUNNING)) {
+    while (!replays.isEmpty() && running < allowed(MAX_REPLAYS)) {
       start(replays.removeFirst());
     }
-    while (replays.isEmpty() && !upkeep.isEmpty() && running < allowed(MAX_RUNNING / 2)) {
+    while (replays.isEmpty() && !upkeep.isEmpty() && running < allowed(MAX_UPKEEP)) {
       start(upkeep.removeFirst());
     }
   }
@@ -132,7 +136,7 @@ final class EntryReader {
     context
         .loop()
         .offload(
-            Loop.Pool.IO,
+            Loop.Pool.REPLAY,
             () -> new DiskRead(context.disk(), page).run(pieces),
             bytes -> {
               diskBytes.add(bytes);
