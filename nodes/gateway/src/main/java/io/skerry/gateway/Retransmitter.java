@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * acknowledged or abandoned. A write ends when the last of its rows is one or the other.
  */
 final class Retransmitter {
-  /** A resend also waits for the held bytes to arrive at this pace: about 16 MB/s. */
+  /** A resend also waits for the unanswered bytes to arrive at this pace: about 16 MB/s. */
   private static final long NANOS_PER_UNANSWERED_BYTE = 64;
 
   private static final int MAX_DOUBLINGS = 2;
