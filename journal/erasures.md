@@ -42,6 +42,24 @@ at once. The hourly one waits half an hour, in which regions flush anyway, so th
 
 A node that is down holds the state at `purging`. The first plan was to list such nodes and call the delete purged, but the label is on their disks.
 
+## A follower that lags
+
+A node wiped its cache once none of its regions had a tombstone of the purge. But a follower from before the delete has none either, so it kept the replaced files and said that it was done.
+Waiting until its manifest has the delete would wait for ever in a region that the delete did not reach, and dropping all of a follower's files would empty its cache every hour. For such
+a region the node now lists the store, and keeps only the files that are still there (cc930fc3).
+
+## How long it takes
+
+The stated 1 h 40 min was the sum of three timers. These runs searched every file of the store and of each node for the label, which before the purge was in three journals, the caches, data files,
+manifests and the settings. The real cluster had 24 regions with a follower each, on a directory store and four busy cores, with the default timers.
+
+| | Until `purged` | The label is then in |
+| --- | --- | --- |
+| `--purge` on real processes, 1M points, three runs | 2.2 to 2.4 s, with the command's start | No file |
+| Unhurried in the simulator, with no region flushing by itself (`PurgeTimeTest`) | 1 h 36 min | No file |
+
+The first such search found it in one more place: the controller's output, which named a removed retention rule. The test had passed over `.log` files. Rules are now printed with the audit's digests.
+
 ## Versioned buckets
 
 Skerry could delete old versions itself, but whoever turns versioning on wants exactly that protection from it. So it waits. It cannot wait for no old versions at

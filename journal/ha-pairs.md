@@ -25,12 +25,12 @@ count as a part of the target to make that rare.
 A timeout on arrivals fails in an outage of the store: both replicas' requests hang in turn, each change of the elected
 one drops the other's backlog, and most of the outage is lost. So terms are stretches of the samples' own time, and a
 backlog is judged as it would have been when fresh. That also makes the state mergeable in any order, so gateways need
-no agreement and no controller: they send each other what changed.
+no leader: they send each other what changed. That this was not enough is [below](#both-copies-lost).
 
 A fixed timeout must be longer than the scrape interval, which nobody tells us. Waiting for the standby's second
 timestamp adapts to it. The 12 s on top is for Prometheus' queue, which holds a sample for up to 5 s.
 
-## Runs
+## The first runs
 
 Four Prometheus 2.42 servers in two pairs, both named `a` and `b` and differing in a label `dc`, scraped the same three
 targets every 15 s with default queues. A proxy spread their requests over three gateways. The controller was paused,
@@ -42,10 +42,9 @@ and 5 s later one elected server was killed. `sum by (dc)` was read every second
 | The other pair | No change of replica, and no gap |
 | Gaps of the 900 series of one metric | 15.7, 22.6 and 25.1 s by target, but **30.7 s** for 50 |
 
-Those 50 were the unsent end of the dead server's last scrape. The standby's copy had been dropped by then; only holding
-every standby scrape back for an interval would save them.
+Those 50 were the unsent end of the dead server's last scrape. The standby's copy had been dropped by then, which is why there is now a [reserve](#the-gap).
 
-The cost is paid only while the label is set. In CPU time on one thread of a loaded 32-core machine, for 5,000 samples
+The cost is paid only while the label is set. Before rounds and the reserve, in CPU time on one thread of a loaded 32-core machine, for 5,000 samples
 with six labels:
 
 | ns a sample | Parsing | Electing, and taking the label off | A standby's request |
@@ -55,3 +54,66 @@ with six labels:
 
 Each target is elected once a request. The rest is a walk over each row's labels, and a second hash of its key. Doing
 both inside each parser would save about half, at the price of an edit in three hot loops.
+
+## Both copies lost
+
+Prometheus spreads a target's series over shards, and a balancer spreads the shards over gateways. Take two gateways that cannot reach each other. One gets the first
+shard of `a` and the second of `b`, and the other gets the rest. Each elects the replica whose first shard it sees, neither ever sees a reason to change, and the second
+shard is dropped from both replicas with a 204, for as long as the cut lasts. A test showed that.
+
+Only the last option was built (953d6247).
+
+| Option | Verdict |
+| --- | --- |
+| Rank the replicas, and never drop the first | Needs no messages, and the proof is one line. But after every outage of the store, whatever the second delivered first is stored twice |
+| Drop only while a majority of gateways is heard | With two gateways, one death doubles every point until it is back. Gateways that are replaced under new names soon outnumber the live ones |
+| Drop only while all were heard in the last seconds | Leaves those seconds open, and the race between two connected gateways |
+| Elect in the controller | Puts it on the write path |
+| **Answer a write that dropped something after a round with every live gateway** | One round trip, after the write. No rows wait for it, only the answer |
+
+In a round each gateway merges the proposer's elections and answers with its own. Of two gateways that drop each other's replica, one has therefore heard of the other before it
+answers, and says 504. It is enough that one of the two asks the other, so a gateway that the controller calls down need not be waited for: it still waits for the rest, in vain,
+and after 4 s stores both copies. The controller is asked only while a gateway is silent.
+
+A round alone does not stop a *later* election from dropping the copy for which an earlier one dropped the other. So a term also records how far samples were judged under
+it, and its replica is stored up to there whatever comes next. Working that out showed two more ways to lose both copies, with no cut at all:
+
+- The first term reached 12 s back, to save a duplicate. After a gateway's restart that covered a sample whose other copy was already gone. It now begins at its first sample.
+- A Prometheus that restarts does not send what it missed. If it was the elected one and came back first after an outage, the other's whole backlog fell in its term. A jump of
+  2 minutes now leaves a stretch in which anyone is stored. A shorter hole is still not filled.
+
+`PairFaultsTest` sends six shards through three gateways with random cuts, delays and losses; 1,000 seeds lost no sample. On real processes, with one gateway and the controller paused,
+the standby got one 504 after 4.2 s, and both copies were stored until the controller was back.
+
+What is left is state that no live gateway has. Never dropping a sample from before a gateway's own start would close that, but would store every backlog twice after
+a restart of the cluster.
+
+## The gap
+
+When the standby's sample comes just after the elected replica's is due, nothing can tell whether that one is late or lost. To drop it risks a gap of two intervals and the
+offset between the replicas, and to store it doubles points in health. Only waiting decides, so the choice was who waits.
+
+| Who waits | Verdict |
+| --- | --- |
+| The sender, by 503 | A healthy standby would log errors for ever. With each replica elected for some targets, they would wait for each other |
+| The request | One batch in 20 s for each shard |
+| **The rows, in the gateway's memory** | They are written at a takeover. If they are lost, the gap is what it was before |
+
+The reserve keeps a sample until the elected replica is 6 s past it. With no overlap, the series missing from a last scrape would have a gap of just under 30 s at worst; with
+it, 24 s, for up to two extra samples at a takeover. A delete empties the reserve, since it covers writes that were acknowledged before it.
+
+Each run had four pairs of Prometheus 2.42, scraping three targets of 1,500 series every 15 s with `max_samples_per_send: 2000`, through a proxy that took three gateways in
+turn. The elected server of each pair was killed, some at fixed seconds and some right after a request, which cuts a scrape in two. The gap is the longest between two stored
+samples of any of a pair's 4,500 series. The offsets between replicas were Prometheus' own.
+
+| Run | Killed at | Longest gap of each pair, s |
+| --- | --- | --- |
+| Before | 0, 5, 10 s, a request | 25.1, 23.9, 29.2, **33.2** |
+| With the reserve | 0, 5, 10 s, a request | 15.0, 19.5, 15.0, 15.0 |
+| The same | 3, 8 s, a request, a request | 15.0, 15.0, 20.6, 15.0 |
+| The same | 6, 13 s, a request, a request | 15.0, 15.0, 15.0, 15.0 |
+| A gateway killed 8 s before the first | 2, 7, 12 s, a request | 15.0, 15.0, 15.0, 15.0 |
+| A gateway paused, likewise | 1, 4, 14 s, a request | 23.0, 15.0, 15.0, 15.0 |
+
+`sum by (cluster)` was right at each of about 240 reads a run. Every write got 204, the slowest in 0.77 s; the proxy stopped using a gateway once it was killed or paused. The takeover
+itself comes no sooner than before, so a live query still sees the last values for two or three intervals.

@@ -23,12 +23,37 @@ The alternatives were weighed on paper, and not built.
 ## What went wrong on the way
 
 - The first rule was to apply a delete to every manifest that lacks its id. But in a restored cluster, a region that had no files never records
-  the earlier deletes, so a backup of that cluster would lose later writes to the same series. A backup now notes how far deletes had finished when it began.
+  the earlier deletes, so a backup of that cluster would lose later writes to the same series. A backup then noted how far deletes had finished when it began, and
+  those were left alone. That was [wrong too](#a-lost-manifest).
 - That note was first two new fields of the catalog, and `SchemaTest` refused them. It travels as a setting, and 0.4.0 still restores such a backup.
 - Before format level 2, audit lines stay in the settings. So a restore also reads those of the latest catalog.
 - A restore handed on every audit line that it had seen, those of the mistakes that it undid too. The new cluster's first `--purge` then made
   erasures of them, and a restore of its backups deleted the rescued points again, with all written since. Review found it, as no test restored twice. Such lines now stay behind.
 - The new cluster's controller gave each restored erasure a second line, with no selectors, which could displace the true one in the next restore.
+
+## A lost manifest
+
+Leaving finished deletes alone trusts the newest manifest to be there. On real processes, with the manifests of a finished delete removed from the store, a restore brought back
+50 deleted points, and a forced recovery from older log disks 100. A later `--purge` left them.
+
+The first rule was the right one; what was wrong was the restored region that recorded nothing. A restore now gives every region a manifest, empty if need be, with the id of the
+last delete (220bce29). A manifest that lacks a delete which reached its region is then always from before it. The same change keeps a node of 0.4.0, which runs any unpurged
+delete that a manifest lacks, from running one again: on a restored cluster of four empty regions it did so in all four, and now in none. That made the planted bug
+`finished-delete-begun-again` harmless, so it now removes both guards.
+
+Only unpurged deletes need looking at, since a purge removes every manifest from before. The settings list the latest 100, and the rest come from the audit log, as erasures do.
+
+A forced recovery is harder, because a surviving log may still have entries from between the old manifest and the delete.
+
+| Option | Verdict |
+| --- | --- |
+| Mark the delete as unfinished, so that it runs again | Loses no old points, but shows the deleted ones for a moment, and takes the first new writes |
+| A tombstone over the old manifest alone | The log replays deleted points on top of it |
+| A new leader applies the delete before it takes writes | Exact, but a new state in every region's start, for a fault that the store must not have |
+| **The tombstone, and a jump of the sequence past all that the log has** | That region loses what came after its old manifest, as it would in a restore |
+
+So a false alarm would destroy data. The simulator now checks, whenever a delete is answered, that a forced recovery would change no region: 400 seeds of the three scenarios with deletes passed.
+One case is left: a cluster that 0.4.0 restored and only 0.5.0 ran has regions with no record of its deletes, until those are purged within the hour.
 
 ## Figures
 
