@@ -14,13 +14,18 @@ import java.util.concurrent.TimeUnit;
 final class ExportEndpoint {
   private static final long STOP_POLL_MILLIS = 200;
 
+  /** However few the cores, so that a slow client or two do not stop the others. */
+  private static final int PARQUET_TURNS_MIN = 4;
+
   /**
-   * Parquet writers share a third of the query memory. More would fail each other, so they wait.
+   * Parquet writers share a third of the query memory, and half of the cores. More would fail each
+   * other, or keep so many pages waiting that collections hold up every request. So they wait.
    */
   private final Semaphore parquetTurns;
 
   ExportEndpoint(long queryMemoryBytes) {
-    long turns = queryMemoryBytes / 3 / ParquetRows.WORKING_BYTES;
+    int byCores = Math.max(PARQUET_TURNS_MIN, Runtime.getRuntime().availableProcessors() / 2);
+    long turns = Math.min(byCores, queryMemoryBytes / 3 / ParquetRows.WORKING_BYTES);
     parquetTurns = new Semaphore(Math.clamp(turns, 1, ReadApi.EXPORTS_MAX), true);
   }
 
