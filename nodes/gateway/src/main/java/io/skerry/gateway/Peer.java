@@ -108,7 +108,7 @@ final class Peer {
     return own != null ? own : standIns.get(region);
   }
 
-  /** Goes on holding back the heavy senders of a region that has come from another node. */
+  /** Paces the heavy senders of a region that has come from another node. */
   void takeLimit(int region, Peer last) {
     RegionLimit known = last.limitOf(region);
     RegionLimit limit = known != null ? known : last.lostLimits.get(region);

@@ -83,10 +83,15 @@ final class RegionLimit {
     return flows.values().stream().anyMatch(flow -> flow.heavy);
   }
 
-  /** What stands in for it at the region's next leader, and holds back only the known flows. */
+  /**
+   * What stands in for it at the region's next leader. The known heavy flows go one request at a
+   * time, and are not stopped, since that node may well have room.
+   */
   RegionLimit forNextLeader() {
     int never = Integer.MAX_VALUE;
-    var open = new Room.Limit(limit.region(), Room.Closure.NONE, never, never, limit.creditBytes());
+    var open =
+        new Room.Limit(
+            limit.region(), Room.Closure.NONE, never, never, Math.max(1, limit.creditBytes()));
     var next = new RegionLimit(open, null);
     next.flows.putAll(flows);
     return next;

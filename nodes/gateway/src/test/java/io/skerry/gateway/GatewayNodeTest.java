@@ -230,16 +230,17 @@ class GatewayNodeTest {
   }
 
   @Test
-  void aHeavySenderWaitsUntilTheNextLeaderHasHadTimeToJudgeTheRegion() {
+  void aHeavySenderIsPacedAndNotStoppedAtTheRegionsNextLeader() {
     announceRoom(1 << 20, new Room.Limit(0, Room.Closure.NONE, 1_000, 500, 0));
     becomeHeavy();
-    Sent heavy = rig.write(0);
+    List<Sent> heavy = Stream.generate(() -> rig.writeMany(0, 50)).limit(3).toList();
+    rig.nodes.get(1).nanosPerMessage = 50_000_000;
     rig.move(0, 1);
     rig.announce(0);
 
-    assertThat(rig.await(rig.write(0, 1, 1, 1))).isInstanceOf(Stored.class);
-    assertThat(rig.await(heavy)).isInstanceOf(Stored.class);
-    assertThat(heavy.took).isBetween(ofSeconds(1), ofSeconds(3));
+    heavy.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(Stored.class));
+    assertThat(rig.nodes.get(1).framesWithRows).isEqualTo(3);
+    assertThat(heavy.getLast().took).isLessThan(ofSeconds(1));
   }
 
   private void becomeHeavy() {

@@ -42,6 +42,9 @@ final class FloodTest {
   private static final int HOT = 0;
   private static final Duration PATIENCE = ofSeconds(20);
 
+  /** Far less than a flush takes on this store. */
+  private static final Duration BRIEF = ofSeconds(1);
+
   private SimCluster cluster;
   private SimWorld world;
   private Operator operator;
@@ -56,19 +59,19 @@ final class FloodTest {
   @CsvSource({"0, 0, 5, 40", "1, 0, 50, 1", "2, 1, 5, 1", "3, 1, 50, 40"})
   void lightClientsGoOnThroughMovesAndFailovers(long seed, int followers, int rows, int keys) {
     start(seed, followers, rows, keys);
-    assertThatOnlyTheFloodWaits("at first", ofSeconds(25), ofMillis(200));
+    assertThatOnlyTheFloodWaits("at first", ofSeconds(25), BRIEF);
     List<AdminReply> moves = new ArrayList<>();
     for (int round = 0; round < 2; round++) {
       List<SimHost> nodes = world.hosts(Role.STORAGE);
       SimHost target = nodes.get((nodes.indexOf(leader()) + 1) % nodes.size());
       operator.call(new AdminRequest.Move(HOT, target.id()), moves::add);
-      assertThatOnlyTheFloodWaits("after a move", ofSeconds(12), ofMillis(200));
+      assertThatOnlyTheFloodWaits("after a move", ofSeconds(12), BRIEF);
 
       SimHost victim = leader();
       victim.kill();
       world.after(ofSeconds(8), () -> cluster.start(victim));
       // With no follower, the next leader may have to flush before it can replay everything.
-      Duration longestRead = followers == 0 ? ofSeconds(10) : ofMillis(200);
+      Duration longestRead = followers == 0 ? ofSeconds(10) : BRIEF;
       assertThatOnlyTheFloodWaits("after a failover", ofSeconds(20), longestRead);
     }
     // A target that has no room declines.
@@ -81,7 +84,7 @@ final class FloodTest {
     floodAnswers.clear();
     world.runFor(length);
     assertThat(failures).as(when).isEmpty();
-    assertThat(Duration.ofNanos(longestWaitNanos)).as(when).isLessThan(ofMillis(200));
+    assertThat(Duration.ofNanos(longestWaitNanos)).as(when).isLessThan(BRIEF);
     assertThat(Duration.ofNanos(longestReadNanos)).as(when).isLessThan(longestRead);
     assertThat(floodAnswers)
         .as(when)
