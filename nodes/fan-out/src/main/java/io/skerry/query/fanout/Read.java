@@ -40,6 +40,7 @@ public final class Read {
   private static final int STREAMING_SCAN_REGIONS_MAX = 32;
   private static final int OUTSTANDING_PAGES_MAX = 16;
   private static final long REST_MILLIS_MAX = 200;
+  private static final int REST_DOUBLINGS = 4;
 
   /**
    * The most patience that one attempt uses up. Time spent waiting for a slow client, or in a
@@ -191,7 +192,7 @@ public final class Read {
       return;
     }
     long now = reader.loop.nowNanos();
-    int fewestAttempts = Integer.MAX_VALUE;
+    long restMillis = REST_MILLIS_MAX;
     for (ReadMessage.Refusal refusal : refusals) {
       Trouble before =
           troubles.getOrDefault(refusal.region(), new Trouble(0, now, 0, Optional.empty()));
@@ -205,11 +206,12 @@ public final class Read {
       }
       troubles.put(
           refusal.region(), new Trouble(before.attempts + 1, now, usedNanos, refusal.leader()));
-      fewestAttempts = Math.min(fewestAttempts, before.attempts);
+      // Resting for a quarter of the wait so far, a read ends soon after a failover does.
+      long doubledMillis = 1L << Math.min(before.attempts, REST_DOUBLINGS);
+      restMillis = Math.min(restMillis, Math.max(doubledMillis, usedNanos / 4_000_000));
     }
     reader.retries.add(refusals.size());
     resting++;
-    long restMillis = Math.min(REST_MILLIS_MAX, 1L << Math.min(fewestAttempts, 10));
     reader.loop.after(
         Duration.ofMillis(restMillis),
         () -> {
