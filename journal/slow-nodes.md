@@ -99,7 +99,7 @@ Seconds until the node is set aside and leads nothing, with eleven nodes and the
 | 04b67c2c | 6.5, 6.7, 7.2, 7.4, 9.2, and one over 10 | Not run |
 | The same, printing each ping | 5.4, 8.6, and three over 10 | Not run |
 | With the kernel's counts, and ten pings a second | 2.6 to 4.0 in four runs | 4.2, 5.8, 8.0, 9.5 |
-| And the storage node's word | 2.6 to 3.0 in four runs | 3.1 to 4.0 in four runs |
+| And the storage node's word | 2.6 to 4.4 in 20 runs | 3.1 to 4.5 in eight runs |
 
 ## A slow third among the witnesses
 
