@@ -140,7 +140,7 @@ final class Reads implements RegionSource {
         refuse();
       } else if (region.data().applied() < sequence
           || region.data().awaitsParent()
-          || (leader != null && region.awaitsManifest())) {
+          || (leader != null && leader.lacksManifest())) {
         region.data().await(this);
       } else if (!answered) {
         answered = true;

@@ -84,21 +84,18 @@ class MassFailoverTest {
   /** A checkpoint with no new entries may bring a delete. */
   @Test
   void aFollowerThatHasEveryEntryIsNotReadBeforeItHasTheLastManifest() {
-    rig.order("s2", new RegionOrder.Follow(0));
-    rig.write(0, 1, 0);
-    rig.await("the follower", () -> rig.read("s2", 0, true).equals(Optional.of(4L)));
-    SimNetwork.Filter noClaims = (_, _, message) -> !(message instanceof LogMessage.Claim);
-    rig.world.network().addFilter(noClaims);
-    rig.order("s2", rig.takeOver(0));
-    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(10));
-    rig.flush(0);
-    rig.world.network().removeFilter(noClaims);
-    rig.await("the claim", () -> rig.owner(0).equals("s2"));
-    rig.runMillis(100);
+    claimWithEveryEntryAndAnOldManifest();
     assertThat(rig.read("s2", 0, false)).isEmpty();
 
     rig.awaitLeader("s2", 0);
     rig.assertWhole(0);
+  }
+
+  @Test
+  void aReadThatWaitsForTheManifestGoesOnWaitingWhenItsLeaderStepsDown() {
+    claimWithEveryEntryAndAnOldManifest();
+    rig.world.after(Duration.ofMillis(100), () -> rig.order("s2", new RegionOrder.Follow(0)));
+    assertThat(rig.read("s2", 0, false)).isEmpty();
   }
 
   @Test
@@ -136,6 +133,20 @@ class MassFailoverTest {
     rig.world.store().failGets(_ -> false);
     rig.await("the acknowledgement", rig.sender::idle);
     rig.assertWhole(0);
+  }
+
+  private void claimWithEveryEntryAndAnOldManifest() {
+    rig.order("s2", new RegionOrder.Follow(0));
+    rig.write(0, 1, 0);
+    rig.await("the follower", () -> rig.read("s2", 0, true).equals(Optional.of(4L)));
+    SimNetwork.Filter noClaims = (_, _, message) -> !(message instanceof LogMessage.Claim);
+    rig.world.network().addFilter(noClaims);
+    rig.order("s2", rig.takeOver(0));
+    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(10));
+    rig.flush(0);
+    rig.world.network().removeFilter(noClaims);
+    rig.await("the claim", () -> rig.owner(0).equals("s2"));
+    rig.runMillis(100);
   }
 
   private static boolean isManifest(String key) {

@@ -104,6 +104,11 @@ public final class Leader implements Role {
     return !(stage() instanceof Stage.Opening);
   }
 
+  /** Whether the data is older than its claim's checkpoint. Reads may ask after its epoch ends. */
+  public boolean lacksManifest() {
+    return data.checkpoint().version() < claimed.checkpoint().version();
+  }
+
   /** Whether it has yet to apply some entries of earlier epochs. */
   boolean replaying() {
     return data.applied() < claimed.nextSequence() - 1;
