@@ -26,9 +26,8 @@ final class NeighbourScenarios {
   /** It drops the metrics' names, so it fails once it finds two series with equal labels. */
   private static final String REFUSED_QUERY = "quantile_over_time(0.9, {grid!=\"\"}[1h])";
 
-  /** It keeps the names, and needs every series' value at every step. */
-  private static final String SERVED_QUERY =
-      "quantile by (__name__) (0.9, last_over_time({grid!=\"\"}[1h]))";
+  /** It keeps the names, and evaluates every series at every step. */
+  private static final String SERVED_QUERY = "sum by (__name__) (last_over_time({grid!=\"\"}[1h]))";
 
   /** Too short for any node to be given up. */
   private static final Duration STOPPED = Duration.ofMillis(400);
