@@ -30,6 +30,9 @@ public final class Directory {
 
   private static final int FRESH_TICKS = 20;
 
+  /** Changes are fetched one by one, so they must not pile up until a failure needs a reading. */
+  private static final int TICKS_UNTIL_STALE = 600;
+
   /** Below this format level there may be nodes that take any listing of members to be whole. */
   private static final int PRUNING_LEVEL = 2;
 
@@ -133,7 +136,7 @@ public final class Directory {
   }
 
   public void tick() {
-    ticksSinceRead++;
+    wanted |= ++ticksSinceRead >= TICKS_UNTIL_STALE;
     freshTicks = Math.max(0, freshTicks - 1);
     proceed();
   }
