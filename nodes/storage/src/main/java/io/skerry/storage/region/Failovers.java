@@ -20,13 +20,20 @@ public final class Failovers {
   /** With fewer failovers, vouching would take as long as loading their manifests. */
   private static final int MANY = 3;
 
+  /** With this many, other nodes have as many, and some of them are sure to be a little behind. */
+  private static final int VERY_MANY = 16;
+
+  private static final long OTHERS_NANOS = 500_000_000;
+
   private final Loop loop;
   private final Vouching vouching;
   private int underWay;
   private long beganNanos;
+  private long othersDoneNanos;
 
   public Failovers(NodeContext context, Gateways gateways) {
     loop = context.loop();
+    othersDoneNanos = loop.nowNanos();
     vouching = new Vouching(context, gateways);
   }
 
@@ -43,11 +50,15 @@ public final class Failovers {
       beganNanos = loop.nowNanos();
     }
     underWay += count(next) - count(last);
+    if (underWay >= VERY_MANY && loop.nowNanos() - beganNanos < LONGEST_NANOS) {
+      othersDoneNanos = loop.nowNanos() + OTHERS_NANOS;
+    }
     Invariant.check(underWay >= 0, "no more failovers end than have begun");
   }
 
   boolean holdUpReplay() {
-    return underWay > 0 && loop.nowNanos() - beganNanos < LONGEST_NANOS;
+    return (underWay > 0 && loop.nowNanos() - beganNanos < LONGEST_NANOS)
+        || loop.nowNanos() - othersDoneNanos < 0;
   }
 
   private static int count(Role role) {

@@ -48,6 +48,9 @@ public final class Region {
   private Standing standing = new Standing.Unknown();
   private @Nullable ClaimBack claimBack;
 
+  /** Kept from one order to the next, while the region is loading. */
+  private Optional<Role.Voucher> voucher = Optional.empty();
+
   /** Whether the node's memory has room for this region's replay, as last reviewed. */
   private boolean mayReplay = true;
 
@@ -199,7 +202,7 @@ public final class Region {
                     "region {}: {} went silent with epoch {}; claiming back", id, target, epoch);
                 services.metrics().claimsBack.increment();
                 claimBack = null;
-                claim(epoch + 1, Optional.empty(), Optional.empty());
+                claim(epoch + 1, Optional.empty());
               });
       claimBack.onDeposed(known);
     }
@@ -261,14 +264,10 @@ public final class Region {
       openIfLoaded(leader);
       leader.afterReplay();
       reporter.afterReplay(leader, held());
-    } else if (role instanceof Role.Loading loading && loaded()) {
-      claim(loading.epoch(), Optional.empty(), Optional.empty());
-    } else if (role instanceof Role.Loading(long epoch, Step step)
-        && step == Step.DESCRIBING
-        && described()) {
-      role = new Role.Loading(epoch, stepAfterDescribing(epoch));
+    } else if (role instanceof Role.Loading loading && described()) {
+      takeOver(loading);
     } else if (level && role instanceof Role.CatchingUp catchingUp && takesWrites()) {
-      claim(catchingUp.epoch(), Optional.of(catchingUp.from()), Optional.empty());
+      claim(catchingUp.epoch(), Optional.of(catchingUp.from()));
     } else if (level && !hasBeenLevel() && role.equals(new Role.Following(true))) {
       reporter.report(Phase.FOLLOWING, 0);
     }
@@ -318,7 +317,7 @@ public final class Region {
     long epoch = catchingUp.epoch();
     boolean hasRoom = (mayReplay() && !catchingUp.ranOutOfRoom()) || data.awaitsParent();
     if (loaded() && hasRoom && takesWrites()) {
-      claim(epoch, Optional.of(catchingUp.from()), Optional.empty());
+      claim(epoch, Optional.of(catchingUp.from()));
       return;
     }
     String cause =
@@ -338,7 +337,7 @@ public final class Region {
       reporter.report(Phase.CATCHING_UP, 0);
     } else if (role instanceof Leader) {
       reporter.report(Phase.CATCHING_UP, 0);
-      claim(epoch, from, Optional.empty());
+      claim(epoch, from);
     } else if (from.isEmpty()) {
       reporter.report(Phase.CATCHING_UP, 0);
       become(new Role.Loading(epoch, Step.DESCRIBING));
@@ -354,27 +353,41 @@ public final class Region {
     }
   }
 
+  private void takeOver(Role.Loading loading) {
+    long epoch = loading.epoch();
+    Step step = loading.step() == Step.DESCRIBING ? stepAfterDescribing(epoch) : loading.step();
+    role = new Role.Loading(epoch, step);
+    if (step != Step.OUTDATED && (loaded() || voucher.isPresent())) {
+      claim(epoch, Optional.empty());
+    }
+  }
+
   private Step stepAfterDescribing(long epoch) {
+    long version = known.checkpoint().version();
+    boolean vouching =
+        !loaded()
+            && voucher.isEmpty()
+            && workers
+                .failovers()
+                .vouch(gateways -> onVouched(new Role.Voucher(version, gateways)));
     // A new controller does not know a dead node's epochs, and need not wait for a claim to fail.
     if (known.epoch() >= epoch && redirection() instanceof WriteMessage.Leader) {
       reporter.report(Phase.DEPOSED, known.epoch());
-      return Step.WAITING;
+      return Step.OUTDATED;
     }
-    long version = known.checkpoint().version();
-    return workers.failovers().vouch(gateways -> onVouched(new Role.Voucher(version, gateways)))
-        ? Step.WAITING
-        : Step.LOADING;
+    return vouching ? Step.VOUCHING : Step.LOADING;
   }
 
-  private void onVouched(Role.Voucher voucher) {
-    if (role instanceof Role.Loading loading && voucher.gateways().isEmpty()) {
-      role = new Role.Loading(loading.epoch(), Step.LOADING);
-    } else if (role instanceof Role.Loading loading) {
-      claim(loading.epoch(), Optional.empty(), Optional.of(voucher));
+  private void onVouched(Role.Voucher answer) {
+    if (role instanceof Role.Loading loading && !answer.gateways().isEmpty()) {
+      voucher = Optional.of(answer);
+      takeOver(loading);
+    } else if (role instanceof Role.Loading(long epoch, Step step) && step == Step.VOUCHING) {
+      role = new Role.Loading(epoch, Step.LOADING);
     }
   }
 
-  private void claim(long epoch, Optional<Address> from, Optional<Role.Voucher> voucher) {
+  private void claim(long epoch, Optional<Address> from) {
     from.ifPresent(leader -> workers.peers().send(leader, new PeerMessage.Taking(id, epoch)));
     WriterEvents events = new WriterEvents();
     Log.Call call = services.log().claim(id, epoch - 1, events, result -> onClaim(result, events));
@@ -432,6 +445,7 @@ public final class Region {
     Role last = role;
     Invariant.check(last.mayBecome(next), "a node leads only by a claim, and never after a drop");
     role = next;
+    voucher = voucher.filter(_ -> next instanceof Role.Loading);
     last.end();
     workers.failovers().onChange(last, next);
     if (last instanceof Leader) {

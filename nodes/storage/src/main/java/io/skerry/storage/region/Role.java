@@ -67,8 +67,9 @@ public sealed interface Role
   record Loading(long epoch, Step step) implements Role {
     enum Step {
       DESCRIBING,
-      /** Waits for the gateways to be vouched for, or for an order with a later epoch. */
-      WAITING,
+      /** The epoch is taken, and an order with a later one is awaited. */
+      OUTDATED,
+      VOUCHING,
       LOADING
     }
   }
