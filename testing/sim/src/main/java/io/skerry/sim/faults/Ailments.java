@@ -13,9 +13,12 @@ import io.skerry.storage.StorageNode;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
+import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Faults of one storage node or region that must not spread, each dealt to a running cluster. */
@@ -63,10 +66,13 @@ public final class Ailments {
     call(new AdminRequest.FlushAll());
     SimHost leader = world.host(leader());
     List<Long> fullAtNanos = new ArrayList<>();
+    Set<Integer> limited = new HashSet<>();
     SimNetwork.Filter watcher =
         (_, _, message) -> {
           if (reportsAFullRegion(message)) {
             fullAtNanos.add(world.nowNanos());
+          } else if (message instanceof WriteMessage.Reply reply) {
+            reply.room().limits().forEach(limit -> limited.add(limit.region()));
           }
           return true;
         };
@@ -81,7 +87,11 @@ public final class Ailments {
     if (!fullAtNanos.isEmpty()) {
       long fromNanos = fullAtNanos.getFirst() - REPORT_NANOS;
       long untilNanos = world.nowNanos();
-      excused = write -> write.sentNanos() >= fromNanos && write.sentNanos() < untilNanos;
+      excused =
+          write ->
+              write.sentNanos() >= fromNanos
+                  && write.sentNanos() < untilNanos
+                  && write.batches().stream().anyMatch(batch -> limited.contains(batch.region()));
     }
   }
 
