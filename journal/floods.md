@@ -45,5 +45,7 @@ looked. Heavy senders now wait 2 s once a region has had a limit for 10 s (ee80a
 The flood had 7,874 requests stored before, and 7,663 now. `promise-check --neighbours` passed whole with seeds 2311, 2312 and 2313 at 7c9dbcd, and
 its longest pause of writes beside a flood was 0.4 s.
 
+The sharing of the upload limit was taken back, since it made the fault milder and the system no better: see [the next page](floods-and-new-leaders.md).
+
 Still open: a split of a flooded region pauses its reads for one small flush, a second or two on this store. And a light writer with the flood's address,
 request size and region waits with it when the flood spreads over many keys.

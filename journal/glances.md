@@ -49,3 +49,19 @@ The reads' p99 was 210 ms in the first storm and 29 ms in the second, which is l
 
 Our first reader sent its next request only after an answer, so a stall of 2 s was one sample in a thousand, and 0.4.0's p99 came out at 53 ms. The
 benchmark now also counts the requests that were due during a stall.
+
+## The start of a storm
+
+The threads' run and wait times in the first 1.2 s of a storm showed where the first storm's stall came from. Nothing was slow by itself: each query costs about 7 ms of cold code
+in threads, pins and glances before it can be queued, and a small read waited behind all 300. The storage nodes also had 128 query threads each, since a
+pool of fixed size starts a thread for every job until it is full.
+
+| Option | Verdict |
+| --- | --- |
+| Virtual threads | No starts, but a few long evaluations would hold all carriers. Not built |
+| One queue of starts, in either order | The small read still waits for much of the burst. Not built |
+| Let texts that were quick before go first | A read of one device has a new text each time. Not built |
+| **A line for each shape of query, paced once 16 run** | Chosen (a55a3ae0), with pools that reuse idle threads (4dd1ea9a) |
+
+In one run each on four cores, the two together cut the longest read of the first 3 s from 391 to 115 ms, and the longest write from 120 to 72. They were not measured apart.
+A storm of queries that all differ in shape is not paced.

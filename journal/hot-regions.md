@@ -80,5 +80,5 @@ Each row is `hot-region` and `hot-region-move` in turn, on quiet machines of eig
 | Also asking the leaders of large followers to flush, above 60% | 32 | 4 | 2.8 s | 0 |
 
 The last was dropped: in the closings that remained, followers held only about 1 MiB. There the hot region itself had reached 60%, probably because a flood
-gets a few MiB in whenever its flows are learned afresh, as on a new leader. So the margin is thin, and a 503 is rarer but not ruled out.
+gets a few MiB in whenever its flows are learned afresh, as on a new leader. So the margin is thin, and a 503 is rarer but not ruled out. [The causes](floods-and-new-leaders.md) were found later.
 

@@ -54,3 +54,10 @@ Sixteen at once now finish in 13 s. A small writer beside them had a p99 of 309 
 126 with the buffers reused; beside sixteen JSON exports it has 31. What is left is mostly the collector, which copies the
 pages that wait for each export. Letting only two threads into the compressor at a time gave 105, which is within the
 noise, and was dropped.
+
+That try had left all the exports' pages waiting. Letting only four exports *begin* on four cores (bfc3937e) took the small writer's and reader's p99 from 148 and 154 ms
+to 38 and 56, and the sixteen from 10.1 to 12.4 s. The collectors had used 7 CPU-seconds of those 10 s. Sixteen JSON exports have the same cause, and gave 104 and 268 ms in
+that run. They take no turns, since their clients may be slow.
+
+**Parsing every large OTLP request in the pool lost.** On a cold cluster it cut the p99 of the first 10 s from 580 and 878 ms to 181 and 389, but that of the next 10 s rose
+from 85 and 87 to 100 and 128, at 2.0M points/s in place of 2.8M. These were single runs, and the change of five lines was not committed.
