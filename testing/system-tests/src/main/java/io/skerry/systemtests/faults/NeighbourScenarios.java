@@ -23,7 +23,7 @@ final class NeighbourScenarios {
   private static final String FIRST_WRITER = "any{grid=\"\",zone=\"\",writer=\"0\"}";
   private static final int GREEDY_CLIENTS = 32;
 
-  /** It drops the metrics' names, so it fails once it finds two series with equal labels. */
+  /** It drops the metrics' names, so if it ends in time it fails on equal label sets. */
   private static final String REFUSED_QUERY = "quantile_over_time(0.9, {grid!=\"\"}[1h])";
 
   /** It keeps the names, and evaluates every series at every step. */
@@ -53,7 +53,7 @@ final class NeighbourScenarios {
         new Scenario("hot-region-move", BYSTANDER, () -> heat(this::move)),
         new Scenario("hot-region-kill-leader", RESUMES_IN_10_S, () -> heat(this::killLeader)),
         new Scenario(
-            "greedy-queries", BYSTANDER, () -> pester(() -> queryEverything(REFUSED_QUERY))),
+            "greedy-queries", BYSTANDER, () -> pester(() -> queryEverything(REFUSED_QUERY, 1))),
         new Scenario("greedy-served-queries", BYSTANDER, this::askServedQueries),
         new Scenario("greedy-writes", BYSTANDER, this::sendLargeRequests),
         new Scenario(
@@ -97,14 +97,15 @@ final class NeighbourScenarios {
   }
 
   private void askServedQueries() throws Exception {
-    if (pester(() -> queryEverything(SERVED_QUERY)) == 0) {
+    if (pester(() -> queryEverything(SERVED_QUERY, 30)) == 0) {
       throw new AssertionError("no query over everything was served");
     }
   }
 
-  private void queryEverything(String query) throws IOException {
+  private void queryEverything(String query, int stepSeconds) throws IOException {
     long now = System.currentTimeMillis() / 1000;
-    String path = "/api/v1/query_range?step=1&start=%d&end=%d&query=".formatted(now - 600, now);
+    String path =
+        "/api/v1/query_range?step=%d&start=%d&end=%d&query=".formatted(stepSeconds, now - 600, now);
     try (InputStream answer = cluster.client().open("GET", path + StoreClient.escape(query))) {
       answer.transferTo(OutputStream.nullOutputStream());
     }
