@@ -45,6 +45,21 @@ class MassFailoverTest {
   }
 
   @Test
+  void noManifestIsLoadedUntilTheLastRegionIsClaimed() {
+    SimNetwork.Filter oneUnclaimed =
+        (_, _, message) -> !(message instanceof LogMessage.Claim claim && claim.region() == 0);
+    rig.world.network().addFilter(oneUnclaimed);
+    rig.host("s1").losePower();
+    failOver();
+    rig.runMillis(500);
+    assertThat(rig.owner(1)).isEqualTo("s2");
+    assertThat(rig.leads("s2", 1)).isFalse();
+
+    rig.world.network().removeFilter(oneUnclaimed);
+    rig.awaitLeader("s2", 1);
+  }
+
+  @Test
   void aRepeatOfAFlushedPartIsLoggedAndThenSkipped() {
     rig.world.network().cut("s1", "g1");
     rig.host("g1").post(() -> rig.sender.write(0));

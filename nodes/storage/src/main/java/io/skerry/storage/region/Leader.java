@@ -1,6 +1,6 @@
 package io.skerry.storage.region;
 
-import io.skerry.logclient.Checkpoint;
+import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import io.skerry.storage.data.RegionData;
@@ -9,6 +9,7 @@ import io.skerry.storage.files.Checkpointer;
 import io.skerry.storage.intake.Intake;
 import io.skerry.storage.services.Services;
 import io.skerry.write.WriteMessage;
+import java.util.Set;
 
 /** The role of a node that has won an epoch, and knows of no later one. */
 public final class Leader implements Role {
@@ -17,12 +18,16 @@ public final class Leader implements Role {
   private final RegionState claimed;
   private final Log.RegionWriter writer;
   private final Role.Claiming claim;
+
+  /** The gateways whose writes it takes before it has the manifest. */
+  private final Set<GatewayIdentity> vouched;
+
   private final Intake intake;
   private final Checkpointer checkpointer;
   private final Lifecycle lifecycle;
   private final Workers workers;
   private long pauseNanos;
-  private boolean early;
+
   private long flushWantedThrough;
 
   Leader(
@@ -38,6 +43,13 @@ public final class Leader implements Role {
     this.workers = workers;
     claimed = won.state();
     writer = won.writer();
+    vouched =
+        claim
+            .voucher()
+            .filter(voucher -> voucher.version() >= claimed.checkpoint().version())
+            .filter(_ -> lacksManifest() && !claimed.checkpoint().sealed())
+            .map(Role.Voucher::gateways)
+            .orElse(Set.of());
     intake =
         new Intake(
             region,
@@ -121,26 +133,19 @@ public final class Leader implements Role {
 
   /** Takes writes without the manifest, if the claim's voucher covers it. */
   void openEarly(long nowNanos) {
-    Checkpoint checkpoint = claimed.checkpoint();
-    claim
-        .voucher()
-        .filter(voucher -> voucher.version() >= checkpoint.version() && !checkpoint.sealed())
-        .ifPresent(
-            voucher -> {
-              early = true;
-              pauseNanos = nowNanos - claim.sinceNanos();
-              lifecycle.openTo(voucher.gateways());
-            });
+    if (opensEarly()) {
+      pauseNanos = nowNanos - claim.sinceNanos();
+      lifecycle.openTo(vouched);
+    }
   }
 
-  /** Whether it took writes before it had the manifest. */
-  boolean openedEarly() {
-    return early;
+  boolean opensEarly() {
+    return !vouched.isEmpty();
   }
 
   /** For a child, runs {@code onInherited} once it has its parent's data. */
   void open(long nowNanos, Runnable onInherited) {
-    pauseNanos = early ? pauseNanos : nowNanos - claim.sinceNanos();
+    pauseNanos = opensEarly() ? pauseNanos : nowNanos - claim.sinceNanos();
     lifecycle.open(onInherited);
     checkpointer.start();
     // After a move the old leader deletes its own leftovers, and the node's round finds the rest.

@@ -412,7 +412,7 @@ public final class Region {
         become(leader);
         reporter.report(Phase.OPENING, leader.epoch());
         learn(won.state());
-        if (role.equals(leader) && !loaded()) {
+        if (role.equals(leader)) {
           leader.openEarly(services.loop().nowNanos());
         }
         onReplayed();

@@ -29,7 +29,7 @@ public sealed interface Role
     return switch (this) {
       case Loading loading -> loading.step() != Loading.Step.LOADING;
       case Claiming claiming -> claiming.voucher().isPresent();
-      case Leader leader -> leader.openedEarly();
+      case Leader leader -> leader.opensEarly();
       case Following _, CatchingUp _, Closed _ -> false;
     };
   }

@@ -4,7 +4,6 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.storage.intake.Gateways;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -47,24 +46,34 @@ final class Vouching {
     List<Consumer<Set<GatewayIdentity>>> askers = waiting;
     waiting = new ArrayList<>();
     List<GatewayIdentity> candidates = gateways.identities();
-    Consumer<Set<GatewayIdentity>> answer =
-        vouched -> {
-          looking = false;
-          askers.forEach(asker -> asker.accept(vouched));
-          lookSoon();
+    Set<GatewayIdentity> vouched = new HashSet<>();
+    Set<GatewayIdentity> pending = new HashSet<>(candidates);
+    Runnable answerIfDone =
+        () -> {
+          if (pending.isEmpty()) {
+            looking = false;
+            askers.forEach(asker -> asker.accept(vouched));
+            lookSoon();
+          }
         };
-    context
-        .loop()
-        .offload(Loop.Pool.IO, () -> unreplaced(candidates), answer, _ -> answer.accept(Set.of()));
-  }
-
-  private Set<GatewayIdentity> unreplaced(List<GatewayIdentity> candidates) throws IOException {
-    Set<GatewayIdentity> found = new HashSet<>();
     for (GatewayIdentity gateway : candidates) {
-      if (context.store().get(gateway.successor().reservationKey()).isEmpty()) {
-        found.add(gateway);
-      }
+      Consumer<Boolean> onLooked =
+          newest -> {
+            if (newest) {
+              vouched.add(gateway);
+            }
+            pending.remove(gateway);
+            answerIfDone.run();
+          };
+      String successor = gateway.successor().reservationKey();
+      context
+          .loop()
+          .offload(
+              Loop.Pool.IO,
+              () -> context.store().get(successor).isEmpty(),
+              onLooked,
+              _ -> onLooked.accept(false));
     }
-    return found;
+    answerIfDone.run();
   }
 }
