@@ -62,3 +62,25 @@ With no follower, a node at 45% cannot hold a flooded region and a dead node's o
 wait for one or two flushes: 3 to 8 s on this link, where replaying to 90% gave 0 to 6 s and refused writes. With a follower they waited under 10 ms.
 
 On real processes a read across a failover waited 322 ms where a write waited 146, since its rests between attempts doubled. It now rests for a quarter of its wait so far (1ea2bcc4).
+
+## Every row, beside 0.4.0
+
+`promise-check --neighbours` passed with seeds 8121, 8122 and 8123 at d9103641, with the upload limit of 0.4.0. The benchmark then ran on both releases at once, each cluster
+on four cores of its own. [The manual](../docs/benchmarks.md#neighbours) has the figures of d9103641. These are 0.4.0's, with p99 in ms:
+
+| Beside | Write | Read | Refusals of the small clients, and the heavy work |
+| --- | --: | --: | --- |
+| A flood | 3,996 | 14,656 | 6 |
+| Its move, which got 404 | 4,053 | 381 | 2 |
+| Its leader killed | 4,055 | 15,446 | 5 |
+| 300 sums | 840 | 1,914 | |
+| 700 sums | 217 | 3,071 | 296 sums refused |
+| 20 look-ups, with 1,000 meters erased | 239 | 29,830 | 1, and all 20 look-ups failed |
+| 600 erasures | 82 | 186 | 344 erasures refused |
+| 64 rules, second turn | 1,393 | 1,353 | 41,000 points/s |
+| Over the limit on new series | 109 | 100 | The known series lost all 200 points |
+| 30 bursts | 72 | 149 | 12 splits and 53 moves |
+| 16 Parquet exports | 76 | 111 | 10 finished, in 82 s. One took 24 s |
+| OTLP, first and next 10 s | 1,228, 474 | 1,589, 240 | 0.44M points/s |
+
+Each row was stopped at 200 s. That cut off the third turn and the reads under rules on both releases, and 10,000 erasures on 0.4.0.
