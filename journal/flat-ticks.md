@@ -101,19 +101,32 @@ time. Only a file that many regions share would remove it, and that was not buil
 
 ## At the full shape
 
-[The manual](../docs/benchmarks.md#the-full-shape-on-one-machine) has the runs. They are shorter than the five minutes of warm-up and two of measurement that each traffic
-should have, so that six fitted in an hour. Ratios are of medians.
+[The manual](../docs/benchmarks.md#the-full-shape-on-one-machine) has the runs. Line protocol's had five minutes of warm-up and two of measurement. Remote write has
+one run of that length, with none of 0.4.0 beside it, so its ratio is from shorter ones. Ratios are of medians.
 
 | Target, beside 0.4.0 | Measured | |
 | --- | --- | --- |
-| Remote write 3 times, at a p99 of 70 ms | 1.2 times, at 136 ms | Missed |
-| Shuffled gzip twice, at 60 ms | 1.1 times, at 57 ms | Cost missed |
-| By site 1.5 times, at 50 ms | 0.92 times, at 51 ms | Missed, and worse |
+| Remote write 3 times, at a p99 of 70 ms | 1.2 times, at 136 ms; 260 ms in the one long run | Missed |
+| Shuffled gzip with bursts twice, at 60 ms | 1.05 times, at 109 ms against 79 | Missed |
+| By site 1.5 times, at 50 ms | 1.03 times, at 52 ms | Missed |
 | Half the resident memory after 25 minutes | 50 GiB, against 105 in an earlier run | Met |
 | A default cluster 4 times VictoriaMetrics, and past its top rate | 2.2 times; 1.3 to 1.5 times its rate on six cores | Cost missed |
 | 12,000 regions keep half of the 24-region figure | A quarter to a third | Missed |
 
-Cores under remote write, in the last pair:
+Both line protocol ratios lie within the runs' spread. Cores in the median runs:
+
+| | Storage loops | Their C2 | Log loops | Log journal | Parsing | Gateway loops | All |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| By site, 0.4.0 | 2.04 | 0.81 | 0.80 | 0.35 | 0.50 | 0.41 | 5.7 |
+| 04b67c2 | 1.86 | 0.64 | 0.69 | 0.28 | 0.47 | 0.39 | 5.5 |
+| Shuffled, 0.4.0 | 2.49 | 0.79 | 1.04 | 0.37 | 0.22 | 0.41 | 6.5 |
+| 84ba9d8 | 2.33 | 0.55 | 0.94 | 0.32 | 0.23 | 0.45 | 6.2 |
+
+### The short runs
+
+At 23d3a52 one cluster took remote write, lines by site and shuffled gzip at an even 2.3M/s, for 75, 40 and 35 s after 225, 30 and 20 s.
+By site it did 0.84, 0.90 and 0.92M against 0.4.0's 0.92, 0.98 and 0.97, both at a p99 of 51 ms. Shuffled, it did 0.48, 0.49 and 0.45M at 57, 56 and 59 ms,
+against 0.42, 0.44 and 0.41M at 88, 58 and 58. Cores under remote write, in the last pair:
 
 | | Storage loops | Their C2 | Flushes | Log loops | Log journal | Parsing | Gateway loops | All |
 | --- | --: | --: | --: | --: | --: | --: | --: | --: |
@@ -127,9 +140,32 @@ By site, the loss is C2's: 1.4 to 1.65 cores against 0.5, in the minute after th
 and then had to compile the one for spelled keys, where 0.4.0 has one path for both. After 23 minutes of that traffic alone C2 took 0.24 cores of 4.7, and the
 cluster did 1.06M points per CPU-second. 0.4.0 once did 0.75M over minutes 7 to 25, but not beside it, and its short runs above did 0.97M, so we draw no ratio.
 Then 4e737f9 and 4d44d11 ran that traffic alone, once, both at the same time on one crowded machine, for a minute after five. They did 0.622 and 0.626M, so the cost
-is level there. The p99 was 130 and 377 ms, which is worse and unexplained. The storage nodes' small heaps are the first suspect.
+is level there. The p99 was 130 and 377 ms, which is worse and unexplained. We suspected the storage nodes' small heaps, but on a quiet machine the p99 is level.
+There they pause about 2,060 times in 105 s, for a median of 3 ms and at most 17; 0.4.0's paused 430 to 1,220 times, for 5 to 13 ms and at most 52. The crowded pair was not repeated.
 
 The slice showed more than the whole. Its remote write gained 1.4 to 1.6 times, perhaps because a wake-up costs more on its machines, and log nodes are a larger share of it.
+
+## The tail
+
+`tools/bench/tail-causes` sets the slowest hundredth of the requests beside every JVM's pauses. This is remote write's one long run, at 66f2d3e, on a machine
+that its host kept waiting. The median wait was 85 ms, the p90 118 and the p99 260.
+
+| | Pauses in two minutes | Their p50 and p99, ms | Longest near any request, mean | Near a slow one |
+| --- | --: | --- | --: | --: |
+| Storage nodes | 2,881 | 6, 33 | 16 | 27 |
+| Log nodes | 1,451 | 8, 21 | 11 | 17 |
+| Gateways | 671 | 6, 20 | 6 | 17 |
+| The generator | 1 | 474 | 3 | 262 |
+
+**That p99 is mostly the generator's.** Of the slowest requests, 84% began in the first two seconds, when it replaces its 1,024 writers with new ones. It paused
+for 0.12 to 0.34 s in every shuffled run too, and in five of those six the first second held 17 to 78% of the slowest requests. It should keep its writers from the warm-up; that is not built.
+
+**The store would miss 100 ms without it.** The p90 is already 118. A write spends a mean of 73 ms between parsing and its answer, of which waiting for a tick of 40 ms explains
+about 20 and a sync 1. A gateway's loop works for 15 ms a tick, mostly before any frame leaves. And a request needs every node, so it is exposed to the longest of all their pauses.
+We did not time the stages apart, nor part moves from flush notices among the 22 resends a second. Nothing was changed for the tail.
+
+A profile of one gateway at 0.5M samples/s put 43% of its HTTP threads in parsing, 19% in Snappy, 8% in digests and 6% in partitioning. Never parsing a known series
+would save at most half of 1.5 cores in ten, less its own hashing and look-up, so it stayed unbuilt.
 
 ## Other remote write, on the slice
 
