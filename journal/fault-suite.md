@@ -330,3 +330,48 @@ has an exception that holds only where the run shows its cause, and both seeds p
 | --- | --- | --- |
 | `PAUSE_IN_OUTAGE` | A storage node reports a region over 40% of its buffer while the store is down | Writes sent from a second before that report until the store returns may be refused |
 | `ROLLED_BACK_LOG`, `BRIEF_ROLLBACK` | A topic that a split added, and that had no manifest, answered a client or changed members on the old disks, and the log is not ready on the later ones | The operator forces that topic alone. No acknowledged write may be lost, as before |
+
+## The second check before 0.5.0
+
+New since 04b67c2 were failovers that take writes before their manifests, inquiries in place of resends, the quicker verdict on a silent
+machine, shared HA elections, deletes after a lost manifest, and limits that follow a flooded region. The checker wrote none of that.
+
+### What it found
+
+| Found by | Fault | Outcome |
+| --- | --- | --- |
+| Reading | A confirmed leader read waited for the manifest only while its node led. Deposed meanwhile, a node that had every entry answered from its older manifest, which may lack a finished delete | Fixed in f9e14be, with a test that failed before |
+| Reading | An HA takeover's fill that is already on its way can land after a delete, with samples that were acknowledged before it | Not reproduced, and not fixed. Named in the promises |
+| Seed 11037173 | One of a pair stored a new learner while the other restarted. The other then led with the old learner, which ignored it. Nothing makes a leader read the store because its learner is silent, in 0.4.0 either | Not fixed, and named in the promises. Allowed 120 s, the seed reaches three copies at 70 s, by the reading that each log node now makes every minute. More readings would load the store just when a zone is lost |
+| Seeds 11043894, 11048160, 12075024 and 12088632, of `PAUSE_IN_OUTAGE` | A 503 while the store was down | Followers took the paused node's regions, and a buffer of 1 MiB passed 90%, with no region over 32%. P4 allows that, and the scenario does not. Left failing, about one in a thousand of its seeds. The promises had said that nothing fails over in an outage |
+
+### Changed tests
+
+- `PAUSE_IN_OUTAGE`'s exception for a region over 40% also excused the other regions' writes. It now covers only writes to a region that its node has limited (e96b5e7).
+  With no exception at all, its 1,852 seeds from 780000 to 879999 passed on f9e14be, two that had failed earlier among them. So did 9025806.
+- The second rollback's exception forces only a topic that a split added, that has no manifest, and that went on. It stays.
+- `GatewayNodeTest`, `NettyLoopTest`, `MembersPruningTest`, `RestoredDeletesTest` and `ReplicasTest` follow intended changes, and `RemovalTest` is stricter. `MeteredStoreTest` went with
+  the sharing of the upload limit, which had made the suite's slow store kinder.
+- The new `greedy-served-queries` had its query and step made cheaper until it could be served. `greedy-queries` is as it was.
+
+### The runs
+
+One run each, with unused seeds, on separate machines of eight cores. 161d2f6 differs from e96b5e7 in how a failover vouches and opens early.
+The machines were lost before the last results were collected. The suite judges the promises at its end, so a run that was *not seen to end* is no evidence for them.
+
+| Run | e96b5e7 | 161d2f6 |
+| --- | --- | --- |
+| Default: moves, and kills, freezes and disks of single nodes (30 scenarios) | Passed, seed 6901 | Passed, 7901 |
+| Default: the rest but deletes and splits (33) | Passed, 6902 | Not seen to end, after 20 |
+| Default: deletes and splits (20) | Passed, 6903 | Not seen to end, after 14 |
+| `--upgrade-from` 0.4.0 (22) | Passed, 6906 | Not seen to end, after 22 |
+| The same by a full stop | Passed, 6911 | Not run |
+| `--deep-log` (7), `--spares` (2) | Passed, 6907 and 6910 | Passed, 7907 and 7910 |
+| `--files` (12), `--full-disks` (22) | Passed, 6909 and 6908 | Not run |
+| `--neighbours` (8) | Passed, 6904 and 6905. 6912 not seen to end, after 7 | Passed, 7904 |
+| New seeds | 3 of 49,325 failed, from 11000000 | None of 18,153, from 13000000 |
+| More seeds of `PAUSE_IN_OUTAGE` | 2 of 2,778 failed | Not run |
+| Planted bugs, within seeds 0 to 4,999, which pass without them | All 103 caught | The 9 in a region's roles and reads caught |
+
+A directory that 0.4.0 wrote and was killed in opened with the same export on e96b5e7, again on 0.4.0 after more writes, a delete and a crash, and again on e96b5e7.
+Both releases' commands then ran 0.4.0's documented examples against it. Each release restored from a shared backup target, and 0.4.0 refused to start once the upgrade was finalized.
