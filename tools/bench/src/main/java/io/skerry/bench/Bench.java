@@ -88,10 +88,22 @@ public final class Bench {
    */
   public Report write() throws IOException, InterruptedException {
     stopped = false;
-    if (options.warmup.isPositive()) {
-      runPhase(options.warmup, Long.MAX_VALUE);
+    var shared = new Writer.Shared(client, ledger, !options.noRetry);
+    List<Writer> writers =
+        IntStream.range(0, options.connections())
+            .mapToObj(number -> new Writer(shared, options.newEncoder(grid), number))
+            .toList();
+    try {
+      if (options.warmup.isPositive()) {
+        runPhase(writers, options.warmup, Long.MAX_VALUE);
+        // Copying the writers' buffers, of up to a gigabyte, out of the young generation stops
+        // every writer. Here, between the phases, no request is waiting.
+        System.gc();
+      }
+      return runPhase(writers, options.duration, options.points);
+    } finally {
+      writers.forEach(Writer::disconnect);
     }
-    return runPhase(options.duration, options.points);
   }
 
   /** Ends {@link #write} early, from another thread. Requests under way still complete. */
@@ -124,7 +136,7 @@ public final class Bench {
     meter.watch(pid, role);
   }
 
-  private Report runPhase(Duration duration, long maxPoints)
+  private Report runPhase(List<Writer> writers, Duration duration, long maxPoints)
       throws IOException, InterruptedException {
     tally = new Tally();
     Trace trace = options.trace == null ? null : tally.trace(options.trace);
@@ -143,7 +155,7 @@ public final class Bench {
     long written;
     try (var _ = new Pacer(options.movesPerSecond, _ -> mover.moveOne());
         var _ = new Pacer(options.queriesPerSecond, querier::askOne)) {
-      runWriters(schedule, trace);
+      runWriters(writers, schedule, trace);
       written = System.nanoTime();
     } finally {
       schedule.stop();
@@ -174,21 +186,19 @@ public final class Bench {
         querier.result());
   }
 
-  private void runWriters(Schedule schedule, @Nullable Trace trace)
+  private void runWriters(List<Writer> writers, Schedule schedule, @Nullable Trace trace)
       throws IOException, InterruptedException {
-    var shared = new Writer.Shared(client, schedule, ledger, tally, !options.noRetry);
-    List<Writer> writers =
-        IntStream.range(0, options.connections())
-            .mapToObj(number -> new Writer(shared, options.newEncoder(grid), number))
-            .toList();
+    Tally counts = tally;
     Executor ownThread = task -> Thread.ofPlatform().daemon().name("writer").start(task);
     CompletableFuture<Void> all =
         CompletableFuture.allOf(
             writers.stream()
-                .map(writer -> CompletableFuture.runAsync(writer, ownThread))
+                .map(
+                    writer ->
+                        CompletableFuture.runAsync(() -> writer.run(schedule, counts), ownThread))
                 .toArray(CompletableFuture<?>[]::new));
     try (var _ = checkHealth(writers)) {
-      watch(all, writers, trace);
+      watch(all, writers, schedule, trace);
     }
   }
 
@@ -201,14 +211,15 @@ public final class Bench {
         });
   }
 
-  private void watch(CompletableFuture<Void> all, List<Writer> writers, @Nullable Trace trace)
+  private void watch(
+      CompletableFuture<Void> all, List<Writer> writers, Schedule schedule, @Nullable Trace trace)
       throws IOException, InterruptedException {
     for (int second = 1; !finishesWithinASecond(all); second++) {
       if (trace != null) {
         trace.save();
       }
       meter.sample();
-      writers.forEach(Writer::abortIfOverdue);
+      writers.forEach(writer -> writer.abortIfOverdue(schedule));
       if (options.progress && second % PROGRESS_SECONDS == 0) {
         System.err.printf(
             "%4d s  %,d points  p99 %.1f ms  %s%n",

@@ -68,6 +68,16 @@ class BenchTest {
   }
 
   @Test
+  void measuresOnTheConnectionsOfTheWarmUp() throws Exception {
+    try (FakeStore store = new FakeStore(Flaw.NONE)) {
+      Bench bench = Bench.of(arguments(store, "--warmup 1s --rate 20k --points 5k"));
+      assertThat(bench.write().points()).isEqualTo(5000);
+      assertThat(store.connectionsThatWrote()).isLessThanOrEqualTo(2);
+      assertThat(bench.check().passed()).isTrue();
+    }
+  }
+
+  @Test
   void aSavedLedgerChecksAnyStoreLater(@TempDir Path directory) throws Exception {
     Path ledger = directory.resolve("ledger.json");
     try (FakeStore written = new FakeStore(Flaw.NONE);

@@ -11,7 +11,9 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
@@ -32,6 +34,7 @@ final class FakeStore implements AutoCloseable {
   private final Flaw flaw;
   private final HttpServer server;
   private final Map<String, Map<Long, List<String>>> series = new TreeMap<>();
+  private final Set<InetSocketAddress> senders = ConcurrentHashMap.newKeySet();
   private int requests;
 
   FakeStore(Flaw flaw) throws IOException {
@@ -48,7 +51,12 @@ final class FakeStore implements AutoCloseable {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
+  int connectionsThatWrote() {
+    return senders.size();
+  }
+
   private int write(HttpExchange exchange) throws IOException {
+    senders.add(exchange.getRemoteAddress());
     InputStream body = exchange.getRequestBody();
     boolean gzip = exchange.getRequestHeaders().containsKey("Content-Encoding");
     String text = new String((gzip ? new GZIPInputStream(body) : body).readAllBytes(), UTF_8);

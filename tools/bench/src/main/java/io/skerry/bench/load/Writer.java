@@ -13,15 +13,17 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** One sender with one connection. Like a stock agent, it retries what may yet succeed. */
-public final class Writer implements Runnable {
+/**
+ * One sender with one connection, which it keeps from phase to phase. Like a stock agent, it
+ * retries what may yet succeed.
+ */
+public final class Writer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration RETRIES_AFTER_END = Duration.ofSeconds(10);
   private static final Duration PATIENCE_AFTER_END = Duration.ofSeconds(45);
 
-  /** What all the writers of a phase have in common. */
-  public record Shared(
-      StoreClient client, Schedule schedule, Ledger ledger, Tally tally, boolean retry) {}
+  /** What all the writers of a run have in common. */
+  public record Shared(StoreClient client, Ledger ledger, boolean retry) {}
 
   private enum Outcome {
     ACKNOWLEDGED,
@@ -44,17 +46,16 @@ public final class Writer implements Runnable {
     this.urlIndex = number;
   }
 
-  @Override
-  public void run() {
-    for (Ticket next = shared.schedule.next(); next != null; next = shared.schedule.next()) {
-      deliver(next);
+  /** Sends requests until the phase has no more. */
+  public void run(Schedule schedule, Tally tally) {
+    for (Ticket next = schedule.next(); next != null; next = schedule.next()) {
+      deliver(next, schedule, tally);
     }
-    disconnect();
   }
 
   /** Breaks off a request that a frozen store has held long past the end of the phase. */
-  public void abortIfOverdue() {
-    if (shared.schedule.nanosPastEnd() > PATIENCE_AFTER_END.toNanos()) {
+  public void abortIfOverdue(Schedule schedule) {
+    if (schedule.nanosPastEnd() > PATIENCE_AFTER_END.toNanos()) {
       disconnect();
     }
   }
@@ -67,10 +68,10 @@ public final class Writer implements Runnable {
     }
   }
 
-  private void deliver(Ticket ticket) {
+  private void deliver(Ticket ticket, Schedule schedule, Tally tally) {
     Body body = encoder.encode(ticket.batch(), ticket.correction());
-    long startNanos = shared.schedule.awaitTurn(ticket);
-    if (shared.schedule.isCancelled(ticket)) {
+    long startNanos = schedule.awaitTurn(ticket);
+    if (schedule.isCancelled(ticket)) {
       return;
     }
     refusals = 0;
@@ -78,42 +79,40 @@ public final class Writer implements Runnable {
     boolean doubted = false;
     Outcome outcome;
     do {
-      outcome = attempt(body);
+      outcome = attempt(body, tally);
       doubted |= outcome == Outcome.IN_DOUBT || outcome == Outcome.REJECTED;
-    } while (pauseForRetry(outcome));
+    } while (pauseForRetry(outcome, schedule));
     boolean acknowledged = outcome == Outcome.ACKNOWLEDGED;
     long points = acknowledged ? shared.ledger.workload().pointsPerBatch() : 0;
-    shared.tally.ended(
-        (System.nanoTime() - startNanos) / 1000, points, body.length(), refusals, failures);
+    tally.ended((System.nanoTime() - startNanos) / 1000, points, body.length(), refusals, failures);
     if (acknowledged) {
       shared.ledger.acknowledged(ticket.batch(), ticket.correction());
     }
     if (doubted) {
       shared.ledger.inDoubt(ticket.batch(), ticket.correction());
     } else if (acknowledged) {
-      shared.schedule.settled(ticket);
+      schedule.settled(ticket);
     }
   }
 
-  private boolean pauseForRetry(Outcome outcome) {
+  private boolean pauseForRetry(Outcome outcome, Schedule schedule) {
     boolean again =
         shared.retry
             && (outcome == Outcome.REFUSED || outcome == Outcome.IN_DOUBT)
-            && shared.schedule.nanosPastEnd() < RETRIES_AFTER_END.toNanos();
+            && schedule.nanosPastEnd() < RETRIES_AFTER_END.toNanos();
     if (again) {
       LockSupport.parkNanos(RETRY_DELAY.toNanos());
     }
     return again;
   }
 
-  private Outcome attempt(Body body) {
+  private Outcome attempt(Body body, Tally tally) {
     long sentNanos = System.nanoTime();
     Connection open = null;
     try {
       open = connect();
       Connection.Reply reply = open.post(body.array(), body.length());
-      shared.tally.attempt(
-          Integer.toString(reply.status()), reply.text(), System.nanoTime() - sentNanos);
+      tally.attempt(Integer.toString(reply.status()), reply.text(), System.nanoTime() - sentNanos);
       if (!reply.keepAlive()) {
         disconnect();
       }
@@ -125,7 +124,7 @@ public final class Writer implements Runnable {
         default -> reply.status() >= 500 ? Outcome.IN_DOUBT : Outcome.REJECTED;
       };
     } catch (IOException e) {
-      shared.tally.attempt(
+      tally.attempt(
           open == null ? "unreachable" : "broken", e.toString(), System.nanoTime() - sentNanos);
       disconnect();
       failures++;
@@ -161,7 +160,8 @@ public final class Writer implements Runnable {
     }
   }
 
-  private void disconnect() {
+  /** Closes the connection. The next request opens another. */
+  public void disconnect() {
     Connection open = connection;
     connection = null;
     if (open != null) {
