@@ -93,8 +93,9 @@ class PairFaultsTest {
     for (int id = 1; id <= 2; id++) {
       List<Integer> times = rig.timesOf(id);
       assertThat(times).startsWith(0, 15, 30, 45).endsWith(135 + offset).hasSizeBetween(10, 12);
+      int longestGap = id == 1 ? 15 : 24;
       assertThat(IntStream.range(1, times.size()).map(at -> times.get(at) - times.get(at - 1)))
-          .allMatch(gap -> gap <= 24);
+          .allMatch(gap -> gap <= longestGap);
     }
   }
 

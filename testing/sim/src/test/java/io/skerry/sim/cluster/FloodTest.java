@@ -43,7 +43,7 @@ final class FloodTest {
   private static final Duration PATIENCE = ofSeconds(20);
 
   /** Far less than a flush takes on this store. */
-  private static final Duration BRIEF = ofSeconds(1);
+  private static final Duration BRIEF = ofMillis(200);
 
   private SimCluster cluster;
   private SimWorld world;
@@ -74,8 +74,7 @@ final class FloodTest {
       Duration longestRead = followers == 0 ? ofSeconds(10) : BRIEF;
       assertThatOnlyTheFloodWaits("after a failover", ofSeconds(20), longestRead);
     }
-    // A target that has no room declines.
-    assertThat(moves).hasAtLeastOneElementOfType(AdminReply.Moved.class);
+    assertThat(moves).hasSize(2).hasOnlyElementsOfType(AdminReply.Moved.class);
   }
 
   private void assertThatOnlyTheFloodWaits(String when, Duration length, Duration longestRead) {
