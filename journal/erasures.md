@@ -56,6 +56,7 @@ manifests and the settings. The real cluster had 24 regions with a follower each
 | | Until `purged` | The label is then in |
 | --- | --- | --- |
 | `--purge` on real processes, 1M points, three runs | 2.2 to 2.4 s, with the command's start | No file |
+| Unhurried on real processes, one run | 95.7 min, against the stated 100 | Not recorded |
 | Unhurried in the simulator, with no region flushing by itself (`PurgeTimeTest`) | 1 h 36 min | No file |
 
 The first such search found it in one more place: the controller's output, which named a removed retention rule. The test had passed over `.log` files. Rules are now printed with the audit's digests.

@@ -53,7 +53,23 @@ A forced recovery is harder, because a surviving log may still have entries from
 | **The tombstone, and a jump of the sequence past all that the log has** | That region loses what came after its old manifest, as it would in a restore |
 
 So a false alarm would destroy data. The simulator now checks, whenever a delete is answered, that a forced recovery would change no region: 400 seeds of the three scenarios with deletes passed.
-One case is left: a cluster that 0.4.0 restored and only 0.5.0 ran has regions with no record of its deletes, until those are purged within the hour.
+
+## A cluster that 0.4.0 restored
+
+A backup copies the manifests and then the settings, so a delete can finish in between. 0.4.0 restored both as they were, and its nodes then ran the delete. A node of 0.5.0 never
+begins a finished delete. The fear was that the region would look as if it had lost a manifest, and that a later restore or forced recovery would take its new points.
+
+On real processes, with 0.4.0's `restore` and a store that had the manifests from before a delete and the settings from after, it was otherwise, and worse. The new controller purges at once what it has not counted,
+so the fear held only until then. But the 50 deleted points were readable, their delete counted as purged, and the next restore kept them. A delete that had finished before the backup did no harm.
+
+| Option | Verdict |
+| --- | --- |
+| Run the delete again, as 0.4.0 does | Takes the new cluster's first writes |
+| Only record its id | Ends the false alarm, and leaves the deleted points |
+| **A leader that opens such a manifest publishes one with the tombstone over the restored files** | Exact. The points show for the time of that one checkpoint |
+
+A restored manifest is known by having no gateway's mark. One that has marks may hold later writes, so it gets only the id. The leader looks when its epoch begins and not at each survey: a deposed
+one would otherwise store a manifest that claims a delete which it never applied. The same run then showed no deleted point, and all 50 later ones, before and after a second restore.
 
 ## Figures
 

@@ -35,8 +35,6 @@ final class Deleter {
 
   DeleteProgress survey() {
     Deletes deletes = services.removals().deletes();
-    // A finished delete is never begun again, since it would take writes sent after its answer.
-    List<Delete> unfinished = deletes.after(deletes.appliedThrough());
     List<RegionProgress> progress = new ArrayList<>();
     long appliedByFollowers = deletes.lastId();
     sweeps.values().removeIf(sweep -> sweep.isOutdated(deletes.purgeThrough()));
@@ -46,13 +44,13 @@ final class Deleter {
         // In the middle of a split, a delete waits until the children have the parent's data.
         continue;
       }
-      Tombstones tombstones = region.data().manifest().tombstones();
-      // A child has only series of the region that the cluster was formatted with.
-      int formatted = services.lineage().layout().lineage(region.id()).min().orElseThrow();
+      if (leader != null && leader.checkpointer().deletes().isMakingUp()) {
+        continue;
+      }
+      // A finished delete is never begun again, since it would take writes sent after its answer.
       List<Delete> missing =
-          unfinished.stream()
-              .filter(delete -> delete.id() > tombstones.appliedThrough())
-              .filter(delete -> delete.reach().includes(formatted))
+          services.deletesLacking(region.id(), region.data().manifest().tombstones()).stream()
+              .filter(delete -> delete.id() > deletes.appliedThrough())
               .toList();
       long applied = missing.isEmpty() ? deletes.lastId() : missing.getFirst().id() - 1;
       if (leader != null) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.control.wire.ControlMessage.RegionProgress;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.Tombstones;
@@ -15,13 +16,16 @@ import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Copier;
+import io.skerry.storage.backup.RecoveryBaseline;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
 import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.StoredRegion;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import io.skerry.testkit.WatchedStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -74,6 +78,37 @@ class RestoredDeletesTest {
             });
     rig.runMillis(1_000);
     rig.assertWhole(0);
+  }
+
+  /** 0.4.0 restored the manifest as it was, and left the delete to the new cluster's nodes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderMakesUpAFinishedDeleteAndSparesTheClustersOwnWrites(boolean asRestored)
+      throws IOException {
+    SimStore store = rig.world.store();
+    rig.world.cluster().format(store);
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    if (asRestored) {
+      rig.manifest(0).withMarks(List.of()).save(store, rig.log.state(0).checkpoint().manifest());
+    }
+    rig.write(0, 2, 0);
+    Deletes deletes = Deletes.NONE.with(1, 7, ALL, Deletes.Reach.EVERYWHERE).reached(7, 0);
+    SettingsStore.update(store, old -> old.with(Deletes.SETTING, deletes));
+    var purging = ClusterSettings.NONE.with(Deletes.SETTING, deletes.purging(false));
+    StorageNode next = rig.node("s2");
+    rig.host("s2").post(() -> next.services().removals().update(purging));
+
+    rig.lead("s2", 0);
+    List<RegionProgress> progress = new ArrayList<>();
+    rig.host("s2").post(() -> progress.addAll(next.deleter().survey().regions()));
+    rig.await("the delete", () -> rig.manifest(0).tombstones().appliedThrough() == 7);
+
+    assertThat(progress).allMatch(region -> region.purgedThrough() == 0);
+    assertThat(rig.manifest(0).tombstones())
+        .isEqualTo(Tombstones.NONE.with(7, ALL, asRestored ? 1 : 0));
+    assertThat(RecoveryBaseline.prepare(store, rig.world.cluster(), 0))
+        .isEqualTo(StoredRegion.baseline(store, rig.world.cluster(), 0));
   }
 
   /** A node of 0.4.0 applies every unpurged delete that a region's manifest lacks. */

@@ -4,6 +4,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.lsm.FileInfo;
+import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.storage.data.Marks;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.data.Stage;
@@ -103,8 +104,23 @@ public final class Checkpointer {
   /** Begins work, once the data is at the checkpoint that the epoch inherited. */
   public void start() {
     countFiles();
+    makeUpMissedDeletes();
     workers.flusher().offer(this);
     workers.compactor().offer(this);
+  }
+
+  /** A child's deletes come with its parent's manifest. */
+  private void makeUpMissedDeletes() {
+    long finished = services.removals().deletes().appliedThrough();
+    List<Delete> missed =
+        services.deletesLacking(region, data.manifest().tombstones()).stream()
+            .filter(delete -> delete.id() <= finished)
+            .toList();
+    if (!missed.isEmpty() && !data.awaitsParent()) {
+      LOG.warn("region {} records {} finished deletes that it lacks", region, missed.size());
+      deletes().makeUp(missed);
+      publish();
+    }
   }
 
   public void close() {
@@ -240,6 +256,7 @@ public final class Checkpointer {
   private void onCommitted(Checkpoint checkpoint, Manifest manifest, boolean withRewrite) {
     objects.onCommitted(checkpoint, manifest);
     changes.onCommitted(manifest, withRewrite);
+    boolean inherited = data.awaitsParent();
     data.install(checkpoint, manifest);
     countFiles();
     if (mayForgetMarks(checkpoint.sequence(), checkpoint.sealed())) {
@@ -248,6 +265,9 @@ public final class Checkpointer {
     LOG.debug("region {}: epoch {} published {}", region, epoch(), checkpoint);
     publishing = false;
     lifecycle.onCommitted();
+    if (inherited) {
+      makeUpMissedDeletes();
+    }
     workers.compactor().offer(this);
     publish();
   }

@@ -96,7 +96,8 @@ final class PendingChanges {
       definitions = frozen.definitions();
       Optional.ofNullable(flushed.get(sequence)).ifPresent(files::add);
     }
-    Tombstones tombstones = deletes.addTo(set.tombstones(), sequence, files.size());
+    Tombstones tombstones =
+        deletes.addTo(deletes.withMissed(set, current.marks()), sequence, files.size());
     boolean withDelete = tombstones.appliedThrough() > current.tombstones().appliedThrough();
     return new Draft(
         new Manifest(

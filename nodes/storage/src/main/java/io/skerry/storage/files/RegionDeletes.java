@@ -2,8 +2,11 @@ package io.skerry.storage.files;
 
 import io.skerry.lsm.Tombstones;
 import io.skerry.series.retention.Deletes.Delete;
+import io.skerry.storage.manifest.FileSet;
+import io.skerry.storage.manifest.Mark;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The deletes that one epoch of a region has begun. Each waits until every write that came before
@@ -15,6 +18,34 @@ public final class RegionDeletes {
 
   private final Deque<Begun> begun = new ArrayDeque<>();
   private long begunThrough;
+
+  /** Those that had finished before the epoch began, although its manifest lacks them. */
+  private List<Delete> missed = List.of();
+
+  void makeUp(List<Delete> finished) {
+    missed = finished;
+  }
+
+  public boolean isMakingUp() {
+    return !missed.isEmpty();
+  }
+
+  /**
+   * Records the missed deletes. 0.4.0 restored a manifest without those that finished while its
+   * backup ran. Only a restored manifest has files and no marks, and all of those files came before
+   * the deletes. Any other may hold later writes, and is spared.
+   */
+  Tombstones withMissed(FileSet committed, List<Mark> marks) {
+    Tombstones all = committed.tombstones();
+    if (missed.isEmpty() || missed.getLast().id() <= all.appliedThrough()) {
+      missed = List.of();
+    }
+    for (Delete delete : missed) {
+      all =
+          all.with(delete.id(), delete.deletion(), marks.isEmpty() ? committed.files().size() : 0);
+    }
+    return all;
+  }
 
   /** Returns false if the delete was begun before. */
   public boolean begin(Delete delete, long afterSequence) {

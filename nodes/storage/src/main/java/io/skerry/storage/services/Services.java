@@ -4,7 +4,11 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.Log;
 import io.skerry.lsm.FileStore;
+import io.skerry.lsm.Tombstones;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.write.PartEntry;
+import java.util.List;
 
 /**
  * What all of a node's regions share.
@@ -23,5 +27,15 @@ public record Services(
     Lineage lineage) {
   public Loop loop() {
     return context.loop();
+  }
+
+  /** The unpurged deletes that reach a region and that its manifest does not have, oldest first. */
+  public List<Delete> deletesLacking(int region, Tombstones tombstones) {
+    Deletes deletes = removals.deletes();
+    // A child has only series of the region that the cluster was formatted with.
+    int formatted = lineage.layout().lineage(region).min().orElseThrow();
+    return deletes.after(Math.max(deletes.purgedThrough(), tombstones.appliedThrough())).stream()
+        .filter(delete -> delete.reach().includes(formatted))
+        .toList();
   }
 }
