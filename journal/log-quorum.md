@@ -170,6 +170,24 @@ or taken it from the log. The next controller did not ask for the move, so nothi
 with no leader already told the voters to read it, but this one still remembered the old leader. Now it does so whenever its
 leader has been silent for 2 s. We first suspected that `Backfill` searched too seldom; the learner had no gaps.
 
+## A leader that never heard of its learner's successor
+
+In seed 11037173 one of a pair took in a spare while the other restarted. The other was elected before the put was read back, so its author
+was by then a follower, and only leaders and candidates announced what they read. The old learner had dropped the topic, and the new one had not
+heard of it. The topic stayed at two copies until the leader's reading of each minute.
+
+| Option | Why not, or why |
+| --- | --- |
+| A leader reads while its learner is silent | A lost zone silences a learner of every topic, just when failovers need the store |
+| Followers announce what they read too | One message, which may be lost. And a node that restarts reads a version without seeing it change |
+| **Every message names its sender's stored version** | Chosen. It costs two or three bytes, is repeated with every heartbeat, and causes a reading only where there is something new |
+
+A node without a replica sends nothing of its own, so it answers a sender that is behind. 0.4.0 skips the field and sends none, so its nodes
+are as they were until they are upgraded. A version that no running peer has read, such as a put that landed after its author died, still waits for
+the next reading. Until then all members agree, as if it had not been stored, and any change that they try collides with it and reads it.
+
+Two of `StaleMembersTest`'s cases failed before, and the third shows that a silent learner causes no reading.
+
 ## A whole zone, on separate machines
 
 The first loss of a zone at the full shape stopped all writes for 75 s, until the zone came back. It was the zone with the log's leaders, and

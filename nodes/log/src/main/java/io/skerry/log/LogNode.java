@@ -227,17 +227,26 @@ public final class LogNode implements Node {
         return;
       }
       directory.learn(envelope.from(), from);
+      directory.onPeerVersion(envelope.topic(), envelope.storedVersion());
       Replica replica = replicas.of(envelope.topic());
       if (replica != null) {
         replica.onPeerMessage(envelope.from(), envelope.body());
       } else if (!(envelope.body() instanceof PeerMessage.SpareRequest)) {
         directory.refresh();
+        if (envelope.storedVersion() > 0
+            && envelope.storedVersion() < directory.version(envelope.topic())) {
+          // The sender takes this node for a member, and may have no other peer that knows better.
+          answer(from, envelope, new PeerMessage.MembershipChanged());
+        }
       } else if (host != null && !stopping && host.store().room().plenty()) {
-        peers.send(
-            from,
-            new PeerMessage.Envelope(
-                envelope.to(), envelope.from(), envelope.topic(), new PeerMessage.SpareResponse()));
+        answer(from, envelope, new PeerMessage.SpareResponse());
       }
+    }
+
+    private void answer(Address to, PeerMessage.Envelope asked, PeerMessage body) {
+      long version = directory.version(asked.topic());
+      peers.send(
+          to, new PeerMessage.Envelope(asked.to(), asked.from(), asked.topic(), body, version));
     }
 
     @Override

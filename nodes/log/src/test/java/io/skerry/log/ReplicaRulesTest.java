@@ -77,7 +77,7 @@ class ReplicaRulesTest {
     }
 
     private void send(Address to, PeerMessage message) {
-      channel.send(to, new PeerMessage.Envelope(self.id(), "l1", 0, message));
+      channel.send(to, new PeerMessage.Envelope(self.id(), "l1", 0, message, 0));
     }
 
     void say(PeerMessage message) {

@@ -129,6 +129,22 @@ public final class Directory {
     addresses.put(node, address);
   }
 
+  /** The version of the topic's stored membership; 0 if it has not been born. */
+  public long version(int topic) {
+    StoredMembership stored = stored(topic);
+    return stored == null ? 0 : stored.version();
+  }
+
+  /**
+   * Reads the store if a peer has seen a later version there. A reading that is under way will
+   * probably find it, and otherwise the peer's next message says so again.
+   */
+  public void onPeerVersion(int topic, long version) {
+    if (!reading && version > version(topic)) {
+      refresh();
+    }
+  }
+
   /** Reads the store again soon, but at most twice a second. */
   public void refresh() {
     wanted = true;

@@ -13,8 +13,13 @@ import java.util.List;
 public sealed interface PeerMessage {
   Protocol<Envelope> PROTOCOL = Protocol.of(2, Envelope.class);
 
-  /** A message with its ends named by id, since an address may pass to another node. */
-  record Envelope(String from, String to, int topic, PeerMessage body) {}
+  /**
+   * A message with its ends named by id, since an address may pass to another node.
+   *
+   * @param storedVersion the topic's latest membership that the sender has read from the object
+   *     store; 0 if none, and from 0.4.0
+   */
+  record Envelope(String from, String to, int topic, PeerMessage body, long storedVersion) {}
 
   /** A message that tells its sender's term. A receiver with a lower term takes it on. */
   sealed interface Termed extends PeerMessage {

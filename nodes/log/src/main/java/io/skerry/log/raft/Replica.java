@@ -330,7 +330,8 @@ public final class Replica {
     if (address == null) {
       host.directory().refresh();
     } else {
-      host.peers().send(address, new PeerMessage.Envelope(id(), to, log.topic(), message));
+      long version = host.directory().version(log.topic());
+      host.peers().send(address, new PeerMessage.Envelope(id(), to, log.topic(), message, version));
     }
   }
 
