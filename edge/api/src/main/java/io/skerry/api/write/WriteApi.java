@@ -61,13 +61,7 @@ public final class WriteApi {
     mailbox = new Mailbox(context.loop(), gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
     pauses = gateway.pauses();
-    replicas =
-        new Replicas(
-            context,
-            gateway,
-            limiter::otherGateways,
-            (rows, sender) ->
-                limiter.write(rows, pauses.arrivalOf(context.loop().nowNanos()), sender));
+    replicas = new Replicas(context, gateway, limiter::otherGateways, limiter::write);
     parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4, handover);
     partitionWatch = new PartitionWatch(context);
     Metrics metrics = context.metrics();

@@ -168,6 +168,11 @@ public final class Admin {
       case AdminRequest.Delete delete ->
           deletes.delete(id, delete, asker, reply -> answer(id, reply));
       case AdminRequest.Purge() -> deletes.purge(id, asker, reply -> answer(id, reply));
+      case AdminRequest.BeginFill fill -> deletes.beginFill(fill, reply -> answer(id, reply));
+      case AdminRequest.EndFill(long fill) -> {
+        deletes.endFill(fill);
+        answer(id, new AdminReply.Done());
+      }
       case AdminRequest.ListDeletes() -> answer(id, deletes.list());
       case AdminRequest.FlushAll() -> {
         if (!settings.loaded()) {

@@ -57,6 +57,7 @@ public final class DeleteKeeper {
   private final SettingsKeeper settings;
   private final AuditWriter audit;
   private final TraceKeeper traces;
+  private final FillPermits fills;
   private final Metrics.Gauge unpurgedGauge;
 
   /** The deletes that will share the next change of the settings, in their order. */
@@ -85,7 +86,7 @@ public final class DeleteKeeper {
     this.settings = settings;
     audit = new AuditWriter(around, settings);
     traces = new TraceKeeper(around, roster, settings);
-
+    fills = new FillPermits(around.loop(), settings);
     unpurgedGauge =
         around
             .metrics()
@@ -121,6 +122,18 @@ public final class DeleteKeeper {
             onDone.accept(reply);
           }
         });
+  }
+
+  public void beginFill(AdminRequest.BeginFill fill, Consumer<AdminReply> onDone) {
+    if (recording || !asked.isEmpty()) {
+      onDone.accept(FillPermits.NOT_NOW);
+    } else {
+      fills.begin(fill, onDone);
+    }
+  }
+
+  public void endFill(long id) {
+    fills.end(id);
   }
 
   /** The caller has had its answer. The work goes on. */
@@ -162,6 +175,10 @@ public final class DeleteKeeper {
     Ticks ticks = around.ticks();
     audit.tick();
     traces.tick();
+    fills.tick();
+    if (!recording) {
+      recordAsked();
+    }
     if (!waiters.isEmpty()) {
       answerWaiters(now);
     }
@@ -185,7 +202,7 @@ public final class DeleteKeeper {
   }
 
   private void recordAsked() {
-    if (asked.isEmpty()) {
+    if (asked.isEmpty() || fills.anyOpen()) {
       return;
     }
     recording = true;

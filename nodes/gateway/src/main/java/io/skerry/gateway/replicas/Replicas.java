@@ -36,7 +36,7 @@ public final class Replicas {
 
   /** Takes a write on the loop. */
   public interface Writer {
-    void write(RoutedRows rows, Sender sender);
+    void write(RoutedRows rows, long arrivedNanos, Sender sender);
   }
 
   /** The label in which the senders of a pair differ, or an empty text. */
@@ -70,7 +70,7 @@ public final class Replicas {
     long memoryBytes = gateway.settings().memoryBytes();
     pairs = new Pairs(memoryBytes / 8);
     agreement = new Agreement(context, new Peers(loop, link, gateways), pairs);
-    reserve = new Reserve(loop, link, pairs, partitioner, writer, memoryBytes / 4);
+    reserve = new Reserve(loop, pairs, partitioner, new Fills(loop, link, writer), memoryBytes / 4);
     standbyPoints =
         context
             .metrics()

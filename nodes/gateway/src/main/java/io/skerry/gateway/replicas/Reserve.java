@@ -1,11 +1,10 @@
 package io.skerry.gateway.replicas;
 
 import io.skerry.base.env.Loop;
-import io.skerry.control.GatewayLink;
-import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.limits.Sender;
+import io.skerry.gateway.replicas.Fills.Fill;
+import io.skerry.gateway.replicas.Fills.Origin;
 import io.skerry.rows.Partitioner;
-import io.skerry.rows.RoutedRows;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps standbys' latest samples in memory until the elected replica has passed them. It takes two
  * scrapes to find that replica dead, and these then fill the gap. Nothing was promised for them, so
- * they are tried once, and the oldest go when memory is short. Used on the loop.
+ * the oldest go when memory is short. Used on the loop.
  */
 final class Reserve {
   private static final Logger LOG = LoggerFactory.getLogger(Reserve.class);
@@ -27,60 +26,30 @@ final class Reserve {
   /** A target that both replicas have stopped sending is never passed. */
   private static final long KEEP_NANOS = Duration.ofMinutes(3).toNanos();
 
-  /** Who sent some rows, whose limits apply to them. Nobody waits for the result. */
-  private record Origin(String token, String host, int sender) implements Sender {
-    @Override
-    public void onResult(WriteResult result) {
-      if (!(result instanceof WriteResult.Stored)) {
-        LOG.debug("cannot fill the gap that a replica has left: {}", result);
-      }
-    }
-
-    @Override
-    public void onOverLimit(String cause, Duration wait) {
-      onResult(new WriteResult.Refused(cause));
-    }
-
-    @Override
-    public Sender withoutPoints(int points, String cause) {
-      return this;
-    }
-  }
-
   private record Entry(LeftOut rows, Origin origin, long sinceNanos) {}
 
-  private record Filling(RoutedRows rows, Origin origin) {}
-
   private final Loop loop;
-  private final GatewayLink link;
   private final Pairs pairs;
   private final Partitioner partitioner;
-  private final Replicas.Writer writer;
+  private final Fills fills;
   private final long maxBytes;
   private final Deque<Entry> entries = new ArrayDeque<>();
   private long bytes;
   private long lastDelete;
   private boolean reviewing;
 
-  Reserve(
-      Loop loop,
-      GatewayLink link,
-      Pairs pairs,
-      Partitioner partitioner,
-      Replicas.Writer writer,
-      long maxBytes) {
+  Reserve(Loop loop, Pairs pairs, Partitioner partitioner, Fills fills, long maxBytes) {
     this.loop = loop;
-    this.link = link;
     this.pairs = pairs;
     this.partitioner = partitioner;
-    this.writer = writer;
+    this.fills = fills;
     this.maxBytes = maxBytes;
   }
 
   void add(LeftOut rows, Sender sender) {
     Origin origin = new Origin(sender.token(), sender.host(), sender.sender());
     entries.add(new Entry(rows, origin, loop.nowNanos()));
-    for (bytes += rows.heapBytes(); bytes > maxBytes; ) {
+    for (bytes += rows.heapBytes(); !entries.isEmpty() && bytes + fills.heapBytes() > maxBytes; ) {
       bytes -= entries.removeFirst().rows.heapBytes();
     }
     reviewSoon();
@@ -90,6 +59,7 @@ final class Reserve {
   void onLastDelete(long latest) {
     if (latest != lastDelete) {
       lastDelete = latest;
+      fills.onDelete(latest);
       entries.clear();
       bytes = 0;
     }
@@ -103,15 +73,14 @@ final class Reserve {
   }
 
   private void review() {
-    // Without the controller, this gateway would not hear of a delete.
-    List<Entry> reviewed = link.connected() ? List.copyOf(entries) : List.of();
+    List<Entry> reviewed = List.copyOf(entries);
     long deleteBefore = lastDelete;
     loop.offload(
         Loop.Pool.IO,
-        () -> fillings(reviewed),
-        fillings -> {
+        () -> takeLacking(reviewed),
+        lacking -> {
           if (lastDelete == deleteBefore) {
-            fillings.forEach(each -> writer.write(each.rows, each.origin));
+            fills.add(lacking);
           }
           endReview();
         },
@@ -121,15 +90,15 @@ final class Reserve {
         });
   }
 
-  private List<Filling> fillings(List<Entry> reviewed) {
-    List<Filling> fillings = new ArrayList<>();
+  private List<Fill> takeLacking(List<Entry> reviewed) {
+    List<Fill> lacking = new ArrayList<>();
     for (Entry entry : reviewed) {
       entry
           .rows
           .takeLacking(pairs, partitioner)
-          .ifPresent(rows -> fillings.add(new Filling(rows, entry.origin)));
+          .ifPresent(rows -> lacking.add(new Fill(rows, entry.origin)));
     }
-    return fillings;
+    return lacking;
   }
 
   private void endReview() {

@@ -9,6 +9,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.Session;
 import io.skerry.gateway.GatewayNode;
@@ -33,8 +34,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Three gateways whose every write is stored at once, and a controller that only says which of them
- * are down. Times are in seconds since a moment long past.
+ * Three gateways whose every write is stored at once, and a controller that says which of them are
+ * down and permits every fill. Times are in seconds since a moment long past.
  */
 final class PairRig {
   record Point(Map<String, String> labels, int seconds) {}
@@ -159,7 +160,11 @@ final class PairRig {
             .toList();
     nodes.add(new GatewayNode(context, GatewaySettings.defaults()));
     nodes.getLast().controlLink().adopt(new ClusterSettings(1, SETTINGS.values()));
-    return new Replicas(context, nodes.getLast(), () -> Optional.of(others), this::store);
+    return new Replicas(
+        context,
+        nodes.getLast(),
+        () -> Optional.of(others),
+        (rows, _, sender) -> store(rows, sender));
   }
 
   private Object control(NodeContext context) {
@@ -170,7 +175,10 @@ final class PairRig {
           Consumer<ControlMessage> reply = answer -> channel.getFirst().send(from, answer);
           if (message instanceof ControlMessage.Call call) {
             var views = hosts.stream().map(this::view).toList();
-            reply.accept(new ControlMessage.Answer(call.id(), new AdminReply.Nodes(views)));
+            boolean listing = call.request() instanceof AdminRequest.ListNodes;
+            reply.accept(
+                new ControlMessage.Answer(
+                    call.id(), listing ? new AdminReply.Nodes(views) : new AdminReply.Done()));
           } else if (message instanceof ControlMessage.Heartbeat beat) {
             reply.accept(new ControlMessage.Offer(beat.incarnation(), session));
             reply.accept(

@@ -20,7 +20,7 @@ public sealed interface AdminRequest {
   default Effect effect() {
     return switch (this) {
       case ListRegions _, ListNodes _, ListTopics _, ListMoves _, ListProblems _ -> Effect.NONE;
-      case ListDeletes _, FlushAll _ -> Effect.NONE;
+      case ListDeletes _, FlushAll _, BeginFill _, EndFill _ -> Effect.NONE;
       case Move _, Drain _, Undrain _, Forget _ -> Effect.PLACEMENT;
       case Split _, Configure _, Delete _, Purge _ -> Effect.SETTINGS;
       case ChangeRetention change -> change.dryRun() ? Effect.NONE : Effect.SETTINGS;
@@ -102,4 +102,16 @@ public sealed interface AdminRequest {
   /** Gets {@link AdminReply.DeleteList}. */
   @Tag(34)
   record ListDeletes() implements AdminRequest {}
+
+  /**
+   * From a gateway that is about to write samples which it acknowledged earlier. Gets {@link
+   * AdminReply.Done} if it knows the latest delete. No other then begins before the {@link
+   * EndFill}, or for 30 s.
+   */
+  @Tag(35)
+  record BeginFill(long id, long lastDelete) implements AdminRequest {}
+
+  /** Says that those samples have landed or never will. Gets {@link AdminReply.Done}. */
+  @Tag(36)
+  record EndFill(long id) implements AdminRequest {}
 }
