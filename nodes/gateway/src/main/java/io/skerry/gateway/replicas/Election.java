@@ -14,8 +14,11 @@ import java.util.stream.Stream;
  * @param terms in order of time, and never empty
  * @param storedNanos the time of the latest sample of the last term's replica
  * @param standbyNanos the time of another replica's first sample after that, or {@link #NEVER}
+ * @param unknownThroughNanos up to here, an election that has been lost may have left out any
+ *     replica, so every replica is stored
  */
-public record Election(List<Term> terms, long storedNanos, long standbyNanos) {
+public record Election(
+    List<Term> terms, long storedNanos, long standbyNanos, long unknownThroughNanos) {
   /**
    * From this time until the next term's, other replicas are left out in favour of this one.
    *
@@ -46,13 +49,23 @@ public record Election(List<Term> terms, long storedNanos, long standbyNanos) {
   private static final Comparator<Term> ORDER =
       Comparator.comparingLong(Term::fromNanos).thenComparingLong(Term::replica);
 
-  static Election first(long replica, long oldestNanos, long newestNanos) {
-    return new Election(List.of(new Term(oldestNanos, replica, newestNanos)), newestNanos, NEVER);
+  static Election first(
+      long replica, long oldestNanos, long newestNanos, long unknownThroughNanos) {
+    return new Election(
+        List.of(new Term(oldestNanos, replica, newestNanos)),
+        newestNanos,
+        NEVER,
+        unknownThroughNanos);
   }
 
   /** The replica that is stored now. */
   long elected() {
     return terms.getLast().replica;
+  }
+
+  /** No sample after this time has been judged. */
+  long judgedThroughNanos() {
+    return terms.stream().mapToLong(Term::throughNanos).max().orElseThrow();
   }
 
   /** The election once a replica has sent samples of these times. */
@@ -67,17 +80,21 @@ public record Election(List<Term> terms, long storedNanos, long standbyNanos) {
       // A sender that restarted never sends what it missed, so another's backlog must fill that in.
       Term hole = new Term(storedNanos + 1, ANYONE, storedNanos + 1);
       Term next = new Term(oldestNanos, replica, newestNanos);
-      return new Election(join(terms, List.of(hole, next)), newestNanos, NEVER);
+      return with(join(terms, List.of(hole, next)), newestNanos, NEVER);
     } else if (replica == elected()) {
-      return new Election(terms, newestNanos, standbyNanos > newestNanos ? standbyNanos : NEVER);
+      return with(terms, newestNanos, standbyNanos > newestNanos ? standbyNanos : NEVER);
     }
     long standby = Math.min(standbyNanos, oldestNanos > storedNanos ? oldestNanos : newestNanos);
     // One sample ahead proves nothing, since replicas scrape at different moments of an interval.
     if (!isAhead(newestNanos, standby < newestNanos ? LEAD_NANOS : SURE_LEAD_NANOS)) {
-      return new Election(terms, storedNanos, standby);
+      return with(terms, storedNanos, standby);
     }
     Term next = new Term(Math.max(oldestNanos, storedNanos + 1), replica, newestNanos);
-    return new Election(join(terms, List.of(next)), newestNanos, NEVER);
+    return with(join(terms, List.of(next)), newestNanos, NEVER);
+  }
+
+  private Election with(List<Term> newTerms, long stored, long standby) {
+    return new Election(newTerms, stored, standby, unknownThroughNanos);
   }
 
   private boolean isAhead(long nanos, long leadNanos) {
@@ -95,9 +112,7 @@ public record Election(List<Term> terms, long storedNanos, long standbyNanos) {
         newest = term.fromNanos - 1;
       }
     }
-    return reached.equals(terms)
-        ? this
-        : new Election(List.copyOf(reached), storedNanos, standbyNanos);
+    return reached.equals(terms) ? this : with(List.copyOf(reached), storedNanos, standbyNanos);
   }
 
   Election merge(Election other) {
@@ -107,11 +122,17 @@ public record Election(List<Term> terms, long storedNanos, long standbyNanos) {
             standbyNanos > stored ? standbyNanos : NEVER,
             other.standbyNanos > stored ? other.standbyNanos : NEVER);
     return new Election(
-        terms.equals(other.terms) ? terms : join(terms, other.terms), stored, standby);
+        terms.equals(other.terms) ? terms : join(terms, other.terms),
+        stored,
+        standby,
+        Math.min(unknownThroughNanos, other.unknownThroughNanos));
   }
 
   /** Nobody is known to have sent what lies before the first term, so anyone's copy is stored. */
   boolean stores(long replica, long nanos) {
+    if (nanos <= unknownThroughNanos) {
+      return true;
+    }
     boolean begun = false;
     for (int index = terms.size() - 1; index >= 0; index--) {
       Term term = terms.get(index);

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * labels are its sender's own, but those are among the ones that its rows share. A few rows may
  * share more by chance, so they belong to the pair whose labels are some of theirs.
  *
- * <p>What is forgotten for lack of room is elected anew, which can store a sample twice but loses
- * none. Thread-safe.
+ * <p>What is forgotten for lack of room is elected anew, and nothing that may have been judged
+ * before is then left out. That can store a sample twice, but loses none. Thread-safe.
  */
 final class Pairs {
   private static final int PAIRS_OF_A_TARGET_MAX = 1024;
@@ -24,9 +25,13 @@ final class Pairs {
 
   private final long maxBytes;
   private final SequencedMap<Long, List<Pair>> byTarget = new LinkedHashMap<>(16, 0.75f, true);
+  private final LongSupplier horizonNanos;
   private long bytes;
+  private long forgottenThroughNanos = Long.MIN_VALUE;
 
-  Pairs(long maxBytes) {
+  /** Takes the time up to which samples may have been judged before this table was made. */
+  Pairs(long maxBytes, LongSupplier horizonNanos) {
+    this.horizonNanos = horizonNanos;
     this.maxBytes = maxBytes;
   }
 
@@ -47,7 +52,8 @@ final class Pairs {
     Election earlier = takeNarrower(shared, pairs);
     Election election =
         earlier == null
-            ? Election.first(replica, oldest, newest)
+            ? Election.first(
+                replica, oldest, newest, Math.max(horizonNanos.getAsLong(), forgottenThroughNanos))
             : earlier.after(replica, oldest, newest);
     Pair pair = new Pair(target, shared, election);
     changed.add(pair);
@@ -105,12 +111,17 @@ final class Pairs {
 
   private void add(Pair pair, List<Pair> pairs) {
     if (pairs.size() == PAIRS_OF_A_TARGET_MAX) {
-      bytes -= bytesOf(pairs.removeFirst());
+      forget(pairs.removeFirst());
     }
     pairs.add(pair);
     for (bytes += bytesOf(pair); bytes > maxBytes; ) {
-      byTarget.pollFirstEntry().getValue().forEach(forgotten -> bytes -= bytesOf(forgotten));
+      byTarget.pollFirstEntry().getValue().forEach(this::forget);
     }
+  }
+
+  private void forget(Pair pair) {
+    bytes -= bytesOf(pair);
+    forgottenThroughNanos = Math.max(forgottenThroughNanos, pair.election().judgedThroughNanos());
   }
 
   private static long bytesOf(Pair pair) {

@@ -47,6 +47,7 @@ public final class Replicas {
 
   private final Loop loop;
   private final Partitioner partitioner;
+  private final Horizon horizon;
   private final Pairs pairs;
   private final Agreement agreement;
   private final Reserve reserve;
@@ -68,7 +69,8 @@ public final class Replicas {
     partitioner = gateway.partitioner();
     GatewayLink link = gateway.controlLink();
     long memoryBytes = gateway.settings().memoryBytes();
-    pairs = new Pairs(memoryBytes / 8);
+    horizon = new Horizon(context);
+    pairs = new Pairs(memoryBytes / 8, horizon::nanos);
     agreement = new Agreement(context, new Peers(loop, link, gateways), pairs);
     reserve = new Reserve(loop, pairs, partitioner, new Fills(loop, link, writer), memoryBytes / 4);
     standbyPoints =
@@ -154,7 +156,9 @@ public final class Replicas {
     @Override
     public void onResult(WriteResult result) {
       if (result instanceof WriteResult.Stored) {
-        agreement.propose(leftOut.pairsIn(pairs), heard -> sender.onResult(outcome(heard)));
+        List<Pair> judging = leftOut.pairsIn(pairs);
+        judging.forEach(pair -> horizon.onLeftOut(pair.election().judgedThroughNanos()));
+        agreement.propose(judging, heard -> sender.onResult(outcome(heard)));
       } else {
         sender.onResult(result);
       }

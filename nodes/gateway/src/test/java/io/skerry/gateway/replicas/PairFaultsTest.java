@@ -109,6 +109,34 @@ class PairFaultsTest {
     assertThat(rig.timesOf(1)).containsExactly(0, 16);
   }
 
+  /** Each replica has a shard that is five minutes behind, and the standby's is the first back. */
+  @Test
+  void aRestartOfEveryGatewayLosesNoSample() {
+    rig.deliver(0, "id=1,replica=a;id=2,replica=a", 0);
+    for (int time = 15; time <= 300; time += 15) {
+      rig.deliver(0, "id=1,replica=a", time);
+      rig.deliver(1, "id=2,replica=b", time);
+    }
+    rig.restartAll();
+    for (int time = 15; time <= 300; time += 15) {
+      rig.deliver(0, "id=1,replica=b;id=3,replica=b", time);
+      rig.deliver(1, "id=2,replica=a", time);
+    }
+    assertThat(rig.timesOf(2)).hasSize(21);
+  }
+
+  @Test
+  void theBacklogOfAnOutageOfEveryGatewayIsStoredOnce() {
+    for (int time = 0; time < 900; time += 15) {
+      if (time == 60) {
+        rig.restartAll();
+      }
+      rig.deliver(0, "id=1,replica=b", time);
+      rig.deliver(1, "id=1,replica=a", time + 1);
+    }
+    assertThat(rig.timesOf(1)).hasSizeBetween(60, 61);
+  }
+
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("pair.seeds", 40));
   }

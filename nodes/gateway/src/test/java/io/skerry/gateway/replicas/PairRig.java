@@ -84,6 +84,18 @@ final class PairRig {
     partitioner = new Partitioner(world.cluster());
     List.of("g1", "g2", "g3").forEach(id -> hosts.add(world.addHost(Role.GATEWAY, id)));
     world.addHost(Role.CONTROLLER, "c1").start(this::control);
+    startAll();
+  }
+
+  /** Kills every gateway, so that no election is left, and starts them again. */
+  void restartAll() {
+    hosts.forEach(SimHost::kill);
+    nodes.clear();
+    gateways.clear();
+    startAll();
+  }
+
+  private void startAll() {
     hosts.forEach(host -> gateways.add(host.start(this::gateway)));
     world.runFor(Duration.ofSeconds(1));
   }

@@ -125,12 +125,23 @@ class ReplicasTest {
 
   @Test
   void aFullTableForgetsTheTargetThatWasSeenLongestAgo() {
-    Pairs pairs = new Pairs(2000);
+    Pairs pairs = new Pairs(2000, () -> Long.MIN_VALUE);
     for (int target = 0; target < 100; target++) {
-      pairs.elect(target, new long[0], 1, 0, 0, new ArrayList<>());
+      pairs.elect(target, new long[0], 1, target, target, new ArrayList<>());
     }
-    assertThat(pairs.elect(99, new long[0], 2, 0, 0, new ArrayList<>()).stores(2, 0)).isFalse();
-    assertThat(pairs.elect(0, new long[0], 2, 0, 0, new ArrayList<>()).stores(2, 0)).isTrue();
+    assertThat(pairs.elect(99, new long[0], 2, 99, 99, new ArrayList<>()).stores(2, 99)).isFalse();
+    assertThat(pairs.elect(0, new long[0], 2, 99, 99, new ArrayList<>()).stores(2, 99)).isTrue();
+  }
+
+  @Test
+  void aTargetThatWasForgottenLeavesOutNothingThatItHadJudged() {
+    Pairs pairs = new Pairs(2000, () -> Long.MIN_VALUE);
+    for (int target = 0; target < 100; target++) {
+      pairs.elect(target, new long[0], 1, 0, 300, new ArrayList<>());
+    }
+    Election anew = pairs.elect(0, new long[0], 2, 10, 400, new ArrayList<>());
+    assertThat(anew.stores(1, 300)).isTrue();
+    assertThat(anew.stores(1, 301)).isFalse();
   }
 
   @Test
