@@ -166,6 +166,10 @@ public final class GatewayNode implements Node {
 
   @Override
   public boolean ready() {
+    return serves() && !pauses.justEnded();
+  }
+
+  private boolean serves() {
     return sender != null && routes().complete() && !superseded && stopMark < 0;
   }
 
@@ -277,7 +281,7 @@ public final class GatewayNode implements Node {
                 link.waits(),
                 this::endAdmitted));
     destinations.peers().forEach(frames::probeSoon);
-    link.setReady(ready());
+    link.setReady(serves());
     retryWaiting();
   }
 
@@ -301,7 +305,7 @@ public final class GatewayNode implements Node {
     destinations.retire(parent);
     numbers.forget(parent);
     admission.onSplit(parent);
-    link.setReady(ready());
+    link.setReady(serves());
     retryWaiting();
   }
 
@@ -320,7 +324,7 @@ public final class GatewayNode implements Node {
       sender.retransmitter.resendSoon(region);
       sender.frames.probeSoon(leader);
     }
-    link.setReady(ready());
+    link.setReady(serves());
     retryWaiting();
   }
 

@@ -52,6 +52,12 @@ public final class Pauses {
     return beganNanos - pulse.resumedNanos < BACKLOG_NANOS ? pulse.pausedNanos : nowNanos;
   }
 
+  /** Whether a request that began now would be taken for one that waited out a pause. */
+  boolean justEnded() {
+    long nowNanos = loop.nowNanos();
+    return nowNanos - arrivalOf(nowNanos) > NOTICED_NANOS;
+  }
+
   private void pulse() {
     Pulse last = latest;
     latest = last.at(loop.nowNanos());

@@ -338,6 +338,16 @@ class GatewayNodeTest {
   }
 
   @Test
+  void aWokenGatewayIsReadyOnlyOnceItTakesWrites() {
+    rig.host.pause();
+    rig.world.runFor(ofSeconds(31));
+    rig.host.resume();
+
+    assertThat(rig.world.runUntil(ofSeconds(2), rig.gateway::ready)).isTrue();
+    assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
+  }
+
+  @Test
   void aFailoverIsInvisible() {
     rig.await(rig.write(0));
     rig.hosts.getFirst().kill();
