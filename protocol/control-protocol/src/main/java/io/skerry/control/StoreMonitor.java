@@ -6,7 +6,9 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.control.wire.ControlMessage;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -144,6 +146,11 @@ public final class StoreMonitor {
     @Override
     public Optional<byte[]> get(String key) throws IOException {
       return watch(() -> store.get(key));
+    }
+
+    @Override
+    public Map<String, byte[]> getAll(Collection<String> keys) throws IOException {
+      return watch(() -> store.getAll(keys));
     }
 
     @Override

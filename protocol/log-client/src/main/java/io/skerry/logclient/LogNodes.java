@@ -1,5 +1,6 @@
 package io.skerry.logclient;
 
+import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
@@ -19,7 +20,7 @@ final class LogNodes {
   private final NodeContext context;
   private final Network.Channel<LogMessage> channel;
   private final AppendPacker appends;
-  private List<NodeInfo> known = List.of();
+  private List<Incarnation> known = List.of();
   private long nextRefreshNanos;
   private boolean refreshing;
   private long nextRequestId;
@@ -47,14 +48,18 @@ final class LogNodes {
   }
 
   List<Address> all() {
-    return known.stream().map(NodeInfo::address).toList();
+    return known.stream().map(start -> start.node().address()).toList();
   }
 
   /** None for an added topic, whose search begins with every log node. */
   List<Address> founders(int topic) {
     List<String> ids =
         topic < context.cluster().topics() ? context.cluster().founders().get(topic) : List.of();
-    return known.stream().filter(node -> ids.contains(node.id())).map(NodeInfo::address).toList();
+    return known.stream()
+        .map(Incarnation::node)
+        .filter(node -> ids.contains(node.id()))
+        .map(NodeInfo::address)
+        .toList();
   }
 
   /** Reads the directory again, unless that was just done. */
@@ -63,11 +68,12 @@ final class LogNodes {
       return;
     }
     refreshing = true;
+    List<Incarnation> before = known;
     context
         .loop()
         .offload(
             Loop.Pool.IO,
-            () -> NodeDirectory.list(context.store(), Role.LOG),
+            () -> NodeDirectory.newest(context.store(), Role.LOG, before),
             this::refreshed,
             failure -> {
               LOG.warn("Cannot list the log nodes: {}", failure.toString());
@@ -75,7 +81,7 @@ final class LogNodes {
             });
   }
 
-  private void refreshed(List<NodeInfo> nodes) {
+  private void refreshed(List<Incarnation> nodes) {
     known = nodes;
     refreshing = false;
     nextRefreshNanos = context.loop().nowNanos() + (nodes.isEmpty() ? 0 : REFRESH_NANOS);

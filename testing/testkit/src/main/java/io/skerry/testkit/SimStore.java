@@ -8,7 +8,9 @@ import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -26,6 +28,7 @@ public final class SimStore implements ObjectStore {
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
   private final TreeMap<String, Link> links = new TreeMap<>();
   private double errorChance;
+  private long callNanos;
   private Predicate<String> failingPuts = _ -> false;
   private Predicate<String> failingGets = _ -> false;
   private ToLongFunction<String> getNanos = _ -> 0;
@@ -68,6 +71,11 @@ public final class SimStore implements ObjectStore {
   /** Makes every get of a matching key take this much longer. */
   public void delayGets(Predicate<String> keys, Duration delay) {
     getNanos = key -> keys.test(key) ? delay.toNanos() : 0;
+  }
+
+  /** Makes every call take this much longer. The gets of one {@link #getAll} overlap. */
+  public void setLatency(Duration latency) {
+    callNanos = latency.toNanos();
   }
 
   /** Makes every put of a matching key fail. */
@@ -134,6 +142,7 @@ public final class SimStore implements ObjectStore {
 
     private void beforeRead() throws IOException {
       process.beforeBlockingCall();
+      process.addToJob(callNanos);
       if (link.cut || world.chance(errorChance)) {
         throw new IOException("the simulated store failed");
       }
@@ -141,6 +150,7 @@ public final class SimStore implements ObjectStore {
 
     private boolean change(boolean doomed, BooleanSupplier change) throws IOException {
       process.beforeBlockingCall();
+      process.addToJob(callNanos);
       if (!doomed && !link.cut && !world.chance(errorChance)) {
         return change.getAsBoolean();
       }
@@ -196,6 +206,13 @@ public final class SimStore implements ObjectStore {
       }
       process.prolongJob(getNanos.applyAsLong(key));
       return SimStore.this.get(key);
+    }
+
+    @Override
+    public Map<String, byte[]> getAll(Collection<String> keys) throws IOException {
+      Map<String, byte[]> found = ObjectStore.super.getAll(keys);
+      process.addToJob(-callNanos * Math.max(0, keys.size() - 1));
+      return found;
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,44 +56,54 @@ public final class NodeDirectory {
 
   /** The newest incarnation with a node's role and id, if it has ever started. */
   public static Optional<Incarnation> newest(ObjectStore store, NodeInfo node) throws IOException {
-    return newestUnder(store, prefix(node.role(), node.id())).stream().findFirst();
+    return newestUnder(store, prefix(node.role(), node.id()), List.of()).stream().findFirst();
   }
 
   /** Whether this store is known not to be the one that gave an incarnation out. */
   public static boolean rulesOut(ObjectStore store, Incarnation start) throws IOException {
-    NodeInfo node = start.node();
-    String key = prefix(node.role(), node.id()) + start.number();
+    String key = keyOf(start);
     Optional<Incarnation> stored = store.get(key).flatMap(bytes -> decode(key, bytes));
     return stored.isPresent()
         ? stored.get().token() != start.token()
-        : newest(store, node).map(Incarnation::number).orElse(0L) < start.number();
+        : newest(store, start.node()).map(Incarnation::number).orElse(0L) < start.number();
   }
 
-  /** The newest incarnation of each node of one role, sorted by id. */
-  public static List<Incarnation> newest(ObjectStore store, Role role) throws IOException {
-    return newestUnder(store, prefix(role));
+  /**
+   * The newest incarnation of each node of one role, sorted by id.
+   *
+   * @param known an earlier answer, so that only new starts need be fetched
+   */
+  public static List<Incarnation> newest(ObjectStore store, Role role, List<Incarnation> known)
+      throws IOException {
+    return newestUnder(store, prefix(role), known);
   }
 
   /** The nodes of one role, sorted by id. */
   public static List<NodeInfo> list(ObjectStore store, Role role) throws IOException {
-    return newest(store, role).stream().map(Incarnation::node).toList();
+    return newest(store, role, List.of()).stream().map(Incarnation::node).toList();
   }
 
-  private static List<Incarnation> newestUnder(ObjectStore store, String prefix)
-      throws IOException {
+  private static List<Incarnation> newestUnder(
+      ObjectStore store, String prefix, List<Incarnation> known) throws IOException {
     Map<String, Long> numbers = new TreeMap<>();
     for (String key : keysUnder(store, prefix)) {
-      numbers.merge(key.substring(0, key.lastIndexOf('/')), numberIn(key), Math::max);
+      numbers.merge(folderOf(key), numberIn(key), Math::max);
     }
+    List<String> keys =
+        numbers.entrySet().stream().map(node -> node.getKey() + "/" + node.getValue()).toList();
+    Map<String, Incarnation> knownByKey =
+        known.stream().collect(Collectors.toMap(NodeDirectory::keyOf, start -> start));
+    Map<String, byte[]> fetched =
+        store.getAll(keys.stream().filter(key -> !knownByKey.containsKey(key)).toList());
     List<Incarnation> found = new ArrayList<>();
-    for (Map.Entry<String, Long> node : numbers.entrySet()) {
-      String key = node.getKey() + "/" + node.getValue();
-      Optional<byte[]> stored = store.get(key);
-      if (stored.isPresent()) {
-        decode(key, stored.get()).ifPresent(found::add);
+    for (String key : keys) {
+      if (knownByKey.containsKey(key)) {
+        found.add(knownByKey.get(key));
+      } else if (fetched.containsKey(key)) {
+        decode(key, fetched.get(key)).ifPresent(found::add);
       } else {
         // A later start has deleted it since the listing.
-        found.addAll(newestUnder(store, node.getKey() + "/"));
+        found.addAll(newestUnder(store, folderOf(key) + "/", List.of()));
       }
     }
     return found;
@@ -105,13 +116,19 @@ public final class NodeDirectory {
 
   private static Optional<Incarnation> decode(String key, byte[] stored) {
     try {
-      return Optional.of(FORMAT.decode(stored))
-          .filter(
-              found -> key.equals(prefix(found.node().role(), found.node().id()) + found.number()));
+      return Optional.of(FORMAT.decode(stored)).filter(found -> key.equals(keyOf(found)));
     } catch (MalformedException stray) {
       LOG.warn("ignoring {} in the object store: {}", key, stray.getMessage());
       return Optional.empty();
     }
+  }
+
+  private static String keyOf(Incarnation start) {
+    return prefix(start.node().role(), start.node().id()) + start.number();
+  }
+
+  private static String folderOf(String key) {
+    return key.substring(0, key.lastIndexOf('/'));
   }
 
   private static long numberIn(String key) {

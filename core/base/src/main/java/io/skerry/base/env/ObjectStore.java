@@ -3,7 +3,10 @@ package io.skerry.base.env;
 import io.skerry.base.bytes.Slice;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -37,6 +40,15 @@ public interface ObjectStore {
   boolean putIfAbsent(String key, Slice content) throws IOException;
 
   Optional<byte[]> get(String key) throws IOException;
+
+  /** Those of some small objects that exist, by key. A remote store asks for them side by side. */
+  default Map<String, byte[]> getAll(Collection<String> keys) throws IOException {
+    Map<String, byte[]> found = new HashMap<>();
+    for (String key : keys) {
+      get(key).ifPresent(content -> found.put(key, content));
+    }
+    return found;
+  }
 
   /** Reads exactly this range, or throws. */
   byte[] getRange(String key, long offset, int length) throws IOException;

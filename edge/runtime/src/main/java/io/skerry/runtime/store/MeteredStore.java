@@ -6,7 +6,9 @@ import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -118,6 +120,13 @@ public final class MeteredStore implements ObjectStore {
     Optional<byte[]> content = gets.measure(() -> store.get(key));
     content.ifPresent(bytes -> readBytes.add(bytes.length));
     return content;
+  }
+
+  @Override
+  public Map<String, byte[]> getAll(Collection<String> keys) throws IOException {
+    Map<String, byte[]> found = keys.isEmpty() ? Map.of() : gets.measure(() -> store.getAll(keys));
+    found.values().forEach(bytes -> readBytes.add(bytes.length));
+    return found;
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
@@ -61,6 +63,8 @@ public final class S3Store implements ObjectStore {
 
   /** The most keys that S3 takes in one deletion. */
   private static final int DELETES_MAX = 1000;
+
+  private static final int GETS_AT_ONCE = 32;
 
   /** The deadline of a call of known size is this, plus its bytes at the slowest rate. */
   private static final Duration BASE_DEADLINE = Duration.ofSeconds(30);
@@ -151,6 +155,26 @@ public final class S3Store implements ObjectStore {
             return Optional.empty();
           }
         });
+  }
+
+  @Override
+  public Map<String, byte[]> getAll(Collection<String> keys) throws IOException {
+    try {
+      return keys.stream()
+          .gather(Gatherers.mapConcurrent(GETS_AT_ONCE, this::getUnchecked))
+          .flatMap(Optional::stream)
+          .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (one, _) -> one));
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+  }
+
+  private Optional<Map.Entry<String, byte[]>> getUnchecked(String key) {
+    try {
+      return get(key).map(content -> Map.entry(key, content));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.skerry.runtime.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What every object store must do. */
@@ -32,6 +34,19 @@ abstract class ObjectStoreContract {
     assertThat(store.getRange("a/b/c", 10, 20)).isEqualTo(Arrays.copyOfRange(bytes, 15, 35));
     assertThatIOException().isThrownBy(() -> store.getRange("a/b/c", bytes.length - 10, 10));
     assertThatIOException().isThrownBy(() -> store.getRange("a/missing", 0, 1));
+  }
+
+  @Test
+  void getsManyObjectsAndLeavesOutTheMissing() throws IOException {
+    ObjectStore store = emptyStore();
+    List<String> keys = IntStream.range(0, 100).mapToObj(number -> "many/" + number).toList();
+    for (String key : keys.subList(0, 90)) {
+      store.put(key, Slice.of(key.getBytes(UTF_8)));
+    }
+    assertThat(store.getAll(keys))
+        .containsOnlyKeys(keys.subList(0, 90))
+        .allSatisfy((key, content) -> assertThat(content).asString(UTF_8).isEqualTo(key));
+    assertThat(store.getAll(List.of())).isEmpty();
   }
 
   @Test

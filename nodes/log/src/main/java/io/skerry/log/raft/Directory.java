@@ -44,7 +44,7 @@ public final class Directory {
   private final Map<String, Address> addresses = new HashMap<>();
   private final Set<Integer> publishing = new HashSet<>();
   private Map<Integer, StoredMembership> memberships = Map.of();
-  private List<NodeInfo> logNodes = List.of();
+  private List<Incarnation> logNodes = List.of();
   private RegionLayout layout;
   private RegionLayout wantedLayout;
   private int freshTicks;
@@ -75,7 +75,7 @@ public final class Directory {
 
   /** Every log node that has ever started, running or not. */
   List<NodeInfo> logNodes() {
-    return logNodes;
+    return logNodes.stream().map(Incarnation::node).toList();
   }
 
   /** Null if the topic has not been born. */
@@ -207,6 +207,7 @@ public final class Directory {
     reading = true;
     ticksSinceRead = 0;
     Map<Integer, StoredMembership> before = memberships;
+    List<Incarnation> nodesBefore = logNodes;
     ObjectStore store = context.store();
     RegionLayout layoutBefore = wantedLayout;
     context
@@ -217,7 +218,7 @@ public final class Directory {
                 new Reading(
                     layoutBefore,
                     StoredMembership.latest(store, before),
-                    NodeDirectory.newest(store, Role.LOG)),
+                    NodeDirectory.newest(store, Role.LOG, nodesBefore)),
             this::finish,
             failure -> {
               reading = false;
@@ -239,7 +240,7 @@ public final class Directory {
     failing = false;
     known = true;
     freshTicks = FRESH_TICKS;
-    logNodes = result.nodes.stream().map(Incarnation::node).toList();
+    logNodes = result.nodes;
     memberships = result.memberships;
     layout = result.layout;
     onRead.run();

@@ -6,10 +6,10 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.log.state.Membership;
 import io.skerry.log.state.Position;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -129,18 +129,17 @@ public record StoredMembership(
       Map<Integer, Long> versions = new TreeMap<>();
       listing.forEach(each -> versions.merge(each.topic, each.version, Math::max));
       Map<Integer, StoredMembership> latest = new TreeMap<>(known);
-      List<String> vanished = new ArrayList<>();
-      for (Map.Entry<Integer, Long> newest : versions.entrySet()) {
-        StoredMembership have = known.get(newest.getKey());
-        if (have == null || have.version() < newest.getValue()) {
-          String key = key(newest.getKey(), newest.getValue());
-          store
-              .get(key)
-              .ifPresentOrElse(
-                  bytes -> latest.put(newest.getKey(), FORMAT.decode(bytes)),
-                  () -> vanished.add(key));
-        }
-      }
+      SortedMap<String, Integer> unread = new TreeMap<>();
+      versions.forEach(
+          (topic, version) -> {
+            StoredMembership have = known.get(topic);
+            if (have == null || have.version() < version) {
+              unread.put(key(topic, version), topic);
+            }
+          });
+      store
+          .getAll(List.copyOf(unread.keySet()))
+          .forEach((key, bytes) -> latest.put(unread.remove(key), FORMAT.decode(bytes)));
       // A forced version skips a number, so the last of the first versions may be missing.
       if (versions.values().stream().anyMatch(version -> version >= FIRST_KEPT - 1)) {
         listing = listed(store, PREFIX);
@@ -148,8 +147,8 @@ public record StoredMembership(
       if (listing.stream()
           .noneMatch(
               each -> each.isMilestone() && each.version > versions.getOrDefault(each.topic, 0L))) {
-        if (!vanished.isEmpty()) {
-          throw new IOException(vanished.getFirst() + " has vanished");
+        if (!unread.isEmpty()) {
+          throw new IOException(unread.firstKey() + " has vanished");
         }
         return latest;
       }
