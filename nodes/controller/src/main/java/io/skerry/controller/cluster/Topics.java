@@ -94,6 +94,16 @@ public final class Topics {
         && (wasBlocked.test(topic) || voters(topic).stream().noneMatch(unheard::contains));
   }
 
+  /**
+   * Whether regions of the topic may be opened. A new topic serves before its last founder has
+   * recovered, and until then would not survive the death of another.
+   */
+  public boolean takesRegions(int topic) {
+    return topic < count()
+        && (inUse.test(topic)
+            || voters(topic).stream().filter(joined::contains).allMatch(inSync(topic)::contains));
+  }
+
   public boolean anyBlocked() {
     return ids().anyMatch(this::blocked);
   }

@@ -326,6 +326,8 @@ public final class Splitter {
   private boolean place(Region region) {
     if (!region.placement.leader().isEmpty()) {
       return true;
+    } else if (!topics.get().takesRegions(around.cluster().topicOf(region.id))) {
+      return false;
     }
     Optional<Member> node =
         regions.layout().parent(region.id).stream()
