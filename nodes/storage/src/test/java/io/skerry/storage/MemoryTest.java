@@ -117,6 +117,54 @@ class MemoryTest {
   }
 
   @Test
+  void whileFlushesFailAFollowerGivesItsRoomToWrites() {
+    Rig rig = new Rig(14, 4, SETTINGS);
+    rig.move(3, "s2");
+    rig.order("s1", new RegionOrder.Follow(3));
+    rig.runMillis(100);
+    rig.world.store().setErrorChance(1);
+    while (rig.memory("s2").used() < BUDGET * 3 / 10) {
+      rig.write(3, 1, 10_000);
+    }
+    rig.runMillis(2_000);
+    assertThat(rig.read("s1", 3, true)).as("with room to spare").contains(rig.sender.written(3));
+
+    int[] steps = {0};
+    rig.keepWriting(20, () -> rig.sender.offer(steps[0]++ % 3, 3_000));
+    rig.runMillis(10_000);
+    rig.stopWriting();
+    long ledBytes = 0;
+    for (int region = 0; region < 3; region++) {
+      ledBytes += rig.node("s1").regions().get(region).data().bytes();
+    }
+    assertThat(ledBytes).isGreaterThan(BUDGET * 2 / 3);
+    long askedNanos = rig.world.nowNanos();
+    assertThat(rig.read("s1", 3, true)).as("no answer, rather than an older one").isEmpty();
+    assertThat(rig.world.nowNanos()).as("the leader can be asked at once").isEqualTo(askedNanos);
+
+    rig.world.store().setErrorChance(0);
+    rig.runMillis(5_000);
+    assertThat(rig.read("s1", 3, true)).contains(rig.sender.written(3));
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void afterAnOutageTheFirstFlushThatSucceedsStartsTheOthers() {
+    Rig rig = new Rig(15, 3, SETTINGS);
+    rig.world.store().setErrorChance(1);
+    for (int region = 0; region < 3; region++) {
+      rig.write(region, 1, 0);
+      rig.askToFlush(region);
+      rig.runMillis(600);
+    }
+    rig.runMillis(10_000);
+    rig.world.store().setErrorChance(0);
+    rig.await("a flush", () -> rig.metric("s1", "flushes_total") > 0);
+    rig.runMillis(100);
+    assertThat(rig.metric("s1", "flushes_total")).isEqualTo(3);
+  }
+
+  @Test
   void aHotRegionThatCannotFlushIsSlowedThenClosedAlone() {
     Rig rig = new Rig(3, 10, SETTINGS);
     rig.world.store().failPuts(key -> key.startsWith(ObjectKeys.prefix(0)));

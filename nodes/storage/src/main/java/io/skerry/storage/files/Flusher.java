@@ -27,6 +27,9 @@ public final class Flusher {
   /** After so many failures in a row the store is taken to be down, and tried by one at a time. */
   private static final int FAILURES_UNTIL_OUTAGE = 8;
 
+  /** Fewer failures in a row than this are an ordinary store's errors. */
+  private static final int FAILURES_UNTIL_FAILING = 3;
+
   /** One region's place in the queue. */
   static final class Turn {
     /** The last sequences of the frozen entries that are being written. */
@@ -61,6 +64,11 @@ public final class Flusher {
   /** Whether any frozen entries are not yet in a file. */
   public boolean busy() {
     return running > 0 || !queue.isEmpty();
+  }
+
+  /** Whether flushes keep failing, so that no memory is about to be freed. */
+  public boolean failing() {
+    return busy() && failuresInARow >= FAILURES_UNTIL_FAILING;
   }
 
   private void fillSlots() {
@@ -126,6 +134,10 @@ public final class Flusher {
           services.metrics().flushes.increment();
           services.metrics().flushedBytes.add(file.bytes());
           services.metrics().flushTime.recordNanos(loop.nowNanos() - startNanos);
+          if (failing()) {
+            // The store is back, and writes may be waiting for the other regions' memory.
+            queue.forEach(other -> other.turn().resting = false);
+          }
           failuresInARow = 0;
           turn.backoff.reset();
           turn.running.remove(frozen.lastSequence());

@@ -11,7 +11,9 @@ import io.skerry.storage.services.StorageMetrics;
 import io.skerry.write.Room;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Shares a node's write memory between its leaders, followers and replays, from one look at all
@@ -28,6 +30,10 @@ public final class Governor {
   private final List<Region> led = new ArrayList<>();
   private final List<Region> followed = new ArrayList<>();
   private final List<Leader> leaders = new ArrayList<>();
+
+  /** The followers that have given up their buffers for as long as flushes fail. */
+  private final Set<Region> gaveWay = new HashSet<>();
+
   private final FlushPolicy flushes;
   private final HotRegions hotRegions;
   private long followerBytes;
@@ -72,6 +78,7 @@ public final class Governor {
             && followerBytes < memory.followerAskLevel()
             && memory.used() < memory.slowLevel();
     evictFollowersForLeaders();
+    evictFollowersInOutage();
     flushes.review(leaders, followerBytes);
     askLeadersToFlush();
     List<Room.Limit> limits = limits();
@@ -95,10 +102,31 @@ public final class Governor {
     }
     for (Region region : largestFirst(followed)) {
       if (followerBytes > memory.followerStopLevel() && region.role() instanceof Role.Following) {
-        followerBytes -= region.data().bytes();
-        region.data().dropBuffers();
+        evict(region);
       }
     }
+  }
+
+  /**
+   * While flushes fail, writes go on only as long as there is room. The log has all that a follower
+   * holds, so that is given up before any sender is slowed.
+   */
+  private void evictFollowersInOutage() {
+    if (leaders.isEmpty() || !workers.files().flusher().failing()) {
+      gaveWay.clear();
+      return;
+    }
+    for (Region region : largestFirst(followed)) {
+      if (memory.bufferBytes() > memory.slowLevel() && region.role() instanceof Role.Following) {
+        evict(region);
+        gaveWay.add(region);
+      }
+    }
+  }
+
+  private void evict(Region follower) {
+    followerBytes -= follower.data().bytes();
+    follower.data().dropBuffers();
   }
 
   private void askLeadersToFlush() {
@@ -124,7 +152,7 @@ public final class Governor {
     for (Region region : regions.all()) {
       region.allowReplay(
           region.role() instanceof Role.Following
-              ? followersFit && memory.used() < memory.creditLevel()
+              ? followersFit && memory.used() < memory.creditLevel() && !gaveWay.contains(region)
               : roomy || region.data().bytes() < smallBytes || mayFinishReplay(region));
     }
   }

@@ -97,6 +97,7 @@ public final class Region {
     return standing instanceof Standing.Level(long shownThrough)
             && !role.equals(new Role.Following(false))
             && !known.checkpoint().sealed()
+            && (mayReplay || data.applied() >= shownThrough)
         ? OptionalLong.of(shownThrough)
         : OptionalLong.empty();
   }
