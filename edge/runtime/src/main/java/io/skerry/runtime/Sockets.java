@@ -24,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 
 /** The one place that picks Netty's transport: epoll on Linux, NIO elsewhere. */
@@ -35,6 +36,7 @@ public final class Sockets {
   private static final ChannelOption<ByteBuffer> TCP_INFO =
       new RawUnixChannelOption("TCP_INFO", 6, 11, 224);
 
+  private static final int RTT_AT = 68;
   private static final int TOTAL_RETRANS_AT = 100;
   private static final int DATA_SEGS_OUT_AT = 156;
   private static final int DSACK_DUPS_AT = 216;
@@ -86,13 +88,24 @@ public final class Sockets {
 
   /** The kernel's counts. A packet that the peer got twice was only acknowledged late, not lost. */
   public static Packets packets(Channel channel) {
-    if (!(channel instanceof EpollSocketChannel) || !channel.isActive()) {
-      return Packets.NONE;
-    }
-    ByteBuffer info = channel.config().getOption(TCP_INFO).clear().order(ByteOrder.nativeOrder());
-    return new Packets(
-        Integer.toUnsignedLong(info.getInt(DATA_SEGS_OUT_AT)),
-        info.getInt(TOTAL_RETRANS_AT) - info.getInt(DSACK_DUPS_AT));
+    return info(channel)
+        .map(
+            info ->
+                new Packets(
+                    Integer.toUnsignedLong(info.getInt(DATA_SEGS_OUT_AT)),
+                    info.getInt(TOTAL_RETRANS_AT) - info.getInt(DSACK_DUPS_AT)))
+        .orElse(Packets.NONE);
+  }
+
+  /** The kernel's smoothed round trip, or 0. */
+  public static long roundTripNanos(Channel channel) {
+    return info(channel).map(info -> 1_000L * info.getInt(RTT_AT)).orElse(0L);
+  }
+
+  private static Optional<ByteBuffer> info(Channel channel) {
+    return channel instanceof EpollSocketChannel && channel.isActive()
+        ? Optional.of(channel.config().getOption(TCP_INFO).clear().order(ByteOrder.nativeOrder()))
+        : Optional.empty();
   }
 
   /** The class of outgoing connections that suits {@link #newEventLoops}. */

@@ -81,6 +81,21 @@ final class SlowNodesTest {
   }
 
   @Test
+  void workWithoutABreakDoesNotHideASlowNetwork() {
+    start(3);
+    workWithoutABreak(cluster.world.host("s1"));
+    cluster.run(10_000);
+    assertThat(slow()).isEmpty();
+    delay(1);
+    cluster.await("s1 to be empty", 5_000, () -> cluster.ledBy("s1").isEmpty());
+  }
+
+  private void workWithoutABreak(SimHost node) {
+    node.work(Duration.ofMillis(99));
+    cluster.world.after(Duration.ofMillis(100), () -> workWithoutABreak(node));
+  }
+
+  @Test
   void aSlowNodeIsNamedEmptiedAndGivenNothing() {
     start(3);
     delay(1);
@@ -250,20 +265,42 @@ final class SlowNodesTest {
         () -> third.stream().allMatch(node -> cluster.ledBy(node).isEmpty()));
   }
 
-  @Test
-  void nothingMovesForItsSpeedWhileADeadNodesRegionsAreReplayed() {
+  /** Returns a node that has taken some of a dead one's regions, and goes on replaying them. */
+  private String startAReplay() {
     start(6);
     cluster.storage.values().forEach(node -> node.replaysSlowly = true);
     cluster.world.host("s6").kill();
     cluster.awaitServed(1_000);
-    String heir =
-        List.of("s1", "s2", "s3", "s4", "s5").stream()
-            .filter(id -> cluster.ledBy(id).size() > 4)
-            .findFirst()
-            .orElseThrow();
-    long epochs = cluster.epochs();
+    return List.of("s1", "s2", "s3", "s4", "s5").stream()
+        .filter(id -> cluster.ledBy(id).size() > 4)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void aReplayDoesNotExcuseASlowNetwork() {
+    String heir = startAReplay();
     delayed.add(heir);
     cluster.world.network().slow(heir, new SimNetwork.Drag(DELAY, 0, false));
+    cluster.await("the heir to be empty", 5_000, () -> cluster.ledBy(heir).isEmpty());
+    assertThat(slow()).extracting(AdminReply.NodeView::id).containsExactly(heir);
+  }
+
+  @Test
+  void aReplayDoesNotExcuseLostPackets() {
+    String heir = startAReplay();
+    cluster.world.network().slow(heir, new SimNetwork.Drag(Duration.ZERO, 0.1, false));
+    cluster.await("the heir to be empty", 8_000, () -> cluster.ledBy(heir).isEmpty());
+    assertThat(slow()).extracting(AdminReply.NodeView::id).containsExactly(heir);
+  }
+
+  @Test
+  void nothingMovesForItsSpeedWhileADeadNodesRegionsAreReplayed() {
+    String heir = startAReplay();
+    long epochs = cluster.epochs();
+    delayed.add(heir);
+    // As on a machine short of CPU, it is late for more than it can account for. Its kernel is not.
+    cluster.world.network().delay(heir, TimingMessage.Pong.class, DELAY);
     cluster.start(cluster.world.host("s6"));
     cluster.run(15_000);
     assertThat(slow()).isEmpty();

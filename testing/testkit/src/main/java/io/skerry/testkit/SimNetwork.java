@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -161,17 +162,24 @@ public final class SimNetwork {
     if ((drags.isEmpty() && slowLinks.isEmpty()) || from.equals(to)) {
       return 0;
     }
-    long nanos = slowLinks.getOrDefault(new Link(from, to), Duration.ZERO).toNanos();
-    Drag inward = drags.get(to);
-    Drag drag = drags.getOrDefault(from, inward != null && inward.bothWays ? inward : null);
-    if (drag == null) {
-      return nanos;
-    }
-    for (int losses = 0; losses < 2 && world.chance(drag.loss); losses++) {
+    long nanos = delayNanos(from, to);
+    Drag drag = dragOf(from, to);
+    for (int losses = 0; drag != null && losses < 2 && world.chance(drag.loss); losses++) {
       nanos += drag.resend.toNanos() << losses;
       count.accept(new Network.Packets(1, 1));
     }
-    return nanos + drag.delay.toNanos();
+    return nanos;
+  }
+
+  private long delayNanos(String from, String to) {
+    Drag drag = dragOf(from, to);
+    return slowLinks.getOrDefault(new Link(from, to), Duration.ZERO).toNanos()
+        + (drag == null ? 0 : drag.delay.toNanos());
+  }
+
+  private @Nullable Drag dragOf(String from, String to) {
+    Drag inward = drags.get(to);
+    return drags.getOrDefault(from, inward != null && inward.bothWays ? inward : null);
   }
 
   private final class Endpoint implements Network {
@@ -227,6 +235,11 @@ public final class SimNetwork {
     @Override
     public Packets packetsToAll() {
       return counts.values().stream().reduce(Packets.NONE, Packets::plus);
+    }
+
+    @Override
+    public long roundTripNanos(Address peer) {
+      return delayNanos(id, peer.host()) + delayNanos(peer.host(), id);
     }
 
     private void send(Address to, Object message, Packet packet) {

@@ -18,6 +18,12 @@ public interface Network {
   Packets packetsToAll();
 
   /**
+   * How long the peer's kernel takes to acknowledge a packet, which it does whatever its process is
+   * doing; 0 if that is unknown. It takes a system call.
+   */
+  long roundTripNanos(Address peer);
+
+  /**
    * Running counts of a connection's packets.
    *
    * @param lost sent again because they had not arrived. It falls if one proves to have arrived

@@ -57,6 +57,10 @@ final class Peer {
     return connections.isEmpty() ? Packets.NONE : Sockets.packets(connections.getLast().channel());
   }
 
+  long roundTripNanos() {
+    return connections.isEmpty() ? 0 : Sockets.roundTripNanos(connections.getLast().channel());
+  }
+
   /** Copies in a whole frame, to leave at the end of this turn. */
   void enqueue(Slice frame) {
     if (chunks.isEmpty()) {

@@ -137,6 +137,11 @@ public final class TcpNetwork implements Network {
     return peers.values().stream().map(Peer::packets).reduce(Packets.NONE, Packets::plus);
   }
 
+  @Override
+  public long roundTripNanos(Address to) {
+    return peer(to).roundTripNanos();
+  }
+
   private <M> void enqueue(Peer peer, Protocol<M> protocol, M message) {
     long queued = peer.queuedBytes();
     if (queued > queueBudgetBytes / 4

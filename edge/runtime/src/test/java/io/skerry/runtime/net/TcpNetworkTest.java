@@ -155,6 +155,8 @@ class TcpNetworkTest {
     Network.Packets packets = (Network.Packets) sender.next();
     assertThat(packets.sent()).isBetween(100L, 110L);
     assertThat(packets.lost()).isZero();
+    sender.loop.post(() -> sender.events.add(sender.network.roundTripNanos(receiver.address)));
+    assertThat((Long) sender.next()).isBetween(1_000L, 100_000_000L);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.skerry.controller.health;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.control.timing.TimingMessage;
+import io.skerry.control.timing.TimingMessage.Finding;
 import io.skerry.control.timing.TimingMessage.Findings;
 import io.skerry.control.timing.TimingMessage.Watch;
 import io.skerry.controller.cluster.Member;
@@ -43,7 +44,7 @@ public final class SlowNodes {
   private static final int MACHINE_QUORUM = 3;
 
   /** What one examiner last said: the evidence against each node that it finds slow. */
-  private record Vote(boolean believed, Map<Address, String> evidence, long tick) {}
+  private record Vote(boolean believed, Map<Address, Finding> evidence, long tick) {}
 
   private static final int VOTE_TICKS = 3 * Ticks.PER_SECOND;
   private static final int RETURN_TICKS = 4 * Ticks.PER_SECOND;
@@ -63,7 +64,7 @@ public final class SlowNodes {
    * Starts with no node aside.
    *
    * @param recovering whether a node's machine is busy taking over from dead nodes, which excuses
-   *     it
+   *     all but a slow network
    */
   public SlowNodes(
       Surroundings around,
@@ -89,8 +90,8 @@ public final class SlowNodes {
     } else if (message instanceof TimingMessage.Losing) {
       suspects.addLosing(from);
     } else if (message instanceof Findings findings) {
-      Map<Address, String> evidence = new HashMap<>();
-      findings.slow().forEach(finding -> evidence.put(finding.node(), finding.evidence()));
+      Map<Address, Finding> evidence = new HashMap<>();
+      findings.slow().forEach(finding -> evidence.put(finding.node(), finding));
       votes.put(from, new Vote(findings.believed(), evidence, around.ticks().now()));
       if (!findings.believed()) {
         suspects.forgetExcuses();
@@ -116,7 +117,7 @@ public final class SlowNodes {
         .forEach(this::takeBack);
     board.review();
     suspects.review(board);
-    leaders.everySecond(topics, board, this::setAside);
+    leaders.everySecond(topics, board, (node, evidence) -> setAside(node, evidence, false));
     direct(true);
   }
 
@@ -126,7 +127,7 @@ public final class SlowNodes {
 
   private void judge(Member node) {
     List<Member> jury = juryOf(node);
-    List<String> evidence = new ArrayList<>();
+    List<Finding> evidence = new ArrayList<>();
     int voters = jury.size();
     for (Member examiner : jury) {
       Vote vote = votes.get(examiner.address());
@@ -137,16 +138,17 @@ public final class SlowNodes {
       }
     }
     if (2 * evidence.size() > voters) {
-      setAside(node, evidence.getFirst());
+      boolean inNetwork = 2 * evidence.stream().filter(Finding::inNetwork).count() > voters;
+      setAside(node, evidence.getFirst().evidence(), inNetwork);
     } else {
       // The other examiners may not have been looking.
       suspects.add(node);
     }
   }
 
-  private void setAside(Member node, String evidence) {
+  private void setAside(Member node, String evidence, boolean inNetwork) {
     boolean wasSlow = node.pace.slow();
-    if (!node.up() || (!wasSlow && (recovering.test(node) || !makeRoom(node.role())))) {
+    if (!node.up() || (!wasSlow && (excused(node, inNetwork) || !makeRoom(node.role())))) {
       suspects.add(node);
       return;
     }
@@ -156,6 +158,10 @@ public final class SlowNodes {
       onChange.accept(node);
       judgeMachineOf(node);
     }
+  }
+
+  private boolean excused(Member node, boolean inNetwork) {
+    return !inNetwork && recovering.test(node);
   }
 
   /**

@@ -34,6 +34,7 @@ final class Examinee {
   private long askedNanos = -GIVE_UP_NANOS;
   private long answeredNanos = -WINDOW_NANOS;
   private long busyNanos = Long.MAX_VALUE;
+  private long networkNanos;
 
   /** Says whether to send a ping now, given how far apart pings should be. */
   boolean ask(long nowNanos, long gapNanos) {
@@ -45,7 +46,7 @@ final class Examinee {
     return true;
   }
 
-  void onPong(TimingMessage.Pong pong, Packets packetsToNode, long nowNanos) {
+  void onPong(TimingMessage.Pong pong, Packets packetsToNode, long tcpNanos, long nowNanos) {
     if (pong.sentNanos() < answeredNanos) {
       return;
     }
@@ -53,8 +54,11 @@ final class Examinee {
     // first answer does not count, since it may have waited for a connection.
     long workedNanos = pong.busyNanos() - busyNanos;
     long idleWaitNanos = unexplained(nowNanos - pong.sentNanos(), workedNanos);
-    if (workedNanos >= 0 && idleWaitNanos > LATE_NANOS) {
-      lateAnswers.addLast(new Sample(nowNanos, idleWaitNanos));
+    // TCP's round trip is a moving mean, so it may still remember a delay that is over.
+    networkNanos = Math.min(tcpNanos, nowNanos - pong.sentNanos());
+    long lateNanos = Math.max(idleWaitNanos, networkNanos);
+    if (workedNanos >= 0 && lateNanos > LATE_NANOS) {
+      lateAnswers.addLast(new Sample(nowNanos, lateNanos));
     }
     long spanNanos = Math.min(nowNanos - answeredNanos, LONGEST_SPAN_NANOS);
     diskTimes.addLast(new DiskTime(nowNanos, spanNanos, pong.diskNanos()));
@@ -101,6 +105,11 @@ final class Examinee {
 
   boolean stillLate(long nowNanos) {
     return !lateAnswers.isEmpty() && nowNanos - lateAnswers.getLast().atNanos < WINDOW_NANOS / 3;
+  }
+
+  /** Whether the network alone was enough to make its last answer late. */
+  boolean delayedByNetwork() {
+    return networkNanos > LATE_NANOS;
   }
 
   int lateCount() {

@@ -131,7 +131,7 @@ public final class Examiner {
     if (message instanceof TimingMessage.Pong pong) {
       Examinee examinee = examinees.get(from);
       if (examinee != null) {
-        examinee.onPong(pong, network.packetsTo(from), awakeNanos());
+        examinee.onPong(pong, network.packetsTo(from), network.roundTripNanos(from), awakeNanos());
       }
     } else if (message instanceof Watch next && from.equals(controller.get())) {
       watch = next;
@@ -197,18 +197,21 @@ public final class Examiner {
     List<Finding> slow = new ArrayList<>();
     examinees.forEach(
         (node, examinee) -> {
+          Optional<String> loss =
+              loss(examinee, Examinee::fromNode, "from", machines, nowNanos)
+                  .or(() -> loss(examinee, Examinee::toNode, "to", machines, nowNanos))
+                  .filter(_ -> witnesses >= MIN_WITNESSES);
           if (witnesses >= MIN_WITNESSES
               && examinee.stillLate(nowNanos)
               && examinee.lateCount() >= Math.round(LATE_COUNT * (1 + noise))
               && examinee.lateNanos() >= LATE_NANOS + usualLateNanos) {
-            slow.add(new Finding(node, lateness(examinee, usualLateNanos)));
+            boolean inNetwork = loss.isPresent() || examinee.delayedByNetwork();
+            slow.add(new Finding(node, lateness(examinee, usualLateNanos), inNetwork));
           } else if (examinee.diskSlowerThan(
               Math.max(SLOW_DISK_NANOS, SLOW_DISK_FACTOR * usualDiskNanos))) {
-            slow.add(new Finding(node, diskTime(examinee, usualDiskNanos)));
-          } else if (witnesses >= MIN_WITNESSES) {
-            loss(examinee, Examinee::fromNode, "from", machines, nowNanos)
-                .or(() -> loss(examinee, Examinee::toNode, "to", machines, nowNanos))
-                .ifPresent(evidence -> slow.add(new Finding(node, evidence)));
+            slow.add(new Finding(node, diskTime(examinee, usualDiskNanos), loss.isPresent()));
+          } else {
+            loss.ifPresent(evidence -> slow.add(new Finding(node, evidence, true)));
           }
         });
     return new Findings(true, slow);

@@ -60,6 +60,10 @@ public sealed interface TimingMessage {
   @Tag(6)
   record Losing() implements TimingMessage {}
 
-  /** A node that stands out, and why, in words for an operator. */
-  record Finding(Address node, String evidence) {}
+  /**
+   * A node that stands out, and why, in words for an operator.
+   *
+   * @param inNetwork whether TCP shows delay or loss, which no lack of CPU on the node explains
+   */
+  record Finding(Address node, String evidence, boolean inNetwork) {}
 }
