@@ -76,6 +76,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Splitting regions](splitting.md)
 - [The write buffer: rows in arrival order, not chunks by series](write-buffer.md)
 - [One memory budget, and a hot region that suffers alone](memory-budget.md)
+- [Followers' memory while the store is down](followers-in-an-outage.md)
 - [Who waits for a hot region](hot-regions.md)
 - [What flushes cost with 12,000 regions](cost-of-flushes.md)
 - [A flood that light writers do not notice](floods.md)

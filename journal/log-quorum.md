@@ -186,7 +186,7 @@ A node without a replica sends nothing of its own, so it answers a sender that i
 are as they were until they are upgraded. A version that no running peer has read, such as a put that landed after its author died, still waits for
 the next reading. Until then all members agree, as if it had not been stored, and any change that they try collides with it and reads it.
 
-Two of `StaleMembersTest`'s cases failed before, and the third shows that a silent learner causes no reading.
+Two of `StaleMembersTest`'s cases failed before, and the third shows that a silent learner causes no reading. 1,691 new seeds of `CHAOS`, `VOTER_CHURN` and the other log scenarios passed.
 
 ## A whole zone, on separate machines
 

@@ -122,6 +122,30 @@ peers do as much. So does time that a virtual machine's host takes, which the gu
 ## Recovery must not feed itself
 
 After a lost zone, with about twelve JVMs on two cores, 4 of the 24 survivors were set aside while they replayed, and 546 more regions moved. The balancer began too.
-Both now wait until the dead nodes' regions are replayed, or for 30 s (54fab274). The price is that a truly slow heir is found that much later.
+Both now wait until the dead nodes' regions are replayed, or for 30 s (54fab274). The price was that a truly slow heir was found that much later.
+
+### What a lack of CPU cannot explain
+
+We printed every ping of one gateway to nine storage nodes and three log nodes on two or three cores, killed three storage nodes, and later stopped a survivor for 640 ms of each 700. One run each, in ms:
+
+| Load | Answers before the stops | Slowest | Of them late, though work is forgiven | TCP's highest round trip, stops included |
+| --- | --: | --: | --: | --: |
+| 120,000 points/s, `--small` | 7,897 | 241 | 0 | 34 |
+| 450,000 points/s offered | 4,378 | 349 | 22 | 29 |
+| 250,000 points/s offered. From the kills on, all storage nodes share one core with four busy loops | 14,145 | 681 | 33 | 35 |
+
+None of these runs had a healthy node accused, so they are milder than the one above.
+
+| Option | Why not, or why |
+| --- | --- |
+| Excuse no late answer that work does not explain | That is the rule that set the four aside |
+| Count only long stops | Starved, healthy nodes had stalls of up to 383 ms that no work explained, and the stopped one's were as short as 271. A line between them would be a guess |
+| The quickest ping of the last seconds | A node that works without a break has no quick one either |
+| **TCP's round trip and its losses** | Chosen. The kernel acknowledges packets even for a stopped process, and stayed at a third of the 100 ms that make an answer late |
+
+So a replay now excuses only stops and disks. We had assumed that delay shows in pings whatever the loop does. It did not: a loop that never rests explained any round trip, replay or not.
+TCP's now counts as lateness by itself. Three cases of `SlowNodesTest` failed before. Its older case for the excuse had used network delay to stand for a lack of CPU, and now delays only the answers.
+
+Delay was tested in the simulated network alone. Nor have we measured a replay that fills a real link: it would take 100 ms of queue, or 3% loss for 3 s, on that machine and not on the witnesses'.
 
 Not covered: a link that is slow only between a storage node and the log, and a storage node's slow cache disk.
