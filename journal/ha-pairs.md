@@ -85,8 +85,40 @@ it, and its replica is stored up to there whatever comes next. Working that out 
 `PairFaultsTest` sends six shards through three gateways with random cuts, delays and losses; 1,000 seeds lost no sample. On real processes, with one gateway and the controller paused,
 the standby got one 504 after 4.2 s, and both copies were stored until the controller was back.
 
-What is left is state that no live gateway has. Never dropping a sample from before a gateway's own start would close that, but would store every backlog twice after
-a restart of the cluster.
+## What a pair is owed
+
+Mimir's tracker keeps the elected replica in a durable store, and fails over after 30 s without a request. So its users expect a gap of that order at a failover, none from a restart of
+the receivers, and no stretch that is counted twice. That is from memory of its manual, and was not run.
+
+### Elections that are lost
+
+After a restart of every gateway, the first sender was elected from its oldest sample on. If that was a lagging shard of the standby, the samples that its other shards had already lost were now dropped from the
+other replica too. With shards five minutes apart, a test lost 20 of a series' 21 samples. A full table that forgot a target did the same, though its comment denied it.
+
+Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Store the elections | Hundreds of bytes for each target, and how far each has judged changes with every scrape |
+| Drop nothing from before the gateway's start | Stores the whole backlog of every outage twice |
+| Begin the first term at such a time | A wrong clock would then put off takeovers, on every gateway that merged it |
+| **One note in the store, 10 s ahead of the latest sample left out. A new election stores anyone up to it, or to the gateway's start if that is sooner** | A GET and a PUT every 5 s for each gateway at most. A merge takes the lower bound, so a rolling restart doubles nothing for long |
+
+No answer waits for the note. If it did, every outage of the store would stop a pair's writes, or double them. So a note is stale if the gateways stop during such an outage.
+Nor does it help a gateway that was called down, kept its old election, and outlives all that knew the new one. Each takes two faults, and costs at most the distance between the standby's shards.
+
+### A silent gateway
+
+A gateway that hears neither a peer nor the controller cannot tell whether they are dead or it is cut off. If it is cut off, the others have called it down, and may have elected the other replica and be dropping this one's.
+If they are dead, nobody else judges. It sees the same in both cases, so it must do one of three things in both.
+
+| It | Costs |
+| --- | --- |
+| Goes on under the last agreed election | Both copies, for as long as a cut lasts |
+| Refuses what it would leave out | Each replica is elected for some targets, so both queues stop. One dead machine with the only controller and a gateway would blind all monitoring |
+| **Stores both** | Sums over time double meanwhile. Every stored sample is one that was sent |
+
+So that stays. The death of a gateway alone never causes it. A cut between two gateways that both reach the controller does, and could be bridged through the controller; that was not built.
 
 ## The gap
 
@@ -100,7 +132,7 @@ offset between the replicas, and to store it doubles points in health. Only wait
 | **The rows, in the gateway's memory** | They are written at a takeover. If they are lost, the gap is what it was before |
 
 The reserve keeps a sample until the elected replica is 6 s past it. With no overlap, the series missing from a last scrape would have a gap of just under 30 s at worst; with
-it, 24 s, for up to two extra samples at a takeover. A delete empties the reserve, since it covers writes that were acknowledged before it.
+it, 24 s, for up to two extra samples at a takeover.
 
 Each run had four pairs of Prometheus 2.42, scraping three targets of 1,500 series every 15 s with `max_samples_per_send: 2000`, through a proxy that took three gateways in
 turn. The elected server of each pair was killed, some at fixed seconds and some right after a request, which cuts a scrape in two. The gap is the longest between two stored
@@ -117,3 +149,28 @@ samples of any of a pair's 4,500 series. The offsets between replicas were Prome
 
 `sum by (cluster)` was right at each of about 240 reads a run. Every write got 204, the slowest in 0.77 s; the proxy stopped using a gateway once it was killed or paused. The takeover
 itself comes no sooner than before, so a live query still sees the last values for two or three intervals.
+
+The same was run again with the note and the permits below: four pairs, three gateways, and all processes on four cores.
+
+| Run | Longest gap of each pair, s | Most extra samples in a series |
+| --- | --- | --- |
+| Killed at 0, 5, 10 s, a request | 15.0, 15.0, 15.2, 15.0 | 2 |
+| Killed at 3, 8, 13 s, a request | 15.0, 15.0, 15.0, 15.0 | 2 |
+| No server killed, but every gateway, for 40 s | 15.0, 15.0, 21.5, 15.0 | 5 |
+| The same for 150 s | 15.0, 15.0, 15.0, 15.0 | 4 |
+
+The sums were right at all 236 reads. After the longer outage the extra samples lay at its two ends, where the replicas' backlogs overtook each other, and not in between.
+
+## Fills and deletes
+
+A delete covers the writes that were acknowledged before it, and the reserve's were. Emptying the reserve on news of a delete left two ways round, and `FillOrderTest` showed both: a *fill*, as the
+write of kept samples is called, that was already on its way, and one from a gateway that had not yet had the news. Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Each fill names the last delete that it knew, and leaders refuse it after a later one | Exact, with no wait. But a part mixes many writes, so it needs its own cuts, and a new case in every leader's intake |
+| A delete asks every gateway, and waits 30 s for a silent one | Any dead gateway would delay every delete until it is forgotten |
+| **A fill takes a permit from the controller, which records no delete while one is open** | A delete waits only for a fill that is really under way. A fill needs the store, and waits in memory until it is back |
+
+A permit lapses after 30 s, and its fill's deadlines count from before it was asked for, so the [rule for late writes](late-writes.md) covers a gateway that dies. A deposed controller can give none, since it first checks its claim
+on the settings. One setting says whether there were permits lately, and only then does the next controller wait.
