@@ -21,6 +21,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The tail at the peak](tail-latency.md)
 - [A thousand storage nodes](thousand-nodes.md)
 - [Faults at full size](faults-at-full-size.md)
+- [A lost zone](lost-zone.md)
 - [What a storage node's JVM costs: compilers, collector and memory](jvm-footprint.md)
 
 ## The write path

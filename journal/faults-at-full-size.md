@@ -1,7 +1,7 @@
 # Faults at full size
 
 Replay, slow nodes and the tick were each rebuilt and tested on one machine or in the simulator. These are their first runs together, at
-Tidewire's shape on separate machines. [Benchmarks](../docs/benchmarks.md#on-separate-machines) has the last run's figures.
+Tidewire's shape on separate machines. [A lost zone](lost-zone.md) has the later ones.
 
 ## Method
 
@@ -90,6 +90,25 @@ shuffled requests were refused. Topics have leaders after 0.8 s and the nodes co
 
 The runs differ in depth, in how warm the JVMs were and in the hosts' noise, and the table shows no gain from any of these four changes (588ac4e, 477e6b2, 8f8d014 and 8486136). The next thing to try
 is more gateways, or a cheaper way to send a backlog.
+
+## The other faults
+
+One try each, after the 36th minute. Waits are normal once the p99 of shuffled requests stays under 400 ms. [Benchmarks](../docs/benchmarks.md#on-separate-machines) has the slow log leader's rows.
+
+| Fault | Longest wait | Refusals | Longest read | Normal after |
+| --- | --: | --: | --: | --: |
+| A machine's ten storage nodes are killed | 1.5 s | 0 | 2.1 s | 3 s |
+| That machine falls silent | 2.0 s | 0 | 2.5 s | 3 s |
+| A log leader is killed | 0.6 s | 0 | 0.4 s | 1 s |
+| A log leader falls silent | 1.1 s | 0 | 1.4 s | 1 s |
+| 300 ms of delay on a storage machine | 1.9 s | 0 | 2.9 s | 5 s |
+| 10% packet loss on a storage machine | 1.6 s | 0 | 1.4 s | 8 s |
+| A storage node is stopped for 0.65 s of each 0.7 | 0.8 s | 0 | 0.6 s | 5 s |
+| A lost zone returns | 1.8, 1.0 s | 0 | 1.6, 0.7 s | 4, 2 s |
+| Then a log node restarts in another zone (three runs) | 0.3 to 1.1 s | 0 | 0.8 s | 1 s |
+
+In two calm minutes, on JVMs a few minutes old, the cluster took 12.0 and 12.6 cores. The median wait was 91 to 99 ms, and the p99 200 ms. The machines' hosts took
+4 to 6 cores besides, and when they starved a log leader the p99 was 0.5 to 0.7 s.
 
 ## Seen and left
 
