@@ -83,7 +83,14 @@ calls were free.
 
 `tools/bench/zone-then-restart` has 12,000 regions, 60 topics and 14 log nodes, a light load, and MinIO behind a delay. It ran on 12 cores of a busy machine, and the builds took turns.
 
-PAIRS
+| At 100 ms a call | 2d80cc7 | 89a0f27 |
+| --- | --- | --- |
+| Longest wait at the restart | 10.8, 10.9, 10.6 s | 2.9, 2.8, 2.8 s |
+| Refusals then | 266, 277, 258 | 0 |
+| Longest wait as the zone froze | 2.2, 2.6, 1.5 s | 4.4, 2.0, 1.8 s |
+| Refusals as it returned | 0, 7, 8 | 0 |
+
+A sample of 2.4M points was right in each.
 
 At 200 ms a call, one run of the new code waited 3.8 s. The spares stand in first: the process itself needs 4.5 s to start, 16 calls to the store included. **This was not run again at full load on separate machines.**
 
