@@ -149,3 +149,27 @@ TCP's now counts as lateness by itself. Three cases of `SlowNodesTest` failed be
 Delay was tested in the simulated network alone. Nor have we measured a replay that fills a real link: it would take 100 ms of queue, or 3% loss for 3 s, on that machine and not on the witnesses'.
 
 Not covered: a link that is slow only between a storage node and the log, and a storage node's slow cache disk.
+
+## A healthy hour
+
+The target was that an hour of healthy load, with a hot site and heavy queries, sets no node aside. `tools/bench/healthy-hour` ran once, at 2d80cc7, so
+before a replaying machine could be set aside for its network; no node died in it. [The manual](../docs/benchmarks.md#a-healthy-hour) has the load and the waits.
+
+| Evidence | Found |
+| --- | --- |
+| `/admin/nodes` and `/admin/problems`, every 2 s | No node `slow`, and no problem |
+| Both controllers' logs | No line about a slow node |
+| Moves | 3,659 asked for and 765 by the balancer; none for slowness or failure |
+| The hot region's share of its node's bytes, every 20 s | 20 to 26%. The balancer did not split it |
+| Fleet-wide queries | 13,888, at a median of 0.2 s and at most 12.5 s |
+| Files | 10,517 flushed and 964 compacted |
+
+We aimed at half of the four cores, and the queries took most of the rest. A build and a second small cluster also ran on them, at a lower priority, in minutes 1 to 4.
+
+**The cold start was the hard part.** Fifteen new JVMs met the full load at once. A gateway was silent for long enough to count as down, once, and every wait over
+1.1 s fell in the first 30 s. Two moves failed, the first because its gateway had been paused. No wait after the fifth minute was over 0.2 s.
+
+A fifth of the site queries found nothing. That fits a flaw of the generator: 2% of its requests are resends and corrections, so its timestamps fall
+behind the clock by as much, and leave those queries' window of a minute after 48 minutes. We did not record when the empty answers came.
+
+All nodes shared one machine and its disk, so this says nothing of a real network's noise, and only two of the four log nodes led topics.
