@@ -101,12 +101,11 @@ time. Only a file that many regions share would remove it, and that was not buil
 
 ## At the full shape
 
-[The manual](../docs/benchmarks.md#the-full-shape-on-one-machine) has the runs. Line protocol's had five minutes of warm-up and two of measurement. Remote write has
-one run of that length, with none of 0.4.0 beside it, so its ratio is from shorter ones. Ratios are of medians.
+[The manual](../docs/benchmarks.md#the-full-shape-on-one-machine) has the runs. Each had five minutes of warm-up and two of measurement. Ratios are of medians.
 
 | Target, beside 0.4.0 | Measured | |
 | --- | --- | --- |
-| Remote write 3 times, at a p99 of 70 ms | 1.2 times, at 136 ms; 260 ms in the one long run | Missed |
+| Remote write 3 times, at a p99 of 70 ms | 1.22 times, at 153 ms against 161 | Missed |
 | Shuffled gzip with bursts twice, at 60 ms | 1.05 times, at 109 ms against 79 | Missed |
 | By site 1.5 times, at 50 ms | 1.03 times, at 52 ms | Missed |
 | Half the resident memory after 25 minutes | 50 GiB, against 105 in an earlier run | Met |
@@ -121,10 +120,16 @@ Both line protocol ratios lie within the runs' spread. Cores in the median runs:
 | 04b67c2 | 1.86 | 0.64 | 0.69 | 0.28 | 0.47 | 0.39 | 5.5 |
 | Shuffled, 0.4.0 | 2.49 | 0.79 | 1.04 | 0.37 | 0.22 | 0.41 | 6.5 |
 | 84ba9d8 | 2.33 | 0.55 | 0.94 | 0.32 | 0.23 | 0.45 | 6.2 |
+| Remote write, 0.4.0 | 5.01 | 0.51 | 1.64 | 0.39 | 1.38 | 0.96 | 11.8 |
+| e7743b2 | 3.28 | 0.76 | 1.25 | 0.29 | 1.48 | 1.11 | 9.6 |
+
+Under remote write the storage nodes' collectors also fell, from 0.5 cores to under 0.1. Its runs waited 216, 2,604 and 230 s (0.4.0) and 1,891, 181 and 51 s for the
+host's cores. The four quiet ones give the same ratio, but **a p99 of 134 and 153 ms against 161 and 114, so the wait is no better.**
 
 ### The short runs
 
 At 23d3a52 one cluster took remote write, lines by site and shuffled gzip at an even 2.3M/s, for 75, 40 and 35 s after 225, 30 and 20 s.
+Remote write did 0.32, 0.31 and 0.30M at a p99 of 134, 142 and 136 ms, against 0.4.0's 0.24, 0.26 and 0.25M at 242, 131 and 135.
 By site it did 0.84, 0.90 and 0.92M against 0.4.0's 0.92, 0.98 and 0.97, both at a p99 of 51 ms. Shuffled, it did 0.48, 0.49 and 0.45M at 57, 56 and 59 ms,
 against 0.42, 0.44 and 0.41M at 88, 58 and 58. Cores under remote write, in the last pair:
 
@@ -147,8 +152,8 @@ The slice showed more than the whole. Its remote write gained 1.4 to 1.6 times, 
 
 ## The tail
 
-`tools/bench/tail-causes` sets the slowest hundredth of the requests beside every JVM's pauses. This is remote write's one long run, at 66f2d3e, on a machine
-that its host kept waiting. The median wait was 85 ms, the p90 118 and the p99 260.
+`tools/bench/tail-causes` sets the slowest hundredth of the requests beside every JVM's pauses. This is remote write's first long run, at 66f2d3e, on a machine
+that its host kept waiting for 890 s. It did 0.29M points per CPU-second. The median wait was 85 ms, the p90 118 and the p99 260.
 
 | | Pauses in two minutes | Their p50 and p99, ms | Longest near any request, mean | Near a slow one |
 | --- | --: | --- | --: | --: |
@@ -157,10 +162,12 @@ that its host kept waiting. The median wait was 85 ms, the p90 118 and the p99 2
 | Gateways | 671 | 6, 20 | 6 | 17 |
 | The generator | 1 | 474 | 3 | 262 |
 
-**That p99 is mostly the generator's.** Of the slowest requests, 84% began in the first two seconds, when it replaces its 1,024 writers with new ones. It paused
-for 0.12 to 0.34 s in every shuffled run too, and in five of those six the first second held 17 to 78% of the slowest requests. It should keep its writers from the warm-up; that is not built.
+**That p99 is mostly the generator's.** Of the slowest requests, 84% began in the first two seconds, when it replaced its 1,024 writers with new ones. It paused
+for 0.12 to 0.34 s in every shuffled run too, and in five of those six the first second held 17 to 78% of the slowest requests.
+Since e7743b2 it keeps its writers, and collects its garbage between the warm-up and the measurement. It then made no pause in six runs.
 
-**The store would miss 100 ms without it.** The p90 is already 118. A write spends a mean of 73 ms between parsing and its answer, of which waiting for a tick of 40 ms explains
+**The store misses 100 ms without it.** In those runs its median was 74 to 83 ms and its p90 104 to 116; 0.4.0's were 71 to 92, and 92 to 144. The longest pause of any
+role near a slow request was a mean of 15 ms at most, so collections do not set the tail. A write spends a mean of 63 to 73 ms between parsing and its answer, of which waiting for a tick of 40 ms explains
 about 20 and a sync 1. A gateway's loop works for 15 ms a tick, mostly before any frame leaves. And a request needs every node, so it is exposed to the longest of all their pauses.
 We did not time the stages apart, nor part moves from flush notices among the 22 resends a second. Nothing was changed for the tail.
 
