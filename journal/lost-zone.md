@@ -90,7 +90,9 @@ calls were free.
 | Longest wait as the zone froze | 2.2, 2.6, 1.5 s | 4.4, 2.0, 1.8 s |
 | Refusals as it returned | 0, 7, 8 | 0 |
 
-A sample of 2.4M points was right in each.
+A sample of 2.4M points was right in each. In the run with 4.4 s the zone had the active controller as well as the log's leaders. Two more such runs, on ten cores, waited 4.1 and 2.6 s,
+and three that lost the controller's zone while most leaders were elsewhere 1.7 to 1.8 s. In the one that we sampled the cores were full for 3 s, nearly half of that with compiling, and loops waited for a core four times
+as long as they ran. New leaders and a new controller run code that their JVMs have never run.
 
 At 200 ms a call, one run of the new code waited 3.8 s. The spares stand in first: the process itself needs 4.5 s to start, 16 calls to the store included. **This was not run again at full load on separate machines.**
 
