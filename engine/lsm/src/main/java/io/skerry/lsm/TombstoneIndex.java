@@ -7,6 +7,7 @@ import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.DeletedPoints;
 import io.skerry.series.retention.Selector;
 import io.skerry.series.retention.SelectorIndex;
+import io.skerry.series.retention.SparedKeys;
 import io.skerry.series.retention.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +78,7 @@ public final class TombstoneIndex {
     private final FileInfo file;
     private final int position;
     private final Map<String, ByteKeyTable> vanished = new ConcurrentHashMap<>();
+    private volatile @Nullable SparedKeys spared;
 
     /** The bounds of all that was deleted. */
     private long minNanos = Long.MAX_VALUE;
@@ -128,6 +130,16 @@ public final class TombstoneIndex {
     @Override
     public Map<String, ByteKeyTable> vanished() {
       return vanished;
+    }
+
+    @Override
+    public SparedKeys spared(int keyCount) {
+      SparedKeys known = spared;
+      if (known == null) {
+        known = new SparedKeys(keyCount);
+        spared = known;
+      }
+      return known;
     }
   }
 }

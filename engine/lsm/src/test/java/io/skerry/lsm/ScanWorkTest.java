@@ -2,6 +2,9 @@ package io.skerry.lsm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.lsm.scan.ErasingSource;
+import io.skerry.lsm.scan.Source;
+import io.skerry.lsm.scan.SourceScan;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Matcher;
@@ -14,8 +17,11 @@ import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -51,14 +57,18 @@ class ScanWorkTest {
   }
 
   /** Every other meter is deleted, each by a delete of its own. */
-  private SeriesSnapshot erasing(int deletes, Matcher.Type type, String suffix) {
+  private static Erasures erasures(int deletes, Matcher.Type type, String suffix) {
     Tombstones tombstones = Tombstones.NONE;
     for (int id = 1; id <= deletes; id++) {
       var matcher = new Matcher(type, "device", "m" + 2 * (id - 1) + suffix);
       tombstones =
           tombstones.with(id, new Deletion(List.of(Selector.of(List.of(matcher))), 0, 9), 1);
     }
-    var erasures = new Erasures(Cutoffs.NONE, tombstones);
+    return new Erasures(Cutoffs.NONE, tombstones);
+  }
+
+  private SeriesSnapshot erasing(int deletes, Matcher.Type type, String suffix) {
+    Erasures erasures = erasures(deletes, type, suffix);
     return store.view(List.of(file), List.of(), Long.MIN_VALUE, erasures, () -> {});
   }
 
@@ -82,6 +92,48 @@ class ScanWorkTest {
 
     assertThat(count(region, Matcher.metric("kwh"))).isEqualTo(METERS - 2_000);
     assertThat(keys).isLessThan(METERS * 6 / 5);
+  }
+
+  @Test
+  void onlyTheFirstScanLooksUpTheKeysThatNoErasureNames() {
+    Erasures erasures = erasures(2_000, Matcher.Type.EQUAL, "");
+    // A scan of some keys numbers them differently.
+    assertThat(lookUps(erasures, new Matcher(Matcher.Type.REGEX, "device", "m1.*"), 10_556))
+        .isEqualTo(11_111);
+    assertThat(lookUps(erasures, Matcher.metric("kwh"), 18_000)).isEqualTo(METERS - 10_556);
+    assertThat(lookUps(erasures, Matcher.metric("kwh"), 18_000)).isEqualTo(2_000);
+  }
+
+  /** How many keys a scan reads in order to match them. */
+  private int lookUps(Erasures erasures, Matcher matcher, int expectedSeries) {
+    var view = (RegionView) store.view(List.of(file), List.of(), Long.MIN_VALUE, () -> {});
+    Source stored = view.opener().source(file);
+    int[] lookUps = {0};
+    SourceScan inner =
+        stored.scan(Selection.of(Matcher.metric("kwh"), matcher), guard).orElseThrow();
+    SourceScan counted =
+        proxy(
+            SourceScan.class,
+            (_, method, arguments) -> {
+              lookUps[0] += method.getName().equals("key") ? 1 : 0;
+              return method.invoke(inner, arguments);
+            });
+    Source source = proxy(Source.class, (_, _, _) -> Optional.of(counted));
+    SourceScan scan =
+        ErasingSource.of(source, erasures.of(file, 0, 0, 9))
+            .scan(new Selection(List.of(), 0, 9, Selection.Need.ALL_POINTS), guard)
+            .orElseThrow();
+    int[] series = {0};
+    scan.startBatch(0, scan.keyCount());
+    while (scan.nextMetric() != null) {
+      scan.listPieces((_, _, _) -> series[0]++);
+    }
+    assertThat(series[0]).isEqualTo(expectedSeries);
+    return lookUps[0];
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   @Test

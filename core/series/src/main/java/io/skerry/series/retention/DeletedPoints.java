@@ -22,4 +22,7 @@ public interface DeletedPoints {
    * have. The empty label stands for the names of labels. The tables are never changed.
    */
   Map<String, ByteKeyTable> vanished();
+
+  /** Where scans note the keys that {@link #index} does not single out, given the file's count. */
+  SparedKeys spared(int keyCount);
 }

@@ -33,6 +33,11 @@ public record Erasure(
     return before(cutoffs.ordinaryNanos());
   }
 
+  /** Whether nothing but its deletes can single out a key. */
+  public boolean onlyDeletesSingleOutKeys() {
+    return foreign == null && cutoffs.stepsPerKey() == 0;
+  }
+
   /** The series' metric makes no difference. */
   public boolean singlesOutKey(SeriesKey key) {
     return (foreign != null && foreign.test(key))

@@ -88,13 +88,19 @@ final class FileScan implements SourceScan {
     return keys == null ? index.keyCount() : keys.length;
   }
 
-  private int keyAt(int number) {
+  @Override
+  public int storedKeyCount() {
+    return index.keyCount();
+  }
+
+  @Override
+  public int storedNumber(int number) {
     return keys == null ? number : keys[number];
   }
 
   @Override
   public void key(int number, String metric, SeriesKey into) {
-    StringCursor key = keyIndex.key(keyAt(number));
+    StringCursor key = keyIndex.key(storedNumber(number));
     into.set(metric, key.bytes(), 0, key.length());
   }
 
@@ -123,7 +129,7 @@ final class FileScan implements SourceScan {
         selection.need() == Selection.Need.LATEST_NUMBER ? Integer.MAX_VALUE : CHUNKS_BEFORE_TAIL;
     ChunkCursor cursor = chunks.cursor(blocks);
     for (int number = batchStart; number < batchEnd; number = firstFrom(number + 1, cursor.key())) {
-      int key = keyAt(number);
+      int key = storedNumber(number);
       cursor.seek(key, selection.minNanos());
       for (int listed = 0; isAt(cursor, key, selection.maxNanos()); listed++) {
         if (listed == chunksMax) {

@@ -7,7 +7,9 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.DeletedPoints;
 import io.skerry.series.retention.Erasure;
+import io.skerry.series.retention.SparedKeys;
 import io.skerry.series.retention.TimeRanges;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +39,9 @@ final class ErasingScan implements SourceScan {
 
   private final boolean namesMetrics;
 
+  /** Null unless what earlier scans found is enough to clear a key. */
+  private final @Nullable SparedKeys spared;
+
   /** For each key of the batch, what is gone under any ordinary metric; null until it is needed. */
   private @Nullable TimeRanges[] byKey = {};
 
@@ -53,6 +58,11 @@ final class ErasingScan implements SourceScan {
     this.scan = scan;
     this.erasure = erasure;
     this.selection = selection;
+    DeletedPoints deleted = erasure.deleted();
+    spared =
+        deleted != null && erasure.onlyDeletesSingleOutKeys() && scan.storedKeyCount() > 0
+            ? deleted.spared(scan.storedKeyCount())
+            : null;
   }
 
   @Override
@@ -119,8 +129,16 @@ final class ErasingScan implements SourceScan {
   }
 
   private TimeRanges judge(int keyNumber) {
+    if (spared != null && spared.has(scan.storedNumber(keyNumber))) {
+      return ordinary;
+    }
     scan.key(keyNumber, metric, key);
-    return !erasure.singlesOutKey(key) ? ordinary : namesMetrics ? BY_METRIC : erasure.of(key);
+    if (erasure.singlesOutKey(key)) {
+      return namesMetrics ? BY_METRIC : erasure.of(key);
+    } else if (spared != null) {
+      spared.add(scan.storedNumber(keyNumber));
+    }
+    return ordinary;
   }
 
   @SuppressWarnings("ReferenceEquality")

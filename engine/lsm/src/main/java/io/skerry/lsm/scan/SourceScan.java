@@ -16,6 +16,16 @@ public interface SourceScan {
   /** Points {@code into} at a selected key. The bytes are valid until the next call. */
   void key(int number, String metric, SeriesKey into);
 
+  /** How many keys the source has, if it numbers them alike for all scans, and otherwise 0. */
+  default int storedKeyCount() {
+    return 0;
+  }
+
+  /** The source's own number for a selected key, if it has a {@link #storedKeyCount}. */
+  default int storedNumber(int number) {
+    throw new UnsupportedOperationException();
+  }
+
   /** Renumbers the keys in ascending order of their bytes, before the first batch. */
   void sortKeys();
 
