@@ -110,12 +110,14 @@ public final class Matcher {
     return negated ? 0 : pattern.requiredLetters();
   }
 
-  /** A bit for each byte of the text. Digits and small letters each have their own. */
+  /**
+   * A bit for each byte of the text. Digits and letters each have their own, whatever their case.
+   */
   public static long lettersOf(byte[] bytes, int from, int to) {
     long letters = 0;
     for (int at = from; at < to; at++) {
-      // A shift counts modulo 64, and 'a' to 'z' would otherwise fall on the digits.
-      letters |= 1L << (bytes[at] ^ (bytes[at] >> 1 & 32));
+      // A shift counts modulo 64. This moves 'a' to 'z' off the digits, and onto 'A' to 'Z'.
+      letters |= 1L << (bytes[at] & ~(bytes[at] >> 1 & 32));
     }
     return letters;
   }

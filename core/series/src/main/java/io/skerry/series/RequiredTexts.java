@@ -11,20 +11,37 @@ import java.util.List;
  * nanoseconds, and spares most values the engine's microsecond.
  */
 final class RequiredTexts {
+  private static final String IGNORE_CASE = "(?i)";
   private static final RequiredTexts NONE = new RequiredTexts(List.of("", ""));
 
   /** The start of a match, the texts inside it in their order, and its end. Any may be empty. */
   private final byte[][] texts;
 
+  private final long letters;
+
   private RequiredTexts(List<String> texts) {
+    this(texts, lettersOf(String.join("", texts)));
+  }
+
+  private RequiredTexts(List<String> texts, long letters) {
     this.texts = texts.stream().map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new);
+    this.letters = letters;
+  }
+
+  private static long lettersOf(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return Matcher.lettersOf(bytes, 0, bytes.length);
   }
 
   /**
    * Reads a valid expression outside its groups. It requires nothing of one that it cannot read.
    */
   static RequiredTexts of(String regex) {
-    if (regex.replace("(?:", "").contains("(?") || regex.contains("\\Q")) {
+    if (regex.startsWith(IGNORE_CASE)) {
+      // The Kelvin sign is also a 'k', and the long s an 's'.
+      long letters = of(regex.substring(IGNORE_CASE.length())).letters & ~lettersOf("ks");
+      return new RequiredTexts(List.of("", ""), letters);
+    } else if (regex.replace("(?:", "").contains("(?") || regex.contains("\\Q")) {
       return NONE;
     }
     List<String> texts = new ArrayList<>();
@@ -65,10 +82,6 @@ final class RequiredTexts {
 
   /** See {@link Matcher#requiredLetters}. */
   long letters() {
-    long letters = 0;
-    for (byte[] text : texts) {
-      letters |= Matcher.lettersOf(text, 0, text.length);
-    }
     return letters;
   }
 

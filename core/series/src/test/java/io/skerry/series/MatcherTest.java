@@ -75,6 +75,36 @@ class MatcherTest {
   }
 
   @Test
+  void rulesThatNoMeterMatchesAreTurnedAwayByTheirLetters() {
+    List<String> shapes =
+        List.of("lab-%d-[0-9]+", ".*-trial%d", ".*(test|spare)%dx.*", "(?i)LAB%d.*");
+    byte[] meter = "meter-0123456789".getBytes(UTF_8);
+    long missing = ~Matcher.lettersOf(meter, 0, meter.length);
+    for (int rule = 0; rule < 64; rule++) {
+      Matcher matcher = regex(shapes.get(rule % 4).formatted(rule));
+      assertThat(matcher.requiredLetters() & missing).as("%s", matcher).isNotZero();
+    }
+  }
+
+  @Test
+  void ignoringCaseRequiresNoLetterThatHasATwinOutsideAscii() {
+    for (char c = 0; c < Character.MAX_VALUE; c++) {
+      byte[] value = String.valueOf(c).getBytes(UTF_8);
+      for (int twin : new int[] {Character.toLowerCase(c), Character.toUpperCase(c)}) {
+        if (twin < 0x80 && Character.isLetter(twin)) {
+          Matcher matcher = regex("(?i)" + (char) twin + ".*");
+          long missing = ~Matcher.lettersOf(value, 0, value.length);
+          assertThat(
+                  matcher.matches(value, 0, value.length)
+                      && (matcher.requiredLetters() & missing) != 0)
+              .as("%s on U+%04X", matcher, (int) c)
+              .isFalse();
+        }
+      }
+    }
+  }
+
+  @Test
   void requiredValuesAreKnownOnlyWhenNothingElseMatches() {
     assertThat(regex("(b|a\\.x|b)").requiredValues()).containsExactly("a.x", "b");
     assertThat(regex("a|").requiredValues()).isNull();

@@ -1,7 +1,5 @@
 package io.skerry.ingest;
 
-import java.util.List;
-
 /** Tells a parser which points are past retention or too far ahead. Times are in nanoseconds. */
 public interface Expiry {
   Expiry NONE =
@@ -23,12 +21,18 @@ public interface Expiry {
   /** The series' points before this time have expired. */
   long cutoff(String metric, byte[] key, int offset, int length);
 
-  /** The latest {@link #cutoff} among the series of one row. */
-  default long latestCutoff(List<String> metrics, byte[] key, int offset, int length) {
-    return metrics.stream()
-        .mapToLong(metric -> cutoff(metric, key, offset, length))
-        .max()
-        .orElse(Long.MIN_VALUE);
+  /** A series has the {@link #ordinaryCutoff} unless this or {@link #singlesOutMetric} holds. */
+  default boolean singlesOutKey(byte[] key, int offset, int length) {
+    return true;
+  }
+
+  default boolean singlesOutMetric(String metric) {
+    return true;
+  }
+
+  /** The cutoff of a series that no rule matches. */
+  default long ordinaryCutoff() {
+    return latestCutoff();
   }
 
   /** Points after this time are too far in the future. Asked once for each request. */

@@ -8,9 +8,7 @@ import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a parser has made of a request so far: its rows and its rejections. */
@@ -27,19 +25,15 @@ final class Output {
       2 * Rows.MAX_KEY_BYTES + Rows.MAX_VALUES_BYTES + Limits.FIELDS * Values.MAX_NUMBER_BYTES;
 
   private static final int CAUSES_KEPT = 100;
-  private static final int SCHEMAS_KEPT = 64;
 
   private final Partitioner partitioner;
   private final RoutedRows.Builder rows;
   private final Runnable onLarge;
   private final List<String> causes = new ArrayList<>();
 
-  /** Those of the request's schemas that needed them, which are costly to spell out. */
-  private final Map<Schema, List<String>> namesOf = new HashMap<>();
-
   private int rejected;
   private boolean hasUntimedLines;
-  private Expiry expiry = Expiry.NONE;
+  private SeriesCutoffs cutoffs = new SeriesCutoffs(Expiry.NONE);
   private long latestCutoff = Long.MIN_VALUE;
   private long horizon = Long.MAX_VALUE;
 
@@ -80,7 +74,7 @@ final class Output {
   }
 
   void setExpiry(Expiry next) {
-    expiry = next;
+    cutoffs = new SeriesCutoffs(next);
     latestCutoff = next.latestCutoff();
     horizon = next.horizon();
   }
@@ -92,14 +86,10 @@ final class Output {
 
   /** Whether any point of a row needs {@link #whyUntimely}. Its key is looked at only once. */
   boolean hasUntimely(Schema schema, byte[] row, int body, long nanos) {
-    if (!mayBeUntimely(nanos)) {
-      return false;
-    } else if (namesOf.size() > SCHEMAS_KEPT) {
-      namesOf.clear();
-    }
-    List<String> names = namesOf.computeIfAbsent(schema, Schema::names);
     return nanos > horizon
-        || nanos < expiry.latestCutoff(names, row, Rows.keyOffset(body), Rows.keyLength(row, body));
+        || (nanos < latestCutoff
+            && nanos
+                < cutoffs.latestOf(schema, row, Rows.keyOffset(body), Rows.keyLength(row, body)));
   }
 
   /** Says so if a point is past its series' retention or too far ahead, and is otherwise null. */
@@ -110,7 +100,7 @@ final class Output {
           : "%s at %s is too far ahead, as max_future allows up to %s; check the clock and precision"
               .formatted(metric, Instant.EPOCH.plusNanos(nanos), Instant.EPOCH.plusNanos(horizon));
     }
-    long cutoff = expiry.cutoff(metric, key, offset, length);
+    long cutoff = cutoffs.of(metric, key, offset, length);
     if (nanos >= cutoff) {
       return null;
     }
@@ -147,7 +137,6 @@ final class Output {
   void reset() {
     rows.reset();
     causes.clear();
-    namesOf.clear();
     rejected = 0;
     hasUntimedLines = false;
   }

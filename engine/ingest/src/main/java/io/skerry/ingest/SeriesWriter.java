@@ -27,6 +27,10 @@ final class SeriesWriter {
   private final KeyWriter key;
   private int metricOffset;
   private int metricLength;
+
+  /** The series' metric name, once a sample has needed it as text. */
+  private @Nullable String metricText;
+
   private @Nullable String flaw;
 
   /** The last name of the row that may still take values, if there is such a row. */
@@ -52,6 +56,7 @@ final class SeriesWriter {
   void beginSeries() {
     key.reset();
     metricLength = 0;
+    metricText = null;
     flaw = null;
   }
 
@@ -99,8 +104,10 @@ final class SeriesWriter {
       return;
     }
     if (output.mayBeUntimely(timestamp)) {
-      String metric = new String(text, metricOffset, metricLength, UTF_8);
-      String why = output.whyUntimely(metric, key.array(), 0, key.length(), timestamp);
+      if (metricText == null) {
+        metricText = new String(text, metricOffset, metricLength, UTF_8);
+      }
+      String why = output.whyUntimely(metricText, key.array(), 0, key.length(), timestamp);
       if (why != null) {
         flaw = why;
         return;

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.RemoteWrites.Sample;
 import io.skerry.ingest.RemoteWrites.Series;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -82,6 +84,67 @@ class ExpiryTest {
               assertThat(Point.all(parsed)).containsExactly(point("m_a", 30, 3));
               assertThat(parsed.causes()).singleElement().asString().contains("too far ahead");
             });
+  }
+
+  @Test
+  void rulesAreTriedOnceForEachRunOfPointsThatShareAKey() {
+    var rules = new CountingRules();
+    parser.setExpiry(rules);
+    String lines = "m,d=1 a=1,b=1,c=1 5\nm,d=1 a=2,b=2,c=2 6\nm,d=2 a=1,b=1,c=1 5\nm,d=x a=1,b=1 5";
+    Parsed parsed =
+        parser.lineProtocol(
+            Slice.of(lines.getBytes(UTF_8)), false, Precision.SECONDS, RequestLabels.NONE, 0);
+    assertThat(Point.all(parsed)).hasSize(9);
+    assertThat(rules.keys).isEqualTo(3);
+
+    rules = new CountingRules();
+    parser.setExpiry(rules);
+    List<Sample> samples = IntStream.range(0, 100).mapToObj(n -> new Sample(n, 5_000 + n)).toList();
+    List<Series> sent =
+        List.of(
+            new Series(List.of("__name__", "m_a", "d", "1"), samples, false),
+            new Series(List.of("__name__", "m_b", "d", "1"), samples, false),
+            new Series(List.of("__name__", "m_a", "d", "x"), samples, false),
+            new Series(List.of("__name__", "m_a", "d", "2"), samples, false));
+    parsed =
+        parser.remoteWrite(
+            RemoteWrites.snappy(RemoteWrites.encode(false, sent)), false, RequestLabels.NONE);
+    assertThat(Point.all(parsed)).hasSize(300);
+    assertThat(rules.keys).isEqualTo(3);
+    assertThat(rules.series).isEqualTo(1);
+  }
+
+  /** Keeps every series but those whose key ends in an x. */
+  private static final class CountingRules implements Expiry {
+    int keys;
+    int series;
+
+    @Override
+    public long latestCutoff() {
+      return 20 * SECOND;
+    }
+
+    @Override
+    public long cutoff(String metric, byte[] key, int offset, int length) {
+      series++;
+      return key[offset + length - 1] == 'x' ? latestCutoff() : ordinaryCutoff();
+    }
+
+    @Override
+    public boolean singlesOutKey(byte[] key, int offset, int length) {
+      keys++;
+      return key[offset + length - 1] == 'x';
+    }
+
+    @Override
+    public boolean singlesOutMetric(String metric) {
+      return false;
+    }
+
+    @Override
+    public long ordinaryCutoff() {
+      return Long.MIN_VALUE;
+    }
   }
 
   private static Point point(String metric, long seconds, double value) {

@@ -90,28 +90,13 @@ public final class Cutoffs {
     return cutoff;
   }
 
-  /** The latest cutoff among the series that these metrics have with one key. */
-  public long latestOf(List<String> metrics, byte[] key, int offset, int length) {
-    boolean singledOut = singlesOutKey(key, offset, length);
-    long latest = NEVER;
-    for (int index = 0; index < metrics.size(); index++) {
-      String metric = metrics.get(index);
-      long cutoff =
-          singledOut || singlesOutMetric(metric)
-              ? of(new SeriesKey().set(metric, key, offset, length))
-              : ordinaryNanos;
-      latest = Math.max(latest, cutoff);
-    }
-    return latest;
-  }
-
   /** The cutoff of a series that no rule matches. */
-  long ordinaryNanos() {
+  public long ordinaryNanos() {
     return ordinaryNanos;
   }
 
   /** See {@link SelectorIndex#singlesOutKey}. */
-  boolean singlesOutKey(byte[] key, int offset, int length) {
+  public boolean singlesOutKey(byte[] key, int offset, int length) {
     List<CompiledPolicy> all = compiled();
     for (int index = 0; index < all.size(); index++) {
       if (all.get(index).rules.singlesOutKey(key, offset, length)) {
@@ -121,7 +106,7 @@ public final class Cutoffs {
     return false;
   }
 
-  boolean singlesOutMetric(String metric) {
+  public boolean singlesOutMetric(String metric) {
     List<CompiledPolicy> all = compiled();
     for (int index = 0; index < all.size(); index++) {
       if (all.get(index).rules.singlesOutMetric(metric)) {

@@ -42,8 +42,10 @@ class SelectorIndexTest {
         long period =
             Arrays.stream(expected).mapToLong(n -> rules.get(n).periodMillis()).max().orElse(50);
         assertThat(cutoffs.of(key)).isEqualTo(cutoffs.nanosFor(period));
-        assertThat(cutoffs.latestOf(List.of(key.metric()), labels, 0, labels.length))
-            .isEqualTo(cutoffs.nanosFor(period));
+        if (!cutoffs.singlesOutKey(labels, 0, labels.length)
+            && !cutoffs.singlesOutMetric(key.metric())) {
+          assertThat(cutoffs.ordinaryNanos()).isEqualTo(cutoffs.nanosFor(period));
+        }
       }
     }
   }

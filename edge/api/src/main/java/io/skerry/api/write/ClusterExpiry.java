@@ -7,7 +7,6 @@ import io.skerry.ingest.Expiry;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Retention;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,8 +27,18 @@ final class ClusterExpiry {
     }
 
     @Override
-    public long latestCutoff(List<String> metrics, byte[] key, int offset, int length) {
-      return cutoffs.latestOf(metrics, key, offset, length);
+    public boolean singlesOutKey(byte[] key, int offset, int length) {
+      return cutoffs.singlesOutKey(key, offset, length);
+    }
+
+    @Override
+    public boolean singlesOutMetric(String metric) {
+      return cutoffs.singlesOutMetric(metric);
+    }
+
+    @Override
+    public long ordinaryCutoff() {
+      return cutoffs.ordinaryNanos();
     }
 
     @Override
