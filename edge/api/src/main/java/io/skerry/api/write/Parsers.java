@@ -3,6 +3,8 @@ package io.skerry.api.write;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.WriteParser;
 import io.skerry.rows.Partitioner;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -22,13 +24,19 @@ final class Parsers {
     void parse(WriteParser parser, Slice body);
 
     void refuse(String cause);
+
+    /** Requests of one kind take about as long for each byte. There are only a few kinds. */
+    String kind();
   }
 
   /** Leaves half of the time for admission to a request that is parsed after its wait. */
   private static final long QUEUE_NANOS = 2_000_000_000;
 
-  /** Parsing this much takes a few milliseconds. */
+  /** Parsing this much takes a few milliseconds, once the parser has been compiled. */
   private static final int QUICK_BYTES = 1 << 20;
+
+  /** An HTTP thread begins no request that it expects to take longer. */
+  private static final long QUICK_NANOS = 10_000_000;
 
   /** The gateway keeps room for requests of about this size, so they do not wait for the loop. */
   private static final int SMALL_BYTES = 64 << 10;
@@ -88,7 +96,7 @@ final class Parsers {
       threads = executor;
     }
 
-    void add(Job job, Slice body, long arrivedNanos) {
+    void add(Job job, Slice body, long expectedBytes, long arrivedNanos) {
       if (queuedBytes.getAndAdd(body.length()) >= queueBytes) {
         queuedBytes.addAndGet(-body.length());
         job.refuse(OVERLOADED);
@@ -99,7 +107,7 @@ final class Parsers {
           () -> {
             handover.awaitShort(arrivedNanos + QUEUE_NANOS);
             queuedBytes.addAndGet(-copy.length());
-            parse(workers.get(), job, copy, arrivedNanos);
+            parse(workers.get(), job, copy, expectedBytes, arrivedNanos);
           });
     }
   }
@@ -110,6 +118,9 @@ final class Parsers {
   private final long queueBytes;
   private final Handover handover;
   private final Pool ordinary;
+
+  /** By kind. A parser is up to a hundred times slower until it has been compiled. */
+  private final Map<String, Double> nanosPerByte = new ConcurrentHashMap<>();
 
   /** A large request may need 250 MB for a fraction of a second, so they go one at a time. */
   private final Pool large;
@@ -138,24 +149,35 @@ final class Parsers {
     long startNanos = System.nanoTime();
     Worker self = ordinary.workers.get();
     int quickBytes = handover.isLong() ? SMALL_BYTES : QUICK_BYTES;
-    if (expectedBytes <= (self.hasTime(startNanos) ? quickBytes : TINY_BYTES)
-        && !handover.isFull()) {
-      parse(self, job, body, arrivedNanos);
+    boolean quick =
+        self.hasTime(startNanos)
+            && expectedBytes <= quickBytes
+            && expectedBytes * nanosPerByte.getOrDefault(job.kind(), Double.POSITIVE_INFINITY)
+                <= QUICK_NANOS;
+    if ((quick || expectedBytes <= TINY_BYTES) && !handover.isFull()) {
+      parse(self, job, body, expectedBytes, arrivedNanos);
       self.spentNanos += System.nanoTime() - startNanos;
     } else {
-      (expectedBytes > WriteParser.LARGE_BYTES ? large : ordinary).add(job, body, arrivedNanos);
+      (expectedBytes > WriteParser.LARGE_BYTES ? large : ordinary)
+          .add(job, body, expectedBytes, arrivedNanos);
     }
   }
 
-  private void parse(Worker worker, Job job, Slice body, long arrivedNanos) {
-    if (System.nanoTime() - arrivedNanos >= QUEUE_NANOS) {
+  private void parse(Worker worker, Job job, Slice body, long expectedBytes, long arrivedNanos) {
+    long startNanos = System.nanoTime();
+    if (startNanos - arrivedNanos >= QUEUE_NANOS) {
       job.refuse(OVERLOADED + ", or has been paused");
       return;
     }
     try {
       job.parse(worker.parser, body);
+      if (expectedBytes > TINY_BYTES) {
+        double sample = (double) (System.nanoTime() - startNanos) / expectedBytes;
+        // One slow parse may only have waited for a core, so it can at most double the estimate.
+        nanosPerByte.merge(job.kind(), sample, (before, now) -> Math.min(now, 2 * before));
+      }
     } catch (LargeException _) {
-      large.add(job, body, arrivedNanos);
+      large.add(job, body, expectedBytes, arrivedNanos);
     }
   }
 

@@ -210,6 +210,11 @@ public final class WriteApi {
       Answer.refuse(exchange, style, cause);
     }
 
+    @Override
+    public String kind() {
+      return exchange.path();
+    }
+
     private void reject(int status, Exception cause) {
       rejectedBodies.increment();
       style.failed(exchange, status, "unable to parse the request: " + cause.getMessage());

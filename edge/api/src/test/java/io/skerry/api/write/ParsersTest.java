@@ -8,6 +8,7 @@ import io.skerry.rows.Partitioner;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -32,9 +33,53 @@ class ParsersTest {
           public void refuse(String cause) {
             outcome.complete("refused");
           }
+
+          @Override
+          public String kind() {
+            return "any";
+          }
         };
     parsers.submit(job, Slice.of(new byte[bytes]), bytes, System.nanoTime() - age.toNanos());
     return outcome;
+  }
+
+  /** Returns whether the request was parsed on the thread that submitted it. */
+  private boolean parsedInPlace(String kind, Duration parsing) throws Exception {
+    var thread = new CompletableFuture<Thread>();
+    Parsers.Job job =
+        new Parsers.Job() {
+          @Override
+          public void parse(WriteParser parser, Slice body) {
+            for (long end = System.nanoTime() + parsing.toNanos(); System.nanoTime() < end; ) {
+              LockSupport.parkNanos(end - System.nanoTime());
+            }
+            thread.complete(Thread.currentThread());
+          }
+
+          @Override
+          public void refuse(String cause) {
+            thread.completeExceptionally(new AssertionError(cause));
+          }
+
+          @Override
+          public String kind() {
+            return kind;
+          }
+        };
+    long arrived = System.nanoTime() + Duration.ofHours(1).toNanos();
+    parsers.submit(job, Slice.of(new byte[ORDINARY_BYTES]), ORDINARY_BYTES, arrived);
+    return thread.get().equals(Thread.currentThread());
+  }
+
+  @Test
+  void aKindOfRequestStaysOffTheHttpThreadUntilItHasProvedQuick() throws Exception {
+    for (int request = 0; request < 3; request++) {
+      assertThat(parsedInPlace("a", Duration.ofMillis(30))).isFalse();
+    }
+    while (!parsedInPlace("a", Duration.ZERO)) {
+      Thread.sleep(1);
+    }
+    assertThat(parsedInPlace("b", Duration.ZERO)).isFalse();
   }
 
   @Test
