@@ -206,6 +206,33 @@ class ClusterReadTest {
   }
 
   @Test
+  void manyExportsShareOneAllowanceOfPagesAndItComesBack() {
+    var test = new ReadWorld(1);
+    long alone = bytesAheadOfSlowClients(test, 1);
+    assertThat(bytesAheadOfSlowClients(test, 16)).isLessThan(5 * alone);
+    assertThat(bytesAheadOfSlowClients(test, 1)).isGreaterThan(alone * 3 / 4);
+  }
+
+  /** What waits in the gateway while no client reads. The exports then finish. */
+  private static long bytesAheadOfSlowClients(ReadWorld test, int count) {
+    var exports = IntStream.range(0, count).mapToObj(_ -> test.read(EXPORT_ALL)).toList();
+    exports.forEach(export -> export.keepUp = false);
+    test.world.runFor(Duration.ofSeconds(5));
+    long bytes =
+        exports.stream().flatMap(each -> each.chunks.stream()).mapToLong(Slice::length).sum();
+    for (ReadWorld.Outcome export : exports) {
+      List<Slice> early = List.copyOf(export.chunks);
+      export.keepUp = true;
+      test.gateway().post(() -> early.forEach(export.read::consumed));
+    }
+    for (ReadWorld.Outcome export : exports) {
+      test.await(export);
+      assertExported(test, export);
+    }
+    return bytes;
+  }
+
+  @Test
   void aRegionsWaitForASlowClientDoesNotUseUpThePatienceForIt() {
     var test = new ReadWorld(1);
     SimHost node = test.nodes.getFirst();

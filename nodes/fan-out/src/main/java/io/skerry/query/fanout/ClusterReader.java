@@ -34,6 +34,9 @@ public final class ClusterReader {
   private final Map<Long, NodeScan> scans = new LinkedHashMap<>();
   private boolean ticking;
 
+  /** How many streaming reads are under way. */
+  int streams;
+
   public ClusterReader(NodeContext context, RouteTable routes, ReadSettings settings) {
     loop = context.loop();
     this.routes = routes;

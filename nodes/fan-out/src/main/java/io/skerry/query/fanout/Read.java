@@ -39,6 +39,10 @@ public final class Read {
 
   private static final int STREAMING_SCAN_REGIONS_MAX = 32;
   private static final int OUTSTANDING_PAGES_MAX = 16;
+
+  /** One for the consumer to work on, and one to follow it. */
+  private static final int OUTSTANDING_PAGES_MIN = 2;
+
   private static final long REST_MILLIS_MAX = 200;
   private static final int REST_DOUBLINGS = 4;
 
@@ -75,16 +79,16 @@ public final class Read {
   }
 
   void start() {
+    reader.streams += request.streaming() ? 1 : 0;
     makeReady(Arrays.stream(request.regions()).boxed().toList());
     dispatch();
   }
 
   /** Says that a chunk for which the listener returned false has been dealt with. */
   public void consumed(Slice chunk) {
-    boolean wasFull = !hasRoom();
     outstandingBytes -= chunk.length();
     budget.release(chunk.length());
-    if (wasFull && hasRoom()) {
+    if (hasRoom()) {
       scans.forEach(NodeScan::pull);
       dispatch();
     }
@@ -92,10 +96,23 @@ public final class Read {
 
   /** Stops the read on every node. The listener hears nothing more. */
   public void cancel() {
-    over = true;
+    end();
     scans.forEach(NodeScan::close);
     scans.clear();
     turns.clear();
+  }
+
+  private void end() {
+    reader.streams -= request.streaming() && !over ? 1 : 0;
+    over = true;
+  }
+
+  /**
+   * Streams share one allowance. A page that waits long is copied by the collector, in pauses that
+   * hold up every request, and more pages ahead do not make a busy gateway faster.
+   */
+  private int shareOf(int allowance, int least) {
+    return Math.max(least, allowance / Math.max(1, reader.streams));
   }
 
   boolean over() {
@@ -104,7 +121,9 @@ public final class Read {
 
   boolean hasRoom() {
     return !request.streaming()
-        || outstandingBytes < (long) OUTSTANDING_PAGES_MAX * reader.settings.pageBytes();
+        || outstandingBytes
+            < (long) shareOf(OUTSTANDING_PAGES_MAX, OUTSTANDING_PAGES_MIN)
+                * reader.settings.pageBytes();
   }
 
   private void makeReady(List<Integer> regions) {
@@ -139,7 +158,7 @@ public final class Read {
     nodesSeen = Math.max(nodesSeen, ready.size());
     int scansMax =
         request.streaming()
-            ? Math.min(STREAMING_SCANS_MAX, STREAMING_SCANS_PER_NODE * nodesSeen)
+            ? Math.min(shareOf(STREAMING_SCANS_MAX, 1), STREAMING_SCANS_PER_NODE * nodesSeen)
             : Integer.MAX_VALUE;
     while (!over && !ready.isEmpty() && hasRoom() && scans.size() < scansMax) {
       Map.Entry<Address, Deque<Integer>> next = ready.pollFirstEntry();
@@ -159,7 +178,7 @@ public final class Read {
       makeReady(moved);
     }
     if (!over && scans.isEmpty() && ready.isEmpty() && resting == 0) {
-      over = true;
+      end();
       listener.onComplete();
     }
   }
