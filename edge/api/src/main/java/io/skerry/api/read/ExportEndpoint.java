@@ -7,26 +7,13 @@ import io.skerry.query.protocol.SeriesStreamReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /** Streams raw points as VictoriaMetrics' JSON lines, as CSV or as Parquet. */
 final class ExportEndpoint {
-  private static final long STOP_POLL_MILLIS = 200;
-
-  /** However few the cores, so that a slow client or two do not stop the others. */
-  private static final int PARQUET_TURNS_MIN = 4;
-
-  /**
-   * Parquet writers share a third of the query memory, and half of the cores. More would fail each
-   * other, or keep so many pages waiting that collections hold up every request. So they wait.
-   */
-  private final Semaphore parquetTurns;
+  private final ParquetTurns parquetTurns;
 
   ExportEndpoint(long queryMemoryBytes) {
-    int byCores = Math.max(PARQUET_TURNS_MIN, Runtime.getRuntime().availableProcessors() / 2);
-    long turns = Math.min(byCores, queryMemoryBytes / 3 / ParquetRows.WORKING_BYTES);
-    parquetTurns = new Semaphore(Math.clamp(turns, 1, ReadApi.EXPORTS_MAX), true);
+    parquetTurns = new ParquetTurns(queryMemoryBytes, Runtime.getRuntime().availableProcessors());
   }
 
   void serve(Request request, JsonResponse out) throws IOException {
@@ -52,23 +39,13 @@ final class ExportEndpoint {
       return;
     }
     out.setContentType(ParquetRows.CONTENT_TYPE);
-    awaitParquetTurn(request.budget());
-    try (QueryBudget memory = request.budget().newPart()) {
-      streamRows(request, filters, new ParquetRows(out, nanos, memory), out);
-    } finally {
-      parquetTurns.release();
-    }
-  }
-
-  private void awaitParquetTurn(QueryBudget budget) throws IOException {
-    try {
-      while (!parquetTurns.tryAcquire(STOP_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
-        budget.check();
-      }
-    } catch (InterruptedException stopping) {
-      Thread.currentThread().interrupt();
-      throw new IOException(stopping);
-    }
+    parquetTurns.run(
+        request.budget(),
+        () -> {
+          try (QueryBudget memory = request.budget().newPart()) {
+            streamRows(request, filters, new ParquetRows(out, nanos, memory), out);
+          }
+        });
   }
 
   private static void streamRows(
