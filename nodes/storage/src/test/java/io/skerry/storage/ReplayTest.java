@@ -72,6 +72,39 @@ class ReplayTest {
   }
 
   @Test
+  void aFloodedRegionLeavesTheRoomToReplaysThatCanFinish() {
+    Rig rig = new Rig(2, 8, StorageSettings.tiny().withFlushAge(Duration.ofHours(1)));
+    rig.move(0, "s2");
+    IntStream.range(4, 8).forEach(region -> rig.move(region, "s2"));
+    // No flush ends, so a replay that must wait for one never does.
+    rig.world.store().failPuts(_ -> true);
+    fill(rig, 0, BUDGET * 48 / 100);
+    fill(rig, 1, BUDGET * 40 / 100);
+    fill(rig, 2, BUDGET * 11 / 100);
+    fill(rig, 3, BUDGET * 11 / 100);
+
+    rig.host("s1").losePower();
+    IntStream.range(1, 4)
+        .forEach(region -> rig.order("s2", new RegionOrder.Lead(region, 2, Optional.empty())));
+    rig.runMillis(1_000);
+    for (int region : List.of(2, 3)) {
+      assertThat(rig.read("s2", region, false)).contains(rig.sender.written(region));
+    }
+    assertThat(rig.node("s2").regions().get(1).settled()).isFalse();
+
+    rig.world.store().failPuts(_ -> false);
+    rig.await("the flood's replay", () -> rig.node("s2").regions().get(1).settled());
+    rig.assertWhole(1);
+  }
+
+  private static void fill(Rig rig, int region, long bytes) {
+    RegionData data = rig.node(rig.owner(region)).regions().get(region).data();
+    while (data.bytes() < bytes) {
+      rig.write(region, 1, (int) BUDGET / 400);
+    }
+  }
+
+  @Test
   void aReplayWaitsBrieflyForTheNodesOtherFailovers() {
     Rig rig = new Rig(3, 3);
     rig.move(2, "s2");

@@ -146,14 +146,15 @@ public final class Governor {
 
   /** A small region may replay even under pressure, or a hot one would hold up its reads. */
   private void rationReplay() {
-    boolean roomy = memory.used() < memory.slowLevel();
     boolean followersFit = followerBytes < memory.followerStopLevel();
     long smallBytes = memory.limit() / (4L * Math.max(2, regions.all().size()));
+    Replays replays = new Replays(led, memory.chunkBytes());
     for (Region region : regions.all()) {
       region.allowReplay(
           region.role() instanceof Role.Following
               ? followersFit && memory.used() < memory.creditLevel() && !gaveWay.contains(region)
-              : roomy || region.data().bytes() < smallBytes || mayFinishReplay(region));
+              : region.data().bytes() < smallBytes
+                  || memory.used() + replays.bytesAheadOf(region) < replayLevel(region));
     }
   }
 
@@ -162,8 +163,8 @@ public final class Governor {
    * short of the light ones', or one failover would close all of the node's regions until the next
    * flush.
    */
-  private boolean mayFinishReplay(Region region) {
-    return region.role() instanceof Leader && memory.used() < memory.closeLevel();
+  private long replayLevel(Region region) {
+    return region.role() instanceof Leader ? memory.closeLevel() : memory.slowLevel();
   }
 
   private List<Room.Limit> limits() {
