@@ -115,7 +115,9 @@ public final class JvmOptions {
         options.add(PRE_TOUCH);
       }
       // A range, so that on slow cores the collector can shrink it to meet its pause goal.
-      options.add("-XX:NewSize=" + Math.min(heapMib / 4, 16) + "m");
+      // In a gateway that would only make it copy the same requests and pages more often.
+      long youngMibMin = role.role() == Role.GATEWAY ? 128 : 16;
+      options.add("-XX:NewSize=" + Math.min(heapMib / 4, youngMibMin) + "m");
       options.add("-XX:MaxNewSize=" + Math.min(heapMib / 4, 128) + "m");
       options.add("-XX:CICompilerCount=2");
       options.addAll(role.role() == Role.STORAGE ? LESS_COMPILING : List.of());
