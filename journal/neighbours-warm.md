@@ -19,7 +19,7 @@ The 85/122 and the 7.9 s also had the longer time slices described below. The se
 
 ## OTLP on a new cluster
 
-HTTP threads parsed any body under 1 MiB themselves, which takes 2 ms compiled and far longer interpreted. A kind of request now goes to the pool until its measured
+HTTP threads parsed any body under 1 MiB themselves, which takes 2 ms compiled and far longer interpreted. One of over 64 KiB now goes to the pool until its kind's measured
 speed predicts under 10 ms. The first 10 s went from 403/417 to 197/422, 328/491, 210/184 and 165/344: better for writes, and no cure.
 
 The slowest requests all fall in the first 1.1 s. In the worst, of 550 ms, the four cores were 99% busy: 35% in the nine nodes' compilers, and 32% in the gateway's uncompiled parser.

@@ -35,7 +35,7 @@ final class Parsers {
   /** Parsing this much takes a few milliseconds, once the parser has been compiled. */
   private static final int QUICK_BYTES = 1 << 20;
 
-  /** An HTTP thread begins no request that it expects to take longer. */
+  /** Unless a request is small, an HTTP thread does not begin it if it may take longer. */
   private static final long QUICK_NANOS = 10_000_000;
 
   /** The gateway keeps room for requests of about this size, so they do not wait for the loop. */
@@ -152,8 +152,7 @@ final class Parsers {
     boolean quick =
         self.hasTime(startNanos)
             && expectedBytes <= quickBytes
-            && expectedBytes * nanosPerByte.getOrDefault(job.kind(), Double.POSITIVE_INFINITY)
-                <= QUICK_NANOS;
+            && (expectedBytes <= SMALL_BYTES || hasProvedQuick(job, expectedBytes));
     if ((quick || expectedBytes <= TINY_BYTES) && !handover.isFull()) {
       parse(self, job, body, expectedBytes, arrivedNanos);
       self.spentNanos += System.nanoTime() - startNanos;
@@ -161,6 +160,11 @@ final class Parsers {
       (expectedBytes > WriteParser.LARGE_BYTES ? large : ordinary)
           .add(job, body, expectedBytes, arrivedNanos);
     }
+  }
+
+  private boolean hasProvedQuick(Job job, long expectedBytes) {
+    Double pace = nanosPerByte.get(job.kind());
+    return pace != null && expectedBytes * pace <= QUICK_NANOS;
   }
 
   private void parse(Worker worker, Job job, Slice body, long expectedBytes, long arrivedNanos) {
@@ -171,7 +175,7 @@ final class Parsers {
     }
     try {
       job.parse(worker.parser, body);
-      if (expectedBytes > TINY_BYTES) {
+      if (expectedBytes > SMALL_BYTES) {
         double sample = (double) (System.nanoTime() - startNanos) / expectedBytes;
         // One slow parse may only have waited for a core, so it can at most double the estimate.
         nanosPerByte.merge(job.kind(), sample, (before, now) -> Math.min(now, 2 * before));

@@ -93,6 +93,12 @@ class ParsersTest {
   }
 
   @Test
+  void aSmallRequestOfAnUnprovedKindDoesNotWaitForTheLoop() {
+    handover.add(800);
+    assertThat(submit(50_000, Duration.ofHours(-1))).isCompletedWithValue("long");
+  }
+
+  @Test
   void parsingResumesWhenTheGatewayIsNoLongerSaturated() throws Exception {
     handover.setSaturated(true);
     var waiting = submit(ORDINARY_BYTES, Duration.ofHours(-1));
