@@ -1,5 +1,6 @@
 package io.skerry.controller.cluster;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
@@ -121,6 +122,9 @@ public final class RegionMap {
           if (!region.retired) {
             commit(region, placement);
           }
+          Invariant.check(
+              region.retired || region.uncommitted > 0 || placement.equals(region.placement),
+              "the last placement to be committed is the last that was decided");
           touch(region);
           onCommitted.run();
         });
@@ -174,6 +178,7 @@ public final class RegionMap {
   }
 
   private void plan(Region region, Placement placement) {
+    Invariant.check(placement.region() == region.id, "a placement is given to its own region");
     Placement before = region.placement;
     if (!before.leader().isEmpty() && !before.destination().equals(placement.destination())) {
       Member from = roster.get(before.destination());
@@ -219,8 +224,11 @@ public final class RegionMap {
     destination.countLead(region.topic, sign);
     placement.followers().forEach(id -> toggle(roster.get(id).follows, region, sign));
     if (placement.move().isPresent()) {
+      Member leader = roster.get(placement.leader());
       destination.movesIn += sign;
-      roster.get(placement.leader()).movesOut += sign;
+      leader.movesOut += sign;
+      Invariant.check(
+          destination.movesIn >= 0 && leader.movesOut >= 0, "no more moves end than have begun");
     }
   }
 

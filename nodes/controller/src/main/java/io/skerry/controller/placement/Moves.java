@@ -1,5 +1,6 @@
 package io.skerry.controller.placement;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.admin.AdminReply;
@@ -264,7 +265,8 @@ public final class Moves {
   }
 
   private AdminReply end(Region region, Running move, long pauseMicros, String cause) {
-    running.remove(region);
+    Running ended = running.remove(region);
+    Invariant.check(move.equals(ended), "only the move under way ends, and only once");
     String outcome = cause.isEmpty() ? "done" : "aborted";
     MoveView view = view(region, move, outcome, pauseMicros, cause);
     remember(view);
