@@ -126,6 +126,22 @@ Both line protocol ratios lie within the runs' spread. Cores in the median runs:
 Under remote write the storage nodes' collectors also fell, from 0.5 cores to under 0.1. Its runs waited 216, 2,604 and 230 s (0.4.0) and 1,891, 181 and 51 s for the
 host's cores. The four quiet ones give the same ratio, but **a p99 of 134 and 153 ms against 161 and 114, so the wait is no better.**
 
+### The longer tick by itself
+
+e7743b2 took 0.5M samples/s on a smaller slice: 25 storage nodes, 3 log nodes and 3 gateways, which shared four cores of a busy machine with the generator.
+`--coalesce 15ms` and `20ms` gave ticks of 30 and 40 ms. Each run is 50 s after 130, so the JVMs were still compiling. Samples of 15M points read back right.
+
+| Tick, in the runs' order | M points per CPU-second | Storage loops | Log loops | Parsing | Syncs a second | p50; p99, ms |
+| --- | --: | --: | --: | --: | --: | --- |
+| 30 ms | 0.245 | 0.60 | 0.18 | 0.26 | 205 | 43; 126 |
+| 40 ms | 0.239 | 0.57 | 0.17 | 0.30 | 160 | 49; 172 |
+| 40 ms | 0.280 | 0.47 | 0.15 | 0.24 | 161 | 46; 130 |
+| 30 ms | 0.221 | 0.65 | 0.21 | 0.28 | 203 | 45; 162 |
+
+The means differ by 1.11 times, which is within the runs' spread. Parsing does not depend on the tick, so it shows the machine's speed, and beside it the pairs agree: the
+storage loops cost 2.3 and 2.3 times as much at 30 ms, and 1.9 and 2.0 times at 40. That is a sixth less, where the full shape's fell by a third.
+**So the longer tick is about half of remote write's gain: 1.1 times of 1.22.** This is an estimate. The slice has fewer log nodes, and the whole was not run at 30 ms.
+
 ### The short runs
 
 At 23d3a52 one cluster took remote write, lines by site and shuffled gzip at an even 2.3M/s, for 75, 40 and 35 s after 225, 30 and 20 s.
@@ -138,8 +154,8 @@ against 0.42, 0.44 and 0.41M at 88, 58 and 58. Cores under remote write, in the 
 | 0.4.0 | 4.60 | 1.02 | 0.42 | 1.52 | 0.48 | 1.35 | 0.88 | 11.8 |
 | Now | 3.46 | 0.73 | 0.40 | 1.23 | 0.30 | 1.52 | 1.12 | 10.0 |
 
-Storage loops fell by a quarter, as the ticks did, and gateways grew. **So most of the gain may be the longer tick.** Line protocol keeps its tick of 30 ms, and its storage
-loops fell by much less: 2.04 to 1.83 cores by site, and 2.55 to 2.17 shuffled, in that pair; in the first pair, not at all by site. We did not run the new path at 30 ms to part the two.
+Storage loops fell by a quarter, as the ticks did, and gateways grew. Line protocol keeps its tick of 30 ms, and its storage
+loops fell by much less: 2.04 to 1.83 cores by site, and 2.55 to 2.17 shuffled, in that pair; in the first pair, not at all by site.
 
 By site, the loss is C2's: 1.4 to 1.65 cores against 0.5, in the minute after the traffic changed. We suppose that storage nodes had compiled only the path of numbered keys,
 and then had to compile the one for spelled keys, where 0.4.0 has one path for both. After 23 minutes of that traffic alone C2 took 0.24 cores of 4.7, and the
