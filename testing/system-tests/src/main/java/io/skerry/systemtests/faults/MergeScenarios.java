@@ -17,13 +17,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
 /**
  * Faults between the files of one merge. One region gets many short series, which correct each
- * other from flush to flush, and the fault strikes when the merge's first file is in the store.
+ * other from flush to flush, and the fault strikes when the merge's first large file is stored.
  *
- * <p>The sizes suit {@code --small} nodes with a write buffer of 64 MiB: a flush makes a file of
- * under 3 MB, and a merge several of over 4 MB.
+ * <p>The sizes suit {@code --small} nodes with a write buffer of 64 MiB: a flush makes a file of 2
+ * to 3 MB, and a merge at least one of over 4 MB. Its others may be smaller than a flush's, on a
+ * node that has yet to time a large upload.
  */
 final class MergeScenarios {
   private static final int FLUSHES = 8;
@@ -32,6 +34,7 @@ final class MergeScenarios {
   private static final long INCOMPRESSIBLE = 100_000_000_000_000L;
   private static final long PART_BYTES_MIN = 4_000_000;
   private static final long INPUT_BYTES_MIN = 2_000_000;
+  private static final long SMALL_PART_BYTES_MIN = 400_000;
   private static final Duration DOWNTIME = Duration.ofSeconds(4);
 
   private final LocalCluster cluster;
@@ -81,7 +84,11 @@ final class MergeScenarios {
         "a later epoch has merged into several files, and the broken merge's files are deleted",
         () -> {
           List<StoredFiles.File> parts = partsBeside(earlier);
-          return parts.size() > 1 && parts.stream().allMatch(part -> part.epoch() > first.epoch());
+          List<StoredFiles.File> small = smallPartsOf(first.region(), earlier);
+          return !parts.isEmpty()
+              && parts.size() + small.size() > 1
+              && Stream.concat(parts.stream(), small.stream())
+                  .allMatch(part -> part.epoch() > first.epoch());
         });
     Await.until(
         "the merge's inputs are deleted",
@@ -113,6 +120,12 @@ final class MergeScenarios {
 
   private List<StoredFiles.File> partsBeside(List<StoredFiles.File> earlier) {
     return newFiles(PART_BYTES_MIN, earlier);
+  }
+
+  private List<StoredFiles.File> smallPartsOf(int region, List<StoredFiles.File> earlier) {
+    List<StoredFiles.File> files = newFiles(SMALL_PART_BYTES_MIN, earlier);
+    List<StoredFiles.File> larger = store.ofAtLeast(INPUT_BYTES_MIN);
+    return files.stream().filter(f -> f.region() == region && !larger.contains(f)).toList();
   }
 
   private List<StoredFiles.File> newFiles(long bytes, List<StoredFiles.File> earlier) {
