@@ -48,7 +48,11 @@ Letting the flooded region replay into the readers' allowance would end its wait
 A scan read each key a second time to look it up among the erasures. A file now keeps a bit for each key that they spare, so only the first scan does. Remote write, OTLP and imports tried the rules for each
 late sample, and now do once for each run of points with one key. An expression that begins with `(?i)` now has required letters. `ScanWorkTest` and `ExpiryTest` count the look-ups.
 
-[The manual](../docs/benchmarks.md#neighbours) has the turns. Two misses remain, and neither was profiled:
+[The manual](../docs/benchmarks.md#neighbours) has the turns. Two misses remain. Each was run once more on 7ec246d, under the flight recorder:
 
 - A back-fill under 64 rules took 16, 27 and 2% longer, for 35, 45 and 0% more CPU. Each turn sets or removes all 64 just before it is timed, so that includes the work of the change.
+  The recorded turns took 15% and 6% longer and 14% less, for 29% and 26% more CPU and 31% less. Rules and expiry were 4.7 to 6.8% of the gateway's and storage nodes' Java samples, and under 1% without rules.
+  So matching is not the rest of the difference. That is outside Java code, or the machine's noise.
 - The first look-ups after 10,000 erasures held the small reader for 1 s. The benchmark used to send them only after seconds of other reads had built the indexes.
+  Recorded, it was 0.86 s. `VanishedLabels.find`, which decides whether a name has any series left, was 78% of the storage nodes' samples. It runs as a region's listing opens, so it is not sliced, and over half of the samples were
+  on the short scans' threads. 19% was each region building its own index of the same 10,000 selectors, and other scans waited up to 190 ms for those. The next steps are to slice that search, and to share one index among a node's regions.
