@@ -113,7 +113,8 @@ for 30 s. Six log nodes have a core each, and all else shares 26. The runs alter
 
 No sampled point was wrong. Two of the old runs could not be read back.
 
-**The collapse is gone, but the target of no refusals and 3 s is missed.** The machine is not calm even before the kill. I took
+**The collapse is gone, but that commit missed the target of no refusals and 3 s.** The machine is not calm even before the kill. I took
 the rest for replay crowding out writes on the storage nodes, and gave writes two thirds of each loop while many regions
 replay (17fa596). One run refused 0.3% with a longest wait of 3.9 s, which is no change, so it was taken out. In that run the last
 regions were claimed 2 s after the first node was found dead, and a second later all three gateways were silent for long enough to count as down. Why is not known.
+[Later changes](lost-zone.md) ended the refusals, and [the manual](../docs/benchmarks.md#a-deep-log-on-one-machine) has those runs.
