@@ -341,9 +341,9 @@ machine, shared HA elections, deletes after a lost manifest, and limits that fol
 | Found by | Fault | Outcome |
 | --- | --- | --- |
 | Reading | A confirmed leader read waited for the manifest only while its node led. Deposed meanwhile, a node that had every entry answered from its older manifest, which may lack a finished delete | Fixed in f9e14be, with a test that failed before |
-| Reading | An HA takeover's fill that is already on its way can land after a delete, with samples that were acknowledged before it | Not reproduced, and not fixed. Named in the promises |
-| Seed 11037173 | One of a pair stored a new learner while the other restarted. The other then led with the old learner, which ignored it. Nothing makes a leader read the store because its learner is silent, in 0.4.0 either | Not fixed, and named in the promises. Allowed 120 s, the seed reaches three copies at 70 s, by the reading that each log node now makes every minute. More readings would load the store just when a zone is lost |
-| Seeds 11043894, 11048160, 12075024 and 12088632, of `PAUSE_IN_OUTAGE` | A 503 while the store was down | Followers took the paused node's regions, and a buffer of 1 MiB passed 90%, with no region over 32%. P4 allows that, and the scenario does not. Left failing, about one in a thousand of its seeds. The promises had said that nothing fails over in an outage |
+| Reading | An HA takeover's fill that is already on its way can land after a delete, with samples that were acknowledged before it | Not reproduced then. [Fixed later](ha-pairs.md#fills-and-deletes) |
+| Seed 11037173 | One of a pair stored a new learner while the other restarted. The other then led with the old learner, which ignored it. Nothing makes a leader read the store because its learner is silent, in 0.4.0 either | [Fixed later](log-quorum.md#a-leader-that-never-heard-of-its-learners-successor). Allowed 120 s, the seed reaches three copies at 70 s, by the reading that each log node now makes every minute. More readings would load the store just when a zone is lost |
+| Seeds 11043894, 11048160, 12075024 and 12088632, of `PAUSE_IN_OUTAGE` | A 503 while the store was down | Followers took the paused node's regions, and a buffer of 1 MiB passed 90%, with no region over 32%. P4 allows that, and the scenario does not. About one in a thousand of its seeds failed so, until [followers gave way](followers-in-an-outage.md). The promises had said that nothing fails over in an outage |
 
 ### Changed tests
 
@@ -375,3 +375,56 @@ The machines were lost before the last results were collected. The suite judges 
 
 A directory that 0.4.0 wrote and was killed in opened with the same export on e96b5e7, again on 0.4.0 after more writes, a delete and a crash, and again on e96b5e7.
 Both releases' commands then ran 0.4.0's documented examples against it. Each release restored from a shared backup target, and 0.4.0 refused to start once the upgrade was finalized.
+
+## The third check before 0.5.0
+
+New since 161d2f6 were permits for HA fills, deletes that a restored manifest lacks, followers that give way in an outage, TCP's round trip as evidence, and remembered
+matches of rules and erasures. The checker wrote none of that. It read most of the product's diff since 4d44d11, but not the HA election's details or the rest of the timing code.
+
+### What it found
+
+| Found by | Fault | Outcome |
+| --- | --- | --- |
+| Seed 14001918 of `DEATH_MID_SPLIT`, the one failure among 26,667 new seeds before the last commit | A split sealed its parent while the new topic's third founder was still recovering. Another founder died, and the region took no writes until that one was back | Fixed in 89a0f27, with `NewTopicTest` |
+| Reading | No write waits for the HA horizon's note, so an outage of the store and then a restart of every gateway can lose both copies of a sample | Not reproduced. [Named](../docs/writing.md#ha-pairs) |
+
+One suspicion was wrong. Delayed acknowledgements do put a busy process's time into TCP's round trip, but on loopback it was 39 ms at most, and the limit is 100.
+
+### Changed tests
+
+| Test | Verdict |
+| --- | --- |
+| `FloodTest` | Looser than it had to be. Light writes waited 93 ms at most and no move was declined, so it again requires 200 ms and every move |
+| `PairFaultsTest` | Its bounds are the manual's, but it allowed every series the longer gap. It now requires 15 s where the manual does |
+| `greedy-served-queries` | Stays. It is light, with 112 to 144 served in a run and none failed. The heavy `greedy-queries` and the bystanders' limits are unchanged |
+| The pacing of heavy senders in `GatewayNodeTest` | Stays. It fails with the pacing removed |
+| `PAUSE_IN_OUTAGE`'s exception, `SlowNodesTest`, `ReplicasTest`, `SelectorIndexTest` | As strict or stricter, by reading |
+| `finished-delete-begun-again` | Rightly removes every guard. `CROSSED_CHORES` catches it |
+
+### The runs on 7ec246d
+
+One run each, with unused seeds, four at a time on six or eight cores each of one machine.
+
+| Run | Seed | Scenarios | Result |
+| --- | --- | --: | --- |
+| Default, in three parts, each with the restore | 15901 to 15903 | 83 | Passed, with 218.8M points read back |
+| `--upgrade-from` 0.4.0, and by a full stop | 15906, 15911 | 22, 1 | Passed |
+| `--neighbours` | 15904, 15905, 15912 | 8 each | Passed. The longest pauses were 1.6 to 2.5 s, in `greedy-writes` |
+| `--deep-log`, `--full-disks`, `--spares` | 15907, 15908, 15910 | 7, 22, 2 | Passed |
+| `--files` | 15909 | 12 | No promise broken, but **`merge-move` failed** |
+| The simulator | From 16000000, 16100000 and 16200000 | | 40,000 passed |
+| `PAUSE_IN_OUTAGE`, `DEATH_MID_SPLIT` | From 17000000, 18000000 | | 4,000 each passed |
+| Planted bugs | 0 to 4,999, a likely scenario's first | 103 | 100 caught, by seeds that pass without them |
+
+**`merge-move` was wrong.** It waited for two files of over 4 MB from the repeated merge. Since 6d9133a a node that has just started writes small files, and this merge
+gave twelve, of which one was that large. The scenario now counts the small ones, and requires that the broken merge's go too (035bddb, checked by someone else).
+With that, the same seed passed on the same product code, though no merge in that run had only one large file.
+
+**Three planted bugs were missed.** `promotion-before-store` and `demotion-before-commit` are rare, and were caught by seeds 5,102 and 37,232 of `VOTER_CHURN`. `place-before-claim`
+also survived 3,200 more seeds of `CROSSED_CHORES`, though seed 55 catches it on 2d80cc7. The fills' permits now hold a delete until the claim too, and with that guard removed as well seed 39 catches it.
+
+Seeds 11037173, 11043894, 11048160, 12075024, 12088632 and 14001918 pass. That alone says little, since changes shift seeds.
+
+A directory that 0.4.0 wrote, split, deleted from and was killed in gave the same export on this build, again on 0.4.0 after more writes, a delete and a crash, and again on this build.
+Both releases' commands ran 0.4.0's examples for a local cluster against it; those for S3, tokens and forced recovery were not followed. Each release restored from a shared
+backup target, and 0.4.0 refused to start once the upgrade was finalized.

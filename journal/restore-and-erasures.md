@@ -40,7 +40,7 @@ The first rule was the right one; what was wrong was the restored region that re
 last delete (220bce29). A manifest that lacks a delete which reached its region is then always from before it. The same change keeps a node of 0.4.0, which runs any unpurged
 delete that a manifest lacks, from running one again: on a restored cluster of four empty regions it did so in all four, and now in none. That made the planted bug
 `finished-delete-begun-again` harmless, so it now removes every guard. `RestoredDeletesTest` catches it. The simulator missed it in 1,482 seeds of its restore scenario,
-both before and after the third guard was added.
+both before and after the third guard was added, but seed 359 of `CROSSED_CHORES` catches it.
 
 Only unpurged deletes need looking at, since a purge removes every manifest from before. The settings list the latest 100, and the rest come from the audit log, as erasures do.
 
