@@ -105,7 +105,7 @@ Only the last option was built.
 | **One note in the store, 10 s ahead of the latest sample left out. A new election stores anyone up to it, or to the gateway's start if that is sooner** | A GET and a PUT every 5 s for each gateway at most. A merge takes the lower bound, so a rolling restart doubles nothing for long |
 
 No answer waits for the note. If it did, every outage of the store would stop a pair's writes, or double them. So a note is stale if the gateways stop during such an outage.
-Nor does it help a gateway that was called down, kept its old election, and outlives all that knew the new one. Each takes two faults, and costs at most the distance between the standby's shards.
+Nor does it help a gateway that was called down, kept its old election, and outlives all that knew the new one. Nor, by reading, one that starts with its clock behind, since its start is then the sooner time. Each takes two faults, and costs at most the distance between the standby's shards.
 
 ### A silent gateway
 
