@@ -70,7 +70,7 @@ class RollingUpgradeTest {
   private static void checkMixed(LocalCluster cluster) throws Exception {
     assertThat(cluster.node("l1").output()).contains("a peer of the previous release");
     assertThat(upgrade(cluster))
-        .contains("level 2", "Still on the old release: c2, g2, l2, l3, s2");
+        .contains("level 3", "Still on the old release: c2, g2, l2, l3, s2");
     assertThatThrownBy(() -> upgrade(cluster, "--finalize"))
         .hasMessageContaining("needs the new release on c2, g2, l2, l3, s2");
     assertThat(manifestVersions(cluster)).isNotEmpty().doesNotContain(NEXT_MANIFEST_VERSION);
@@ -78,15 +78,15 @@ class RollingUpgradeTest {
 
   private static void checkUpgradedButNotFinal(LocalCluster cluster) throws Exception {
     assertThat(cluster.node("l1").output()).contains("a peer of release next");
-    assertThat(upgrade(cluster)).contains("level 2", "Every node runs the new release");
+    assertThat(upgrade(cluster)).contains("level 3", "Every node runs the new release");
     cluster.client().post("/admin/flush");
     assertThat(manifestVersions(cluster)).isNotEmpty().doesNotContain(NEXT_MANIFEST_VERSION);
   }
 
   private static void awaitNewFormat(LocalCluster cluster) throws Exception {
-    assertThat(upgrade(cluster)).contains("level 3");
+    assertThat(upgrade(cluster)).contains("level 4");
     for (NodeProcess node : cluster.nodes("storage")) {
-      Await.until(node + " knows the level", () -> node.output().contains("format level is now 3"));
+      Await.until(node + " knows the level", () -> node.output().contains("format level is now 4"));
     }
     cluster.client().post("/admin/flush");
     assertThat(manifestVersions(cluster)).contains(NEXT_MANIFEST_VERSION);
