@@ -40,6 +40,7 @@
     <module>testing/testkit</module>
     <module>testing/sim</module>
     <module>testing/system-tests</module>
+    <module>testing/known-bugs</module>
     <module>tools/bench</module>
   </modules>
 

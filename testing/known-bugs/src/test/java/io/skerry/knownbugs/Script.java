@@ -1,0 +1,74 @@
+package io.skerry.knownbugs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** One of the scripts that show an open bug on real processes. */
+record Script(String name) {
+  static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
+  static final Path FOLDER = ROOT.resolve("testing/known-bugs/scripts");
+
+  /** The longest script takes about three minutes. */
+  private static final int MAX_MINUTES = 7;
+
+  enum Verdict {
+    BUG,
+    HOLDS,
+    /** The script failed before it could judge, which says nothing of its bug. */
+    NONE
+  }
+
+  record Run(Verdict verdict, String output) {}
+
+  static List<Script> all() throws IOException {
+    try (Stream<Path> files = Files.list(FOLDER)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(file -> file.endsWith(".py") && !file.equals("lib.py"))
+          .sorted()
+          .map(file -> new Script(file.substring(0, file.length() - ".py".length())))
+          .toList();
+    }
+  }
+
+  boolean needsOldRelease() throws IOException {
+    return Files.readString(file()).contains("OLD_BIN");
+  }
+
+  /** Whether the bug shows only if a race is won, or only on a machine that is slow enough. */
+  boolean dependsOnTiming() throws IOException {
+    return Files.readAllLines(FOLDER.resolve("timing-decides.txt")).contains(name);
+  }
+
+  Run run(Path log) throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(FOLDER.resolve("run").toString(), file().toString())
+            .directory(ROOT.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    if (!process.waitFor(MAX_MINUTES, TimeUnit.MINUTES)) {
+      // On SIGTERM a script ends the processes that it started.
+      process.destroy();
+    }
+    int code = process.waitFor();
+    String output = new String(Files.readAllBytes(log), UTF_8);
+    boolean shown = code == 1 && output.lines().anyMatch(line -> line.startsWith("BUG: "));
+    return new Run(shown ? Verdict.BUG : code == 0 ? Verdict.HOLDS : Verdict.NONE, output);
+  }
+
+  private Path file() {
+    return FOLDER.resolve(name + ".py");
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
