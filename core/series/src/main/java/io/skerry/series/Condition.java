@@ -7,6 +7,6 @@ public record Condition(Matcher.Type type, String label, String value) {
   }
 
   public Matcher compile() {
-    return new Matcher(type, label, value);
+    return Matcher.accepted(type, label, value);
   }
 }

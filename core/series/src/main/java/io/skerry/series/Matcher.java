@@ -2,8 +2,10 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.re2j.Pattern;
+import io.skerry.series.regex.Regex;
+import io.skerry.series.regex.RequiredTexts;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,13 +43,18 @@ public final class Matcher {
    * @throws IllegalArgumentException if a regular expression is malformed or too large
    */
   public Matcher(Type type, String name, String value) {
-    this(
-        type,
-        name,
-        value,
-        type == Type.REGEX || type == Type.NOT_REGEX
-            ? ValuePattern.compile(value)
-            : ValuePattern.anyOf(List.of(value)));
+    this(type, name, value, patternOf(type, value, Regex::compile));
+  }
+
+  /** Compiles a matcher that the cluster has {@linkplain Regex#compileAccepted taken already}. */
+  public static Matcher accepted(Type type, String name, String value) {
+    return new Matcher(type, name, value, patternOf(type, value, Regex::compileAccepted));
+  }
+
+  private static ValuePattern patternOf(Type type, String value, Function<String, Regex> compiler) {
+    return type == Type.REGEX || type == Type.NOT_REGEX
+        ? ValuePattern.compile(value, compiler)
+        : ValuePattern.anyOf(List.of(value));
   }
 
   private Matcher(Type type, String name, String value, ValuePattern pattern) {
@@ -62,7 +69,7 @@ public final class Matcher {
 
   /** Accepts these values, of which there must be one at least. */
   public static Matcher anyOf(String name, List<String> values) {
-    String regex = values.stream().map(Pattern::quote).collect(Collectors.joining("|"));
+    String regex = values.stream().map(Regex::quote).collect(Collectors.joining("|"));
     return new Matcher(Type.REGEX, name, regex, ValuePattern.anyOf(values));
   }
 
@@ -105,21 +112,14 @@ public final class Matcher {
         : null;
   }
 
-  /** A value whose {@link #lettersOf letters} lack any of these does not match. */
+  /** A value whose {@link RequiredTexts#lettersOf letters} lack any of these does not match. */
   public long requiredLetters() {
     return negated ? 0 : pattern.requiredLetters();
   }
 
-  /**
-   * A bit for each byte of the text. Digits and letters each have their own, whatever their case.
-   */
-  public static long lettersOf(byte[] bytes, int from, int to) {
-    long letters = 0;
-    for (int at = from; at < to; at++) {
-      // A shift counts modulo 64. This moves 'a' to 'z' off the digits, and onto 'A' to 'Z'.
-      letters |= 1L << (bytes[at] & ~(bytes[at] >> 1 & 32));
-    }
-    return letters;
+  /** Whether it has an expression that only {@link #accepted} takes. */
+  public boolean isOverLimit() {
+    return pattern instanceof ValuePattern.General general && general.regex().isOverLimit();
   }
 
   /** Whether a series without this label matches. */

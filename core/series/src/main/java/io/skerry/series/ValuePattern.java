@@ -2,15 +2,18 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.re2j.Pattern;
+import io.skerry.series.regex.Regex;
+import io.skerry.series.regex.RequiredTexts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A test of a whole label value. The shapes that dashboards generate (lists of alternatives and
- * prefixes) are tested on the bytes; everything else goes to RE2, which runs in linear time.
+ * prefixes) are tested on the bytes; everything else goes to a {@link Regex}, which runs in linear
+ * time.
  */
 sealed interface ValuePattern {
   boolean matches(byte[] bytes, int from, int to);
@@ -25,7 +28,7 @@ sealed interface ValuePattern {
     return new AnyOf(sorted, sorted.stream().map(value -> value.getBytes(UTF_8)).toList());
   }
 
-  static ValuePattern compile(String regex) {
+  static ValuePattern compile(String regex, Function<String, Regex> compiler) {
     boolean wrapped = regex.startsWith("(") && regex.endsWith(")");
     List<String> literals = literals(wrapped ? regex.substring(1, regex.length() - 1) : regex);
     if (literals != null) {
@@ -37,12 +40,11 @@ sealed interface ValuePattern {
         return new Prefix(prefix.getFirst().getBytes(UTF_8), regex.endsWith("+") ? 1 : 0);
       }
     }
-    return new General(Regexes.compile(regex), RequiredTexts.of(regex));
+    return new General(compiler.apply(regex));
   }
 
   /** The alternatives of a pattern such as {@code a|b\.c}, or null if it has any other operator. */
   private static @Nullable List<String> literals(String regex) {
-    String operators = "\\.+*?()|[]{}^$";
     List<String> alternatives = new ArrayList<>();
     var current = new StringBuilder();
     int position = 0;
@@ -53,9 +55,9 @@ sealed interface ValuePattern {
         current.setLength(0);
       } else if (c == '\\'
           && position < regex.length()
-          && (operators + "-/").indexOf(regex.charAt(position)) >= 0) {
+          && (Regex.OPERATORS + "-/").indexOf(regex.charAt(position)) >= 0) {
         current.append(regex.charAt(position++));
-      } else if (operators.indexOf(c) >= 0) {
+      } else if (Regex.OPERATORS.indexOf(c) >= 0) {
         return null;
       } else {
         current.append(c);
@@ -99,7 +101,7 @@ sealed interface ValuePattern {
 
     @Override
     public long requiredLetters() {
-      return Matcher.lettersOf(prefix, 0, prefix.length);
+      return RequiredTexts.lettersOf(prefix, 0, prefix.length);
     }
 
     @Override
@@ -110,16 +112,15 @@ sealed interface ValuePattern {
   }
 
   /** Any other regular expression. */
-  record General(Pattern pattern, RequiredTexts required) implements ValuePattern {
+  record General(Regex regex) implements ValuePattern {
     @Override
     public long requiredLetters() {
-      return required.letters();
+      return regex.requiredLetters();
     }
 
     @Override
     public boolean matches(byte[] bytes, int from, int to) {
-      return required.areIn(bytes, from, to)
-          && pattern.matches(Arrays.copyOfRange(bytes, from, to));
+      return regex.matches(bytes, from, to);
     }
   }
 }

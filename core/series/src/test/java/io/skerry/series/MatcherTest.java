@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import com.sun.management.ThreadMXBean;
+import io.skerry.series.regex.RequiredTexts;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
@@ -54,9 +57,10 @@ class MatcherTest {
       Matcher matcher = regex(regex);
       for (int each = 0; each < 20; each++) {
         String value = draw(random, valueParts);
-        boolean expected = reference.matches(value.getBytes(UTF_8));
+        boolean expected = reference.matches(value);
         matches += expected ? 1 : 0;
-        long missing = ~Matcher.lettersOf(value.getBytes(UTF_8), 0, value.getBytes(UTF_8).length);
+        long missing =
+            ~RequiredTexts.lettersOf(value.getBytes(UTF_8), 0, value.getBytes(UTF_8).length);
         if (matcher.matches(value) != expected
             || (expected && (matcher.requiredLetters() & missing) != 0)) {
           throw new AssertionError(regex + " on " + value);
@@ -67,19 +71,11 @@ class MatcherTest {
   }
 
   @Test
-  void aValueWithoutTheRequiredTextsNeedsNoEngine() {
-    byte[] value = "meter-17-east".getBytes(UTF_8);
-    for (String regex : List.of("lab-[0-9]+.*", ".*-west", ".*(test|spare)7x.*", "m.*17.*17.*")) {
-      assertThat(RequiredTexts.of(regex).areIn(value, 0, value.length)).as(regex).isFalse();
-    }
-  }
-
-  @Test
   void rulesThatNoMeterMatchesAreTurnedAwayByTheirLetters() {
     List<String> shapes =
         List.of("lab-%d-[0-9]+", ".*-trial%d", ".*(test|spare)%dx.*", "(?i)LAB%d.*");
     byte[] meter = "meter-0123456789".getBytes(UTF_8);
-    long missing = ~Matcher.lettersOf(meter, 0, meter.length);
+    long missing = ~RequiredTexts.lettersOf(meter, 0, meter.length);
     for (int rule = 0; rule < 64; rule++) {
       Matcher matcher = regex(shapes.get(rule % 4).formatted(rule));
       assertThat(matcher.requiredLetters() & missing).as("%s", matcher).isNotZero();
@@ -93,7 +89,7 @@ class MatcherTest {
       for (int twin : new int[] {Character.toLowerCase(c), Character.toUpperCase(c)}) {
         if (twin < 0x80 && Character.isLetter(twin)) {
           Matcher matcher = regex("(?i)" + (char) twin + ".*");
-          long missing = ~Matcher.lettersOf(value, 0, value.length);
+          long missing = ~RequiredTexts.lettersOf(value, 0, value.length);
           assertThat(
                   matcher.matches(value, 0, value.length)
                       && (matcher.requiredLetters() & missing) != 0)
@@ -120,11 +116,12 @@ class MatcherTest {
   }
 
   @Test
-  void refusesPatternsOnWhichTheEngineWouldHang() {
-    for (String pattern :
-        List.of("(?i)\\x{1c80}", "(?si:\u1c88)", "(?i)[\\x{80}-\\x{0001e000}]", "(?i)[^a-東]")) {
-      assertThatThrownBy(() -> regex(pattern)).hasMessageContaining("ignores case");
-    }
+  void foldsLettersThatHaveSeveralSmallForms() {
+    assertThat(regex("(?i)\\x{1c80}").matches("В")).isTrue();
+    assertThat(regex("(?si:\u1c88)").matches("\ua64a")).isTrue();
+    assertThat(regex("(?i)[\\x{80}-\\x{0001e000}]").matches("k")).isTrue();
+    assertThat(regex("(?i)[^a-東]").matches("A")).isFalse();
+    assertThat(regex("(?i)[\\\\x{9000}-\\x{2000}]").matches("в")).isTrue();
     assertThat(regex("(?i)site-東[一-龥]\\pL\\W[^a-я]").matches("SITE-東京é!1")).isTrue();
   }
 
@@ -144,6 +141,71 @@ class MatcherTest {
   }
 
   @Test
+  void anAnchorDoesNotHoldAfterACharacterOutsideAscii() {
+    Matcher listed = regex(".*(^|,)st(,|$).*");
+    assertThat(List.of("st", "a,st", "ö,st,b")).allMatch(listed::matches);
+    assertThat(List.of("öst", "ost", "😀st")).noneMatch(listed::matches);
+  }
+
+  @Test
+  void alternativesKeepTheirOwnCase() {
+    for (String either : List.of("L[23]|[Ll]1", "[Ll]1|L[23]")) {
+      assertThat(List.of("l1", "L1", "L2")).allMatch(regex(either)::matches);
+      assertThat(List.of("l2", "l3")).noneMatch(regex(either)::matches);
+    }
+  }
+
+  @Test
+  void classesAndFoldingKnowNewerLetters() {
+    assertThat(List.of("ᲗᲑᲘᲚᲘᲡᲘ", "𬀩")).allMatch(regex("\\pL+")::matches);
+    assertThat(List.of("₺", "₽")).allMatch(regex("\\p{Sc}")::matches);
+    assertThat(regex("(?i)თბილისი").matches("ᲗᲑᲘᲚᲘᲡᲘ")).isTrue();
+  }
+
+  @Test
+  void quotedTextCannotHideAnExpressionsSize() {
+    for (String bomb :
+        List.of(".?\\Q\\E{1000}".repeat(12), ".(\\Q" + "x".repeat(60_000) + "\\E){400}")) {
+      assertThatThrownBy(() -> regex(bomb)).hasMessageContaining("too large");
+    }
+  }
+
+  @Test
+  void storedExpressionsOfAnySizeMatchOnASmallStack() throws Exception {
+    var task =
+        new FutureTask<Void>(
+            () -> {
+              assertThat(regex(".{1,1000}").matches("x".repeat(1000))).isTrue();
+              assertThat(regex(".{1,1000}").matches("x".repeat(1001))).isFalse();
+              Matcher optional = stored(".?\\Q\\E{1000}".repeat(12));
+              assertThat(optional.matches("m1")).isTrue();
+              assertThat(optional.matches("x".repeat(12_001))).isFalse();
+              Matcher nested = stored("m(a?b?)" + "\\Q\\E{1000}".repeat(3));
+              assertThat(nested.matches("mbba")).isTrue();
+              assertThat(nested.matches("mc")).isFalse();
+              Matcher quoted = stored(".(\\Q" + "x".repeat(60_000) + "\\E){0,400}");
+              assertThat(quoted.matches("m")).isTrue();
+              assertThat(quoted.matches("mx")).isFalse();
+              assertThat(stored("(".repeat(30_000) + "a" + ")".repeat(30_000)).matches("a"))
+                  .isTrue();
+            },
+            null);
+    Thread.ofPlatform().stackSize(256 << 10).start(task);
+    task.get();
+  }
+
+  @Test
+  void anExpressionHoldsMemoryByItsTextAndNotByItsRepetitions() {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    regex("(x{1000}){18}");
+    long before = threads.getCurrentThreadAllocatedBytes();
+    for (int each = 0; each < 100; each++) {
+      assertThat(regex("(x{1000}){18}").matches("m1")).isFalse();
+    }
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100 * 200_000);
+  }
+
+  @Test
   void matchesInsideStoredKeys() {
     Labels labels = Labels.of("z", "x".repeat(300), "__name__", "m", "😀", "1", "\uffee", "2");
     byte[] key = labels.key();
@@ -155,6 +217,10 @@ class MatcherTest {
 
   private static Matcher regex(String regex) {
     return new Matcher(Matcher.Type.REGEX, "k", regex);
+  }
+
+  private static Matcher stored(String regex) {
+    return new Condition(Matcher.Type.REGEX, "k", regex).compile();
   }
 
   private static String draw(Random random, List<String> parts) {

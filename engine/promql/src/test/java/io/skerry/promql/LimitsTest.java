@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.syntax.Parser;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.series.SeriesSnapshot;
 import java.util.List;
@@ -71,6 +72,20 @@ class LimitsTest {
   void aValueThatDoublesWithEachCallRunsOutOfBudget() {
     String text = "label_join(".repeat(60) + "a" + ",'id','','id','id')".repeat(60);
     refused(text, "MiB of memory");
+  }
+
+  @Test
+  void theExpressionsOfRelabelingAreChargedToTheQuery() {
+    String text = "label_replace(".repeat(20) + "a" + ",'id','$1','id','(x{1000}){18}')".repeat(20);
+    refused(text, "MiB of memory");
+  }
+
+  @Test
+  void aSelectorThatIsTooLargeCanStillNameAStoredOne() {
+    String text = "a{id=~`" + ".?\\Q\\E{1000}".repeat(12) + "`}";
+    refused(text, "too large");
+    assertThatThrownBy(() -> Parser.parseSelector(text)).hasMessageContaining("too large");
+    assertThat(Parser.parseStoredSelector(text).getLast().matches("m1")).isTrue();
   }
 
   @Test

@@ -53,7 +53,8 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
             case EQUAL, NOT_EQUAL -> Matcher.Type.EQUAL;
             case REGEX, NOT_REGEX -> Matcher.Type.REGEX;
           };
-      List<String> values = new Matcher(listing, clear.label(), clear.value()).requiredValues();
+      List<String> values =
+          Matcher.accepted(listing, clear.label(), clear.value()).requiredValues();
       return values == null || clear.label().equals(Labels.METRIC_NAME)
           ? new MaskedCondition(clear, List.of())
           : new MaskedCondition(

@@ -6,12 +6,15 @@ import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
+import io.skerry.series.regex.RequiredTexts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds which of many numbered conditions on one label accept a value. Those that list their values
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class LabelFilter {
   static final int[] NONE = {};
 
+  private static final Logger LOG = LoggerFactory.getLogger(LabelFilter.class);
   private static final int REMEMBERED_PER_TEST = 1024;
   private static final int REMEMBERED_VALUE_BYTES_MAX = 64;
 
@@ -47,7 +51,7 @@ final class LabelFilter {
     List<Integer> numbers = new ArrayList<>();
     conditions.forEach(
         (number, condition) -> {
-          Matcher matcher = condition.type() == Matcher.Type.EQUAL ? null : condition.compile();
+          Matcher matcher = condition.type() == Matcher.Type.EQUAL ? null : compile(condition);
           List<String> values =
               matcher == null ? List.of(condition.value()) : matcher.requiredValues();
           if (values == null) {
@@ -70,6 +74,21 @@ final class LabelFilter {
     requiredLetters = matchers.stream().mapToLong(Matcher::requiredLetters).toArray();
     long slots = Math.min(rememberedMax, (long) REMEMBERED_PER_TEST * tests.length);
     remembered = new Outcome[(int) Long.highestOneBit(slots)];
+  }
+
+  /**
+   * Compiles a condition of a delete or a rule. The warning has no values, as logs outlive them.
+   */
+  static Matcher compile(Condition condition) {
+    Matcher matcher = condition.compile();
+    if (matcher.isOverLimit()) {
+      LOG.warn(
+          "A delete or retention rule from an earlier release has a regular expression on the label"
+              + " {} that is over the size limit. It is applied as written, which can slow reads"
+              + " until the delete is purged or the rule removed",
+          condition.label());
+    }
+    return matcher;
   }
 
   private static int[] toArray(List<Integer> numbers) {
@@ -100,7 +119,7 @@ final class LabelFilter {
 
   private int[] passed(byte[] bytes, int from, int to) {
     // A fleet has more devices than can be remembered, and most tests fail on their letters alone.
-    long missing = ~Matcher.lettersOf(bytes, from, to);
+    long missing = ~RequiredTexts.lettersOf(bytes, from, to);
     int first = 0;
     while (first < tests.length && (requiredLetters[first] & missing) != 0) {
       first++;

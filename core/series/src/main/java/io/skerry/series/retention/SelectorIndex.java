@@ -163,11 +163,12 @@ public final class SelectorIndex {
   private Selection rest(int number) {
     Selection rest = rests[number];
     if (rest == null) {
-      List<Condition> others =
-          selectors.get(number).conditions().stream()
-              .filter(condition -> !condition.equals(anchors[number]))
-              .toList();
-      rest = new Selector(others).compile();
+      rest =
+          Selection.of(
+              selectors.get(number).conditions().stream()
+                  .filter(condition -> !condition.equals(anchors[number]))
+                  .map(LabelFilter::compile)
+                  .toArray(Matcher[]::new));
       rests[number] = rest;
     }
     return rest;

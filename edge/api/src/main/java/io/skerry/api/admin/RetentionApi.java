@@ -41,12 +41,12 @@ final class RetentionApi {
         "confirm",
         "dry_run",
         "timeout");
-    Optional<Selector> selector = single(exchange, "match").map(RetentionApi::selector);
+    boolean remove = RemovalParameters.flag(exchange, "remove");
+    Optional<Selector> selector = single(exchange, "match").map(text -> selector(text, remove));
     Optional<Long> period =
         single(exchange, "period")
             .map(text -> text.equals("forever") ? Policy.FOREVER : millis("period", text));
     Optional<Long> grace = single(exchange, "grace").map(text -> millis("grace", text));
-    boolean remove = RemovalParameters.flag(exchange, "remove");
     boolean acceptClock = RemovalParameters.flag(exchange, "accept_clock");
     if (remove && (selector.isEmpty() || period.isPresent())) {
       throw new HttpException(400, "remove takes a match and no period");
@@ -103,12 +103,12 @@ final class RetentionApi {
     }
   }
 
-  private static Selector selector(String text) {
+  private static Selector selector(String text, boolean stored) {
     if (text.length() > SELECTOR_LENGTH_MAX) {
       throw new HttpException(400, "match is over " + SELECTOR_LENGTH_MAX + " characters");
     }
     try {
-      return Selector.of(Parser.parseSelector(text));
+      return Selector.of(stored ? Parser.parseStoredSelector(text) : Parser.parseSelector(text));
     } catch (QueryException | IllegalArgumentException bad) {
       throw new HttpException(400, "match is not a selector: " + bad.getMessage());
     }

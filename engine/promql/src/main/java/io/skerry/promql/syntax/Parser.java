@@ -38,6 +38,7 @@ public final class Parser {
   private final TimeParser timeParser;
   private int regexCount;
   private boolean keepsParentheses;
+  private boolean takesAnySize;
 
   /** The height of the tallest tree finished within the expression being parsed. */
   private int tallest;
@@ -80,25 +81,30 @@ public final class Parser {
    * @throws QueryException if the text is anything else
    */
   public static List<Matcher> parseSelector(String text) {
-    return parseBare(text, false);
+    return new Parser(text, QueryTimes.instant(0)).bare(false);
+  }
+
+  /** Parses a selector that names a stored one, whose regular expressions may be of any size. */
+  public static List<Matcher> parseStoredSelector(String text) {
+    var parser = new Parser(text, QueryTimes.instant(0));
+    parser.takesAnySize = true;
+    return parser.bare(false);
   }
 
   /**
    * Parses a selector that narrows others, so it may match everything, as {@code {a!="b"}} does.
    */
   public static List<Matcher> parseFilter(String text) {
-    return parseBare(text, true);
+    return new Parser(text, QueryTimes.instant(0)).bare(true);
   }
 
-  private static List<Matcher> parseBare(String text, boolean mayMatchAll) {
-    var parser = new Parser(text, QueryTimes.instant(0));
-    if (parser.lexer.peek().kind() != Kind.WORD && !parser.lexer.at("{")) {
-      throw parser.lexer.unexpected("a series selector");
+  private List<Matcher> bare(boolean mayMatchAll) {
+    if (lexer.peek().kind() != Kind.WORD && !lexer.at("{")) {
+      throw lexer.unexpected("a series selector");
     }
-    String metric = parser.lexer.at("{") ? "" : parser.lexer.next().text();
-    List<Matcher> matchers =
-        mayMatchAll ? parser.matchers(metric) : parser.selector(metric).matchers();
-    parser.expectEnd("the end of the series selector");
+    String metric = lexer.at("{") ? "" : lexer.next().text();
+    List<Matcher> matchers = mayMatchAll ? matchers(metric) : selector(metric).matchers();
+    expectEnd("the end of the series selector");
     return matchers;
   }
 
@@ -327,7 +333,9 @@ public final class Parser {
         }
         Lexer.Token value = lexer.next();
         try {
-          return new Matcher(type, name, value.text());
+          return takesAnySize
+              ? Matcher.accepted(type, name, value.text())
+              : new Matcher(type, name, value.text());
         } catch (IllegalArgumentException e) {
           throw lexer.errorAt(value.start(), String.valueOf(e.getMessage()));
         }

@@ -1,16 +1,17 @@
 package io.skerry.promql.vector;
 
-import com.google.re2j.Pattern;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.Row;
 import io.skerry.series.Labels;
-import io.skerry.series.Regexes;
+import io.skerry.series.regex.Capturer;
+import io.skerry.series.regex.Regex;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.StringJoiner;
-import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,21 +19,26 @@ import org.jspecify.annotations.Nullable;
 public final class Relabeling {
   private static final Pattern REFERENCE = Pattern.compile("\\$(?:(\\$)|(\\w+)|\\{(\\w+)\\})");
 
-  private final String target;
-  private final BiFunction<Labels, QueryBudget, @Nullable String> newValue;
+  /** The target's value for a series, or null to leave the series as it is. */
+  private interface NewValue {
+    @Nullable String of(Labels labels);
+  }
 
-  private Relabeling(String target, BiFunction<Labels, QueryBudget, @Nullable String> newValue) {
+  private final String target;
+  private final Function<QueryBudget, NewValue> start;
+
+  private Relabeling(String target, Function<QueryBudget, NewValue> start) {
     if (target.isEmpty()) {
       throw QueryException.badRequest("invalid destination label name \"\"");
     }
     this.target = target;
-    this.newValue = newValue;
+    this.start = start;
   }
 
   public static Relabeling replace(String target, String template, String source, String regex) {
-    Pattern pattern;
+    Regex pattern;
     try {
-      pattern = Regexes.compile(regex);
+      pattern = Regex.compile(regex);
     } catch (IllegalArgumentException e) {
       throw QueryException.badRequest(
           "invalid regular expression in label_replace(): " + e.getMessage());
@@ -40,26 +46,30 @@ public final class Relabeling {
     List<Piece> pieces = parseTemplate(template, pattern);
     return new Relabeling(
         target,
-        (labels, budget) -> {
-          var match = pattern.matcher(labels.get(source));
-          if (!match.matches()) {
-            return null;
-          }
-          return concatenate("", pieces.stream().map(piece -> piece.expand(match)), budget);
+        budget -> {
+          Capturer capturer = pattern.capturer();
+          budget.reserve(capturer.heapBytes());
+          return labels -> {
+            IntFunction<String> match = capturer.match(labels.get(source), budget::check);
+            return match == null
+                ? null
+                : concatenate("", pieces.stream().map(piece -> piece.expand(match)), budget);
+          };
         });
   }
 
   public static Relabeling join(String target, String separator, List<String> sources) {
     return new Relabeling(
         target,
-        (labels, budget) -> concatenate(separator, sources.stream().map(labels::get), budget));
+        budget -> labels -> concatenate(separator, sources.stream().map(labels::get), budget));
   }
 
   public List<Row> apply(List<Row> rows, QueryBudget budget) {
+    NewValue newValue = start.apply(budget);
     return RowSet.relabel(
         rows,
         row -> {
-          String value = newValue.apply(row.labels(), budget);
+          String value = newValue.of(row.labels());
           boolean dropName = row.dropName() && !target.equals(Labels.METRIC_NAME);
           return value == null ? row : row.withLabels(row.labels().with(target, value), dropName);
         },
@@ -79,13 +89,13 @@ public final class Relabeling {
 
   /** Literal text followed by a captured group, or by nothing if the group is -1. */
   private record Piece(String text, int group) {
-    String expand(com.google.re2j.Matcher match) {
-      return group < 0 ? text : text + Objects.requireNonNullElse(match.group(group), "");
+    String expand(IntFunction<String> match) {
+      return text + match.apply(group);
     }
   }
 
   /** Go's rules: {@code $1}, {@code ${name}} and {@code $$}; an unknown group is empty. */
-  private static List<Piece> parseTemplate(String template, Pattern pattern) {
+  private static List<Piece> parseTemplate(String template, Regex pattern) {
     List<Piece> pieces = new ArrayList<>();
     var reference = REFERENCE.matcher(template);
     int position = 0;
@@ -98,10 +108,8 @@ public final class Relabeling {
       }
       String name = reference.group(reference.group(2) != null ? 2 : 3);
       int group =
-          name.matches("0|[1-9]\\d{0,5}")
-              ? Integer.parseInt(name)
-              : pattern.namedGroups().getOrDefault(name, -1);
-      pieces.add(new Piece(text, group <= pattern.groupCount() ? group : -1));
+          name.matches("0|[1-9]\\d{0,5}") ? Integer.parseInt(name) : pattern.groupNamed(name);
+      pieces.add(new Piece(text, group));
     }
     pieces.add(new Piece(template.substring(position), -1));
     return pieces;
