@@ -10,13 +10,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * Decompresses gzip. Agents send one member with a bare header, whose trailer gives its size, so a
- * much faster whole-buffer decoder can be used. The JDK's stream judges every other body.
+ * much faster whole-buffer decoder can be used. A stream judges every other body.
  */
-final class Gzip {
+public final class Gzip {
   /** The magic number, deflate, and no optional fields. */
   private static final int BARE_HEADER = 0x00088B1F;
 
@@ -32,6 +32,17 @@ final class Gzip {
   /** Tells {@code expect} how large the output is about to be. */
   Gzip(IntConsumer expect) {
     this.expect = expect;
+  }
+
+  /**
+   * Reads every member, and fails unless they use up the input. The JDK's stream takes whatever is
+   * not a sound header for the end of the data.
+   */
+  public static InputStream open(InputStream packed) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(packed)
+        .setDecompressConcatenated(true)
+        .get();
   }
 
   /** Fills an empty writer. */
@@ -77,7 +88,7 @@ final class Gzip {
 
   private void decompressStream(Slice body, ByteWriter out) {
     InputStream packed = new ByteArrayInputStream(body.array(), body.offset(), body.length());
-    try (InputStream in = new GZIPInputStream(packed, STEP_BYTES)) {
+    try (InputStream in = open(packed)) {
       for (int read = 0; read >= 0; ) {
         out.setSize(out.size() + read);
         expect.accept(out.size());

@@ -12,6 +12,8 @@ import io.skerry.rows.Partitioner;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -320,6 +322,41 @@ class LineProtocolTest {
       body.write(gzip(line.getBytes(UTF_8)));
     }
     assertThat(parse(body.toByteArray(), true).rows().points()).isEqualTo(3);
+  }
+
+  @Test
+  void aGzipBodyWithAnythingButWholeMembersYieldsNothing() throws IOException {
+    byte[] first = gzip("m f=1 1\n".getBytes(UTF_8));
+    byte[] second = gzip("m f=2 2\n".getBytes(UTF_8));
+    List<byte[]> tails = new ArrayList<>();
+    for (int length = 1; length < second.length; length++) {
+      tails.add(Arrays.copyOf(second, length));
+    }
+    tails.add(join(new byte[] {'\n'}, second));
+    tails.add(join(new byte[512], second));
+    tails.add("m f=2 2\n".getBytes(UTF_8));
+    for (byte[] tail : tails) {
+      assertThatThrownBy(() -> parse(join(first, tail), true)).isInstanceOf(BodyException.class);
+    }
+  }
+
+  /** Some bits, such as those of a member's time, mean nothing. */
+  @Test
+  void noWrongBitInAGzipBodyLosesAMemberInSilence() throws IOException {
+    byte[] whole = join(gzip("m f=1 1\n".getBytes(UTF_8)), gzip("m f=2 2\n".getBytes(UTF_8)));
+    for (int bit = 0; bit < Byte.SIZE * whole.length; bit++) {
+      byte[] damaged = whole.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      try {
+        assertThat(parse(damaged, true).rows().points()).as("bit %d", bit).isEqualTo(2);
+      } catch (BodyException refused) {
+        assertThat(refused).hasMessageContaining("gzip");
+      }
+    }
+  }
+
+  private static byte[] join(byte[] first, byte[] second) {
+    return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +24,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -39,6 +41,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -247,6 +250,19 @@ class InAndOutTest {
         .hasMessageContainingAll(
             "bad.jsonl, line 3: the series has no metric name",
             "imported 1 points, and left out 1");
+  }
+
+  @Test
+  void anImportFailsOnAGzipFileWithMoreThanItsMembers() throws Exception {
+    String line = "{\"metric\":{\"__name__\":\"spooled\"},\"values\":[1],\"timestamps\":[0]}\n";
+    Path file = dir.resolve("spooled.jsonl.gz");
+    try (var member = new GZIPOutputStream(Files.newOutputStream(file))) {
+      member.write(line.getBytes(UTF_8));
+    }
+    assertThat(skerry("import", file.toString())).contains("imported 1 points");
+    Files.writeString(file, line, StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> skerry("import", file.toString()))
+        .hasMessageContainingAll("spooled.jsonl.gz", "stopped partway");
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,6 +112,13 @@ class WriteEndpointsTest {
     assertThat(export("undecodable_f")).isEmpty();
     assertThat(post("/write", packed, GZIP).statusCode()).isEqualTo(204);
     assertThat(export("undecodable_f")).hasSize(1);
+  }
+
+  @Test
+  void aSnappyBodyWithMoreAfterItsBlockIsRefused() throws Exception {
+    byte[] block = version2(1, false);
+    byte[] twice = ByteBuffer.allocate(2 * block.length).put(block).put(block).array();
+    assertProblem(post("/api/v1/write", twice), 400, 0, "snappy");
   }
 
   @Test
@@ -240,6 +248,18 @@ class WriteEndpointsTest {
     assertThat(stored.headers().firstValue("X-Influxdb-Version")).isPresent();
     assertThat(export("three_f{db='v3'}").getFirst().get("timestamps").toString())
         .isEqualTo("[1700000000000000000]");
+  }
+
+  @Test
+  void anAdminCallReadsItsWholeBody() throws Exception {
+    byte[] form = "to=nobody".getBytes(UTF_8);
+    HttpResponse<String> move =
+        post("/admin/regions/0/move", form, "Content-Type", "application/x-www-form-urlencoded");
+    assertThat(move.body()).contains("error", "nobody");
+    assertThat(post("/admin/regions/0/move", form).statusCode()).isEqualTo(400);
+    String range = "{\"start\":\"2020-01-01T00:00:00Z\",\"stop\":\"2020-01-02T00:00:00Z\"}";
+    byte[] twoObjects = (range + "{\"predicate\":\"a=b\"}").getBytes(UTF_8);
+    assertThat(post("/api/v2/delete?bucket=none", twoObjects).statusCode()).isEqualTo(400);
   }
 
   @Test

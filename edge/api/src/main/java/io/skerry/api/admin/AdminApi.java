@@ -72,7 +72,8 @@ public final class AdminApi {
         Route.postOrPutForm(TSDB + "clean_tombstones", Access.ADMIN, this::purge),
         Route.post("/api/v2/delete", Access.DELETE, deletes::influx),
         Route.get("/admin/deletes/audit", Access.ADMIN, new AuditApi(context)::list),
-        Route.post("/admin/flush", Access.BACKUP, http -> call(new AdminRequest.FlushAll(), http)));
+        Route.postForm(
+            "/admin/flush", Access.BACKUP, http -> call(new AdminRequest.FlushAll(), http)));
   }
 
   private Route listing(String path, AdminRequest request) {
@@ -80,7 +81,7 @@ public final class AdminApi {
   }
 
   private Route action(String path, Function<HttpExchange, AdminRequest> request) {
-    return Route.post(path, Access.ADMIN, exchange -> call(request.apply(exchange), exchange));
+    return Route.postForm(path, Access.ADMIN, exchange -> call(request.apply(exchange), exchange));
   }
 
   private static AdminRequest move(HttpExchange exchange) {

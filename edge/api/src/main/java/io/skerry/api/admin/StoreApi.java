@@ -58,8 +58,8 @@ public final class StoreApi {
             Access.BACKUP,
             exchange -> exchange.respond(200, "text/plain", location)),
         Route.get("/admin/store/object", Access.BACKUP, this::get),
-        Route.post("/admin/store/hold", Access.BACKUP, exchange -> hold(exchange, true)),
-        Route.post("/admin/store/release", Access.BACKUP, exchange -> hold(exchange, false)));
+        Route.postForm("/admin/store/hold", Access.BACKUP, exchange -> hold(exchange, true)),
+        Route.postForm("/admin/store/release", Access.BACKUP, exchange -> hold(exchange, false)));
   }
 
   private void hold(HttpExchange exchange, boolean taken) {

@@ -33,7 +33,7 @@ public final class UpgradeApi {
   public List<Route> routes() {
     return List.of(
         Route.get("/admin/upgrade", Access.ADMIN, exchange -> answer(exchange, this::progress)),
-        Route.post(
+        Route.postForm(
             "/admin/upgrade/finalize", Access.ADMIN, exchange -> answer(exchange, this::finish)));
   }
 

@@ -1,12 +1,12 @@
 package io.skerry.cli.admin;
 
+import io.skerry.ingest.Gzip;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -17,8 +17,6 @@ import tools.jackson.databind.node.JsonNodeFactory;
     name = "import",
     description = "Import the JSON lines that Skerry or VictoriaMetrics exported.")
 public final class ImportCommand extends AdminCommand {
-  private static final int GZIP_BUFFER_BYTES = 64 << 10;
-
   @Parameters(
       paramLabel = "FILE",
       description = "Files of any size, which may end in .gz (default: standard input).")
@@ -80,7 +78,7 @@ public final class ImportCommand extends AdminCommand {
   private static InputStream open(String file) throws IOException {
     InputStream in = file.equals("-") ? System.in : Files.newInputStream(Path.of(file));
     try {
-      return file.endsWith(".gz") ? new GZIPInputStream(in, GZIP_BUFFER_BYTES) : in;
+      return file.endsWith(".gz") ? Gzip.open(in) : in;
     } catch (IOException notGzip) {
       in.close();
       throw new IOException(file + " is not a gzip file", notGzip);

@@ -260,7 +260,9 @@ public final class HttpExchange {
   void addParameters(String encoded) {
     Map<String, List<String>> decoded;
     try {
-      decoded = new QueryStringDecoder(encoded, UTF_8, false, MAX_PARAMETERS, true).parameters();
+      // The decoder would end at a #, as at a URL's fragment. Neither a form nor a target has one.
+      String escaped = encoded.replace("#", "%23");
+      decoded = new QueryStringDecoder(escaped, UTF_8, false, MAX_PARAMETERS, true).parameters();
     } catch (IllegalArgumentException badEscape) {
       throw new HttpException(400, "a parameter has a bad percent escape");
     }

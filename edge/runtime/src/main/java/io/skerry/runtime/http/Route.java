@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path a literal path, in which a segment {@code {name}} matches any one segment
  * @param maxBodyBytes a longer body gets 413. Counts bytes as sent: the server decompresses nothing
- * @param form whether a URL-encoded body adds to the parameters
+ * @param form whether the body adds to the parameters, and so must be URL-encoded. If not, the
+ *     handler must read it
  * @param nextBatchNanos if the handler only gathers requests for batches: when, by {@link
  *     System#nanoTime}, the next is made. The server may put off reading requests until shortly
  *     before. A time that has passed means at once. Asked from any thread
@@ -27,7 +28,7 @@ public record Route(
 
   /** Serves GET and HEAD. */
   public static Route get(String path, Access access, HttpHandler handler) {
-    return of(List.of("GET", "HEAD"), path, access, false, handler);
+    return of(List.of("GET", "HEAD"), path, access, true, handler);
   }
 
   /** Serves POST, with a raw body of up to 1 MiB. */
@@ -35,9 +36,14 @@ public record Route(
     return of(List.of("POST"), path, access, false, handler);
   }
 
+  /** Serves POST, with parameters from the URL and from a form of up to 1 MiB. */
+  public static Route postForm(String path, Access access, HttpHandler handler) {
+    return of(List.of("POST"), path, access, true, handler);
+  }
+
   /** Serves DELETE. */
   public static Route delete(String path, Access access, HttpHandler handler) {
-    return of(List.of("DELETE"), path, access, false, handler);
+    return of(List.of("DELETE"), path, access, true, handler);
   }
 
   /** Serves GET and POST, with parameters from the URL and from a form of up to 1 MiB. */

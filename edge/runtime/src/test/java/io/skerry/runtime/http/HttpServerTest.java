@@ -142,6 +142,19 @@ class HttpServerTest {
   }
 
   @Test
+  void aHashEndsNeitherAFormNorATarget() throws IOException {
+    String form = "Content-Type: application/x-www-form-urlencoded\r\n";
+    assertThat(ask(server, post("/label/a?q=1#b&q=2", 9) + form + CLOSE + "q=3#c&q=4"))
+        .endsWith("a[1#b, 2, 3#c, 4]");
+  }
+
+  @Test
+  void aBodyThatNoHandlerWouldReadIsRefused() throws IOException {
+    assertThat(ask(server, "GET /later HTTP/1.1\r\nContent-Length: 2\r\n" + CLOSE + "{}"))
+        .startsWith("HTTP/1.1 400");
+  }
+
+  @Test
   void earlyRefusalsLeaveTheConnectionUsable() throws IOException {
     String answer =
         ask(
