@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
@@ -293,6 +294,46 @@ class WriteEndpointsTest {
     assertThat(get("/api/v1/label/site/values", "extra_label", "t=b").body())
         .contains("[\"1\",\"2\"]");
     assertThat(get("/api/v1/labels", "extra_label", "t=c").body()).contains("[\"__name__\",\"t\"]");
+  }
+
+  @Test
+  void aQueryWithSeveralFiltersShowsNoHalfOfABatch() throws Exception {
+    String batch = "ledger,site=1,t=a f=%1$d,g=1 1\nledger,site=1,t=b f=-%1$d,g=1 1";
+    assertThat(cluster.write(batch.formatted(1)).statusCode()).isEqualTo(204);
+    var writes =
+        new FutureTask<>(
+            () -> {
+              for (int round = 2; round < 200; round++) {
+                assertThat(cluster.write(batch.formatted(round)).statusCode()).isEqualTo(204);
+              }
+              return true;
+            });
+    Thread.startVirtualThread(writes);
+    String[] sum = {
+      "query",
+      "sum(ledger_f * ledger_g) + count(ledger_f)",
+      "extra_filters",
+      "{t='a'}",
+      "extra_filters",
+      "{t='b'}"
+    };
+    do {
+      assertThat(get("/api/v1/query?time=1", sum).body()).contains("[1,\"2\"]");
+    } while (!writes.isDone());
+    writes.get();
+  }
+
+  @Test
+  void aQueryThatItsFiltersWouldMakeHugeIsRefused() throws Exception {
+    StringBuilder form =
+        new StringBuilder("query=" + ("(" + "a-".repeat(29) + "a)-").repeat(30) + "a");
+    for (int filter = 0; filter < 30; filter++) {
+      form.append("&extra_filters={t='%d%s'}".formatted(filter, "x".repeat(2000)));
+    }
+    byte[] body = form.toString().getBytes(UTF_8);
+    assertThat(
+            post("/api/v1/query", body, "Content-Type", "application/x-www-form-urlencoded").body())
+        .contains("bad_data", "too many");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.skerry.api.read;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.promql.Query;
 import io.skerry.promql.model.Notes;
 import io.skerry.promql.plan.Result;
@@ -8,7 +7,6 @@ import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 
 /** {@code query} and {@code query_range}. */
@@ -70,13 +68,10 @@ final class QueryEndpoints {
   private static Evaluated evaluate(Request request, String text, QueryTimes times, long lookback)
       throws IOException {
     Query query = Query.plan(text, times, lookback, request.budget());
-    List<Slice> chunks = new ArrayList<>();
-    for (ReadTask task :
-        request.parameters().scope().narrow(ReadTask.Evaluate.of(query.fragments()))) {
-      request.stream(task, chunks::add);
-    }
+    ReadTask task = request.parameters().scope().narrow(ReadTask.Evaluate.of(query.fragments()));
     Result result =
-        query.finish(Chunks.readPartials(chunks, query.fragments().size(), request.budget()));
+        query.finish(
+            Chunks.readPartials(request.fetch(task), query.fragments().size(), request.budget()));
     return new Evaluated(result, query.notes());
   }
 

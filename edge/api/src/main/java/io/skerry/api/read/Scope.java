@@ -1,5 +1,7 @@
 package io.skerry.api.read;
 
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Condition;
 import io.skerry.series.Labels;
@@ -19,16 +21,41 @@ record Scope(List<List<Condition>> alternatives) {
   /** A query runs once for each disjoint part. */
   private static final int PARTS_MAX = 32;
 
+  /** Of a task with several parts. It is half of what a storage node holds of all its scans. */
+  private static final int TASK_BYTES_MAX = 16 << 20;
+
   /** Filters that a series passes one of exactly if it is in scope and passes one of these. */
   List<ReadTask.Filter> narrow(List<ReadTask.Filter> filters) {
     return alternatives.stream().flatMap(conditions -> with(filters, conditions).stream()).toList();
   }
 
-  /** Tasks that between them see each series in scope once, so their outputs can be united. */
-  List<ReadTask.Evaluate> narrow(ReadTask.Evaluate task) {
-    return disjointParts().stream()
-        .map(part -> new ReadTask.Evaluate(with(task.filters(), part), task.pipelines()))
-        .toList();
+  /**
+   * The task's pipelines over again for each disjoint part, so that a pipeline's copies between
+   * them see each series in scope once. Being one task, they read a region from one snapshot.
+   */
+  ReadTask.Evaluate narrow(ReadTask.Evaluate task) {
+    List<List<Condition>> parts = disjointParts();
+    List<ReadTask.Filter> filters = new ArrayList<>();
+    List<Pipeline> pipelines = new ArrayList<>();
+    long bytes = 0;
+    for (List<Condition> part : parts) {
+      var copy =
+          new ReadTask.Evaluate(
+              with(task.filters(), part),
+              task.pipelines().stream().map(each -> each.after(pipelines.size())).toList());
+      bytes += parts.size() == 1 ? 0 : ReadTask.CODEC.encode(copy).length;
+      if (bytes > TASK_BYTES_MAX) {
+        throw tooMany();
+      }
+      filters.addAll(copy.filters());
+      pipelines.addAll(copy.pipelines());
+    }
+    return new ReadTask.Evaluate(filters, pipelines);
+  }
+
+  private static QueryException tooMany() {
+    return Parameters.invalid(
+        PARAMETER, "they are too many for a query; join them with =~ into fewer");
   }
 
   private List<List<Condition>> disjointParts() {
@@ -42,8 +69,7 @@ record Scope(List<List<Condition>> alternatives) {
       for (List<Condition> earlier : alternatives.subList(0, index)) {
         remaining = remaining.stream().flatMap(part -> subtract(part, earlier).stream()).toList();
         if (parts.size() + remaining.size() > PARTS_MAX) {
-          throw Parameters.invalid(
-              PARAMETER, "they are too many for a query; join them with =~ into fewer");
+          throw tooMany();
         }
       }
       parts.addAll(remaining);

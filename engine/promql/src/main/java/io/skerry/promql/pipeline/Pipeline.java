@@ -42,6 +42,19 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
     return new Pipeline(source, stages, newOutput);
   }
 
+  /** The same, for a task in which so many other pipelines come before those of its query. */
+  public Pipeline after(int others) {
+    List<Stage> renumbered =
+        stages.stream()
+            .map(
+                stage ->
+                    stage instanceof Stage.WithPartner(var operator, var returnBool, int fragment)
+                        ? new Stage.WithPartner(operator, returnBool, others + fragment)
+                        : stage)
+            .toList();
+    return new Pipeline(source, renumbered, output);
+  }
+
   public boolean dropsName() {
     return source.function().dropsName() || stages.stream().anyMatch(Stage::dropsName);
   }

@@ -30,7 +30,10 @@ public final class Chunks {
     }
   }
 
-  /** The outputs of each fragment, ready for {@code Query.finish}. Empties the list of chunks. */
+  /**
+   * The outputs of each fragment, ready for {@code Query.finish}. If the task had the fragments
+   * several times over, each gets the outputs of all its copies. Empties the list of chunks.
+   */
   public static List<List<Partial>> readPartials(
       List<Slice> chunks, int fragments, QueryBudget budget) {
     List<List<Partial>> outputs =
@@ -39,7 +42,7 @@ public final class Chunks {
     while (!chunks.isEmpty()) {
       Slice chunk = chunks.removeLast();
       for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
-        int fragment = in.readVarInt();
+        int fragment = in.readVarInt() % fragments;
         String name = in.readString();
         metric = name.equals(metric) ? metric : name;
         Labels labels = Labels.wrap(metric, in.readSized().toArray());
