@@ -347,6 +347,11 @@
         <artifactId>influxdb-client-java</artifactId>
         <version>8.0.0</version>
       </dependency>
+      <dependency>
+        <groupId>org.influxdb</groupId>
+        <artifactId>influxdb-java</artifactId>
+        <version>2.25</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

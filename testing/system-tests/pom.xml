@@ -28,6 +28,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.influxdb</groupId>
+      <artifactId>influxdb-java</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.skerry</groupId>
       <artifactId>skerry-testkit</artifactId>
       <scope>test</scope>

@@ -7,6 +7,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** How a protocol words the outcome of a write. */
 sealed interface Style {
   Style PLAIN = new Plain();
+  Style LINES = new Lines();
   Style REMOTE_WRITE_2 = new RemoteWrite2();
 
   /** The good points are durable, and {@code rejected} lines, series or points were bad. */
@@ -48,6 +49,26 @@ sealed interface Style {
           };
       byte[] body = JsonMapper.shared().writeValueAsBytes(new Problem(cause, stored, code, cause));
       exchange.respond(status, HttpExchange.JSON, body);
+    }
+  }
+
+  /**
+   * InfluxDB's Java client for 1.x ignores the status. It sends a batch again, good lines and all,
+   * unless the error has one of a few phrases.
+   */
+  record Lines() implements Style {
+    private static final String PHRASE = "unable to parse";
+    private static final String ENDING = "; " + PHRASE + " or accept these, so do not resend";
+
+    @Override
+    public void stored(HttpExchange exchange, int points, int rejected, String causes) {
+      PLAIN.stored(exchange, points, rejected, rejected == 0 ? causes : causes + ENDING);
+    }
+
+    @Override
+    public void failed(HttpExchange exchange, int status, String cause) {
+      boolean mayPass = status >= 500;
+      PLAIN.failed(exchange, status, mayPass || cause.startsWith(PHRASE) ? cause : cause + ENDING);
     }
   }
 

@@ -106,7 +106,7 @@ public final class WriteApi {
                 parameters.precision(byDefault),
                 parameters.labels(),
                 ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()));
-    return exchange -> write(InfluxHandshake.announce(exchange), decoder, Style.PLAIN);
+    return exchange -> write(InfluxHandshake.announce(exchange), decoder, Style.LINES);
   }
 
   private void remoteWrite(HttpExchange exchange) {

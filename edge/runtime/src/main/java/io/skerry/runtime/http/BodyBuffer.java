@@ -57,7 +57,9 @@ final class BodyBuffer {
   }
 
   static HttpException tooLarge(int limitBytes) {
-    return new HttpException(413, "the body is over the limit of " + limitBytes + " bytes");
+    // InfluxDB's Java client for 1.x repeats a request unless it finds such opening words.
+    return new HttpException(
+        413, "unable to parse the request: the body is over the limit of " + limitBytes + " bytes");
   }
 
   HttpExchange.Body view() {

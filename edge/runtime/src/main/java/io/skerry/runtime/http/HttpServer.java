@@ -201,15 +201,20 @@ public final class HttpServer implements AutoCloseable {
     Tokens.Grant grant = options.tokens().find(authorization(exchange, route)).orElse(null);
     if (grant == null) {
       exchange.setHeader("www-authenticate", "Basic realm=\"skerry\", charset=\"UTF-8\"");
-      throw new HttpException(401, "the token is missing or unknown");
+      throw unauthorized(401, "the token is missing or unknown");
     } else if (!grant.isOfKind(needed)) {
-      throw new HttpException(403, "this needs a token with " + needed.kind() + " access");
+      throw unauthorized(403, "this needs a token with " + needed.kind() + " access");
     }
     exchange.setCaller(grant.caller());
     String db = grant.caller().db();
     if (db != null && !(needed.keepsToDb() && namesOnly(db, exchange))) {
-      throw new HttpException(403, "this token is only for the db " + db);
+      throw unauthorized(403, "this token is only for the db " + db);
     }
+  }
+
+  /** InfluxDB's Java client for 1.x repeats a request in silence unless it finds these words. */
+  private static HttpException unauthorized(int status, String cause) {
+    return new HttpException(status, "authorization failed: " + cause);
   }
 
   /** Whether the URL names no other db, by itself or as a bucket, which may be {@code db/rp}. */

@@ -1,0 +1,110 @@
+package io.skerry.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.bench.store.StoreClient;
+import io.skerry.ingest.Limits;
+import io.skerry.systemtests.harness.LocalCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.influxdb.BatchOptions;
+import org.influxdb.InfluxDB;
+import org.influxdb.InfluxDBException;
+import org.influxdb.InfluxDBFactory;
+import org.influxdb.dto.Point;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** InfluxDB's Java client for 1.x, which goes by an error's words, repeats no refused write. */
+class InfluxOneClientTest {
+  private static final String ADMIN = "a".repeat(16);
+  private static final String GRID = "g".repeat(16);
+  private static final String READER = "r".repeat(16);
+
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    Path tokens =
+        Files.writeString(
+            dir.resolve("tokens"),
+            "admin %s\nwrite %s db=grid\nread %s\n".formatted(ADMIN, GRID, READER));
+    cluster =
+        LocalCluster.start(
+            dir,
+            "--small --storage 1 --controllers 1 --regions 1 --tokens-file %s --token %s"
+                .formatted(tokens, ADMIN));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void itGoesOnAfterABadPointAndSendsTheGoodOnesOnce() throws IOException {
+    List<Throwable> failures = new CopyOnWriteArrayList<>();
+    try (InfluxDB influx = connect(GRID)) {
+      influx.enableBatch(
+          BatchOptions.DEFAULTS
+              .flushDuration(Integer.MAX_VALUE)
+              .exceptionHandler((_, failure) -> failures.add(failure)));
+      influx.write(Point.measurement("breaker").addField("trips", 1).build());
+      influx.write(Point.measurement("bad").tag("__name__", "x").addField("f", 1).build());
+      influx.flush();
+      influx.write(
+          Point.measurement("later")
+              .addField("f", 1)
+              .time(System.currentTimeMillis(), TimeUnit.MILLISECONDS)
+              .build());
+      influx.flush();
+    }
+    StoreClient admin = new StoreClient(cluster.client().urls(), ADMIN);
+    assertThat(admin.get("/api/v1/export?match=breaker_trips").path("values")).hasSize(1);
+    assertThat(admin.get("/api/v1/export?match=later_f").path("values")).hasSize(1);
+    assertThat(failures).singleElement().asString().contains("partial write: line 2");
+  }
+
+  @Test
+  void itGivesUpOnAWrongTokenAndOnABodyThatIsTooLarge() {
+    assertGivesUp("unknown", "grid", "m f=1", "unknown");
+    assertGivesUp(READER, "grid", "m f=1", "write access");
+    assertGivesUp(GRID, "staff", "m f=1", "only for the db");
+    assertGivesUp(GRID, "grid", "#".repeat(Limits.BODY_BYTES + 1), "over the limit");
+  }
+
+  @Test
+  void itWouldGiveUpOnAWriteThatIsRefusedWhole() throws Exception {
+    URI url = cluster.url().resolve("/write?accept_partial=false&p=" + GRID);
+    var request = HttpRequest.newBuilder(url).POST(HttpRequest.BodyPublishers.ofString("bad"));
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      String answer = http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body();
+      assertThat(answer).contains("nothing was stored");
+      assertThat(InfluxDBException.buildExceptionForErrorState(answer).isRetryWorth()).isFalse();
+    }
+  }
+
+  private static void assertGivesUp(String token, String db, String lines, String cause) {
+    try (InfluxDB influx = connect(token).setDatabase(db)) {
+      assertThatThrownBy(() -> influx.write(lines))
+          .hasMessageContaining(cause)
+          .isInstanceOfSatisfying(
+              InfluxDBException.class, failure -> assertThat(failure.isRetryWorth()).isFalse());
+    }
+  }
+
+  private static InfluxDB connect(String token) {
+    return InfluxDBFactory.connect(cluster.url().toString(), "me", token).setDatabase("grid");
+  }
+}
