@@ -193,8 +193,7 @@ public final class AdminApi {
       case AdminReply.Done()
           when request instanceof AdminRequest.Delete || request instanceof AdminRequest.Purge ->
           exchange.respond(204);
-      case AdminReply.DeleteList deletes ->
-          respond(exchange, DeleteApi.views(deletes, exchange.caller().db()));
+      case AdminReply.DeleteList deletes -> DeleteApi.list(deletes, context.store(), exchange);
       case AdminReply.Done() -> respond(exchange, Map.of("status", "done"));
       case AdminReply.Moved(long epoch, long pauseMicros, String leader) ->
           respond(exchange, new MoveResult(epoch, (double) pauseMicros / 1000, leader));

@@ -5,6 +5,7 @@ import io.skerry.api.read.PointSelection;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.read.StoredPoints;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.env.ObjectStore;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.model.QueryException;
@@ -14,13 +15,18 @@ import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
+import io.skerry.series.retention.AuditLog;
+import io.skerry.series.retention.AuditSearch;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,18 +133,42 @@ record DeleteApi(
     return new AdminRequest.Delete(deletion, Whereabouts.reachOf(filters, cluster));
   }
 
-  /** Newest first. Given a db, only those that are confined to it. */
-  static List<View> views(AdminReply.DeleteList listing, @Nullable String db) {
-    return IntStream.range(0, listing.deletes().list().size())
-        .filter(index -> db == null || isWithin(db, listing.deletes().list().get(index).deletion()))
-        .mapToObj(index -> view(listing, index))
-        .toList()
-        .reversed();
+  /** Answers with the deletes, newest first, that are confined to the caller's db. May block. */
+  static void list(AdminReply.DeleteList listing, ObjectStore store, HttpExchange exchange) {
+    List<Deletes.Delete> all = listing.deletes().list();
+    String db = exchange.caller().db();
+    try {
+      LongPredicate shown = db == null ? _ -> true : idsWithin(db, all, store)::contains;
+      AdminApi.respond(
+          exchange,
+          IntStream.range(0, all.size())
+              .filter(index -> shown.test(all.get(index).id()))
+              .mapToObj(index -> view(listing, index))
+              .toList()
+              .reversed());
+    } catch (IOException failure) {
+      exchange.fail(503, "the object store failed: " + failure.getMessage());
+    }
   }
 
-  private static boolean isWithin(String db, Deletion deletion) {
+  /** A purged delete has lost its selectors, so only its line in the audit can tell its db. */
+  private static Set<Long> idsWithin(String db, List<Deletes.Delete> deletes, ObjectStore store)
+      throws IOException {
     var inDb = new Condition(Matcher.Type.EQUAL, "db", db);
-    return deletion.selectors().stream().allMatch(selector -> selector.conditions().contains(inDb));
+    Set<Long> ids = new HashSet<>();
+    long firstPurged = Long.MAX_VALUE;
+    for (Deletes.Delete delete : deletes) {
+      List<Selector> selectors = delete.deletion().selectors();
+      if (selectors.isEmpty()) {
+        firstPurged = Math.min(firstPurged, delete.id());
+      } else if (selectors.stream().allMatch(selector -> selector.conditions().contains(inDb))) {
+        ids.add(delete.id());
+      }
+    }
+    if (firstPurged != Long.MAX_VALUE) {
+      ids.addAll(AuditSearch.deletesRequiring(inDb, AuditLog.load(store, firstPurged)));
+    }
+    return ids;
   }
 
   private static View view(AdminReply.DeleteList listing, int index) {

@@ -1,6 +1,9 @@
 package io.skerry.api.read;
 
 import io.skerry.promql.model.QueryException;
+import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Selection;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +22,17 @@ final class InfluxQueryEndpoint {
     SHOW_DATABASES
   }
 
+  private static final List<String> NARROWING =
+      List.of(
+          "match",
+          "match[]",
+          "extra_filters",
+          "extra_filters[]",
+          "extra_label",
+          "start",
+          "end",
+          "limit");
+
   private static final int STATEMENTS_MAX = 100;
   private static final int EXCERPT_LENGTH = 80;
   private static final Pattern STATEMENT =
@@ -34,9 +48,7 @@ final class InfluxQueryEndpoint {
     List<Statement> statements =
         parse(request.parameters().text("q").orElseThrow(() -> Parameters.missing("q")));
     Set<String> databases =
-        statements.contains(Statement.SHOW_DATABASES)
-            ? LabelEndpoints.find(request, Optional.of("db"))
-            : Set.of();
+        statements.contains(Statement.SHOW_DATABASES) ? databases(request) : Set.of();
     out.raw("{\"results\":[");
     for (int index = 0; index < statements.size(); index++) {
       out.comma(index).raw("{\"statement_id\":").integer(index);
@@ -52,6 +64,15 @@ final class InfluxQueryEndpoint {
       out.raw('}');
     }
     out.raw("]}");
+  }
+
+  /** Any token may ask, so the answer must tell nothing of the series within a db. */
+  private static Set<String> databases(Request request) throws IOException {
+    NARROWING.forEach(name -> request.parameters().refuseUnless(name, ""));
+    var all = ReadTask.Filter.of(Selection.of().withNeed(Selection.Need.LABELS));
+    List<ReadTask.Filter> filters = request.parameters().scope().narrow(List.of(all));
+    var task = new ReadTask.ListLabels(filters, Optional.of("db"), 0);
+    return Chunks.readTexts(request.fetch(task), request.budget());
   }
 
   private static List<Statement> parse(String query) {

@@ -62,7 +62,8 @@ final class LabelEndpoints {
   }
 
   /** The values of a label, or else the labels' names. */
-  static SortedSet<String> find(Request request, Optional<String> label) throws IOException {
+  private static SortedSet<String> find(Request request, Optional<String> label)
+      throws IOException {
     int limit = request.parameters().limit();
     // One more than the limit shows whether the answer is cut short.
     int needed = limit == Integer.MAX_VALUE ? 0 : limit + 1;

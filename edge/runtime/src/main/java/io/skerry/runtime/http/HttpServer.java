@@ -186,14 +186,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void authorize(HttpExchange exchange, Route route) {
-    // Any web page can make a browser post to loopback, or with a password that it remembers.
-    String site = exchange.header("sec-fetch-site");
-    if (site != null
-        && site.matches("cross-site|same-site")
-        && exchange.method().equals("POST")
-        && route.access() != Access.READ) {
-      throw new HttpException(403, "a page of another site may not change anything");
-    }
+    ForeignPages.refuse(exchange, route.access(), options);
     Access needed = route.access();
     if (needed == Access.OPEN || !options.tokens().required()) {
       return;

@@ -274,6 +274,42 @@ class HttpServerTest {
   }
 
   @Test
+  void anOriginTellsOfAnotherSiteWhereBrowsersSayNoMore() throws IOException {
+    String post = post("/echo", 0) + "Host: 127.0.0.1:9400\r\nOrigin: ";
+    for (String origin : List.of("http://page.example", "http://127.0.0.1:3000", "null")) {
+      assertThat(ask(server, post + origin + "\r\nAuthorization: Basic eDp5\r\n" + CLOSE))
+          .startsWith("HTTP/1.1 403");
+    }
+    assertThat(ask(server, post + "http://127.0.0.1:9400\r\n" + CLOSE)).startsWith("HTTP/1.1 200");
+    assertThat(ask(server, post + "http://proxy.example\r\nAuthorization: Bearer x\r\n" + CLOSE))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void withoutTokensOnlyThisMachinesNamesAreServed() throws IOException {
+    String read = "GET /label/a HTTP/1.1\r\nHost: ";
+    for (String host :
+        List.of("LocalHost", "localhost.:1", "a.localhost", "127.0.0.1:1", "[::1]", "[::1]:1")) {
+      assertThat(ask(server, read + host + "\r\n" + CLOSE)).as(host).startsWith("HTTP/1.1 200");
+    }
+    for (String host : List.of("page.example:1", "localhost.example", "127.0.0.1.example")) {
+      assertThat(ask(server, read + host + "\r\n" + CLOSE)).as(host).startsWith("HTTP/1.1 403");
+    }
+    String foreign = "Host: page.example\r\n";
+    assertThat(ask(server, post("/echo", 0) + foreign + "Origin: http://page.example\r\n" + CLOSE))
+        .startsWith("HTTP/1.1 403");
+    assertThat(ask(server, post("/echo", 0) + foreign + CLOSE)).startsWith("HTTP/1.1 200");
+    assertThat(ask(server, "GET /later HTTP/1.1\r\n" + foreign + CLOSE)).startsWith("HTTP/1.1 204");
+
+    String token = "r".repeat(16);
+    try (HttpServer guarded = start(Tokens.parse("test", "read " + token), Duration.ofHours(1))) {
+      assertThat(
+              ask(guarded, read + "g1.example\r\nAuthorization: Token " + token + "\r\n" + CLOSE))
+          .startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
   void compressesLongAnswersForClientsThatAcceptIt() throws Exception {
     String name = "n".repeat(2000);
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
