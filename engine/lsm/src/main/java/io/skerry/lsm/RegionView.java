@@ -93,7 +93,7 @@ record RegionView(
       Consumer<Source> byIndex,
       Consumer<SeriesSnapshot> byScan) {
     ExpiredSeries expired = new ExpiredSeries(erasures.cutoffs());
-    for (Part part : parts(selection)) {
+    for (Part part : parts(selection.withNeed(Selection.Need.LABELS))) {
       guard.check();
       if (part.beginsBefore.test(retainFromNanos)
           || (part.beginsBefore.test(erasures.cutoffs().latestNanos())
@@ -121,6 +121,10 @@ record RegionView(
   private List<Part> parts(Selection selection) {
     long from = Math.max(selection.minNanos(), retainFromNanos);
     long to = selection.maxNanos();
+    // Labels may be listed on the strength of points outside the range, unless those are gone too.
+    boolean listsLabels = selection.need() == Selection.Need.LABELS;
+    long erasedFrom = listsLabels ? retainFromNanos : from;
+    long erasedTo = listsLabels ? Long.MAX_VALUE : to;
     List<Part> parts = new ArrayList<>();
     if (from <= to) {
       for (int position = 0; position < files.size(); position++) {
@@ -130,7 +134,7 @@ record RegionView(
           parts.add(
               new Part(
                   stored,
-                  ErasingSource.of(stored, erasures.of(file, position, from, to)),
+                  ErasingSource.of(stored, erasures.of(file, position, erasedFrom, erasedTo)),
                   nanos -> file.spans().getFirst().minNanos() < nanos));
         }
       }
@@ -140,7 +144,7 @@ record RegionView(
           parts.add(
               new Part(
                   stored,
-                  ErasingSource.of(stored, erasures.of(buffer, from)),
+                  ErasingSource.of(stored, erasures.of(buffer, erasedFrom)),
                   nanos -> nanos > Long.MIN_VALUE && stored.overlaps(Long.MIN_VALUE, nanos - 1)));
         }
       }

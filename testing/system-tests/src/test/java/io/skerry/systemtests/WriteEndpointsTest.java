@@ -369,6 +369,25 @@ class WriteEndpointsTest {
   }
 
   @Test
+  void aLookUpMissesNoPointFromItsStartOn() throws Exception {
+    cluster.write("event,breaker=b7 amps=1 1700000000123700000");
+    for (String start : List.of("1700000000.1237", "2023-11-14T22:13:20.1237Z")) {
+      for (String path : List.of("series", "labels", "label/__name__/values", "status/tsdb")) {
+        assertThat(get("/api/v1/" + path, "match", "event_amps", "start", start).body())
+            .as("%s from %s", path, start)
+            .contains(path.equals("labels") ? "breaker" : "event_amps");
+      }
+    }
+  }
+
+  @Test
+  void aQuerysDateIsCutToItsMillisecondAndItsNumberIsRounded() throws Exception {
+    assertThat(get("/api/v1/query?query=1", "time", "1970-01-01T00:00:01.1237Z").body())
+        .contains("[1.123,");
+    assertThat(get("/api/v1/query?query=1", "time", "1.12299999").body()).contains("[1.123,");
+  }
+
+  @Test
   void locateDoesNotGuessAtALabelThatIsLeftOut() throws Exception {
     StringBuilder lines = new StringBuilder();
     for (int site = 0; site < 20; site++) {

@@ -27,7 +27,7 @@ final class CardinalityEndpoint {
     }
     Optional<Long> end = parameters.millis("end");
     long endMillis = end.orElseGet(request::nowMillis);
-    long startMillis = parameters.millis("start").orElse(endMillis - WINDOW_MILLIS);
+    long startMillis = parameters.startMillis().orElse(endMillis - WINDOW_MILLIS);
     // Without an end, series whose clocks run ahead count too.
     long lastNano = end.map(Grid::lastNano).orElse(Long.MAX_VALUE);
     var counts = new Cardinality(request.budget());

@@ -72,7 +72,7 @@ final class LabelEndpoints {
   }
 
   private static List<ReadTask.Filter> filters(Parameters parameters, boolean optional) {
-    long start = parameters.millis("start").map(Grid::firstNano).orElse(Long.MIN_VALUE);
+    long start = parameters.startMillis().map(Grid::firstNano).orElse(Long.MIN_VALUE);
     long end = parameters.millis("end").map(Grid::lastNano).orElse(Long.MAX_VALUE);
     return parameters.filters(start, end, Selection.Need.LABELS, optional);
   }

@@ -100,8 +100,19 @@ final class Parameters {
     return decimal(time) != null;
   }
 
+  /** As Prometheus reads a time: a number is rounded, and a date is cut to its millisecond. */
   Optional<Long> millis(String name) {
-    return seconds(name).map(Parameters::toMillis);
+    return text(name)
+        .map(
+            value ->
+                toMillis(
+                    seconds(name, value),
+                    isNumber(value) ? RoundingMode.HALF_UP : RoundingMode.FLOOR));
+  }
+
+  /** The millisecond in which a look-up starts, so that it misses no point from its start on. */
+  Optional<Long> startMillis() {
+    return seconds("start").map(seconds -> toMillis(seconds, RoundingMode.FLOOR));
   }
 
   /** A positive duration, given in seconds or with units. */
@@ -110,7 +121,10 @@ final class Parameters {
         .map(
             value -> {
               BigDecimal seconds = decimal(value);
-              long millis = seconds == null ? Durations.parseMillis(value) : toMillis(seconds);
+              long millis =
+                  seconds == null
+                      ? Durations.parseMillis(value)
+                      : toMillis(seconds, RoundingMode.HALF_UP);
               if (millis <= 0) {
                 throw invalid(name, Labels.quote(value) + " is not a duration of at least 1 ms");
               }
@@ -188,12 +202,12 @@ final class Parameters {
     return QueryException.badRequest("invalid parameter \"" + name + "\": " + reason);
   }
 
-  private static long toMillis(BigDecimal seconds) {
+  private static long toMillis(BigDecimal seconds, RoundingMode rounding) {
     return seconds
         .min(SECONDS_MAX)
         .max(SECONDS_MAX.negate())
         .movePointRight(3)
-        .setScale(0, RoundingMode.HALF_UP)
+        .setScale(0, rounding)
         .longValue();
   }
 

@@ -111,7 +111,11 @@ final class ErasingScan implements SourceScan {
           TimeRanges gone = goneOf(keyNumber);
           long last = Math.min(maxNanos, selection.maxNanos());
           if (gone.isEmpty() || !gone.overlaps(selection.minNanos(), last)) {
-            sink.accept(keyNumber, handle, maxNanos);
+            if (mayBeGoneAround(gone, maxNanos)) {
+              doubtful.add(new Piece(keyNumber, handle, maxNanos));
+            } else {
+              sink.accept(keyNumber, handle, maxNanos);
+            }
           } else if (!gone.covers(selection.minNanos(), last)) {
             partlyGone.put(handle, gone);
             if (mustLook || mayHaveExpired(maxNanos)) {
@@ -159,6 +163,13 @@ final class ErasingScan implements SourceScan {
       lastGone = erasure.of(key);
     }
     return lastGone;
+  }
+
+  /** A piece is listed by its bounds, which may be points on both sides of the range, all gone. */
+  private boolean mayBeGoneAround(TimeRanges gone, long pieceMaxNanos) {
+    return selection.need() == Selection.Need.LABELS
+        && pieceMaxNanos > selection.maxNanos()
+        && gone.overlaps(selection.maxNanos(), pieceMaxNanos);
   }
 
   /** A piece that ends within the range ends with a point. Of any other, the end is not known. */

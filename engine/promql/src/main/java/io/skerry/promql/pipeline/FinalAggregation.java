@@ -77,11 +77,14 @@ public final class FinalAggregation {
 
   private void countValues(Labels labels, int group, String valueLabel, Map<Labels, Row> counted) {
     Map<Double, Row> byValue = new HashMap<>();
+    // The label is written before series are grouped, so a "without" can drop it again.
+    boolean written = !aggregation.grouping().without() || aggregation.grouping().keeps(valueLabel);
+    boolean dropName = dropsName.get(group) && !valueLabel.equals(Labels.METRIC_NAME);
     Function<Double, Row> rowOf =
         value ->
             counted.computeIfAbsent(
-                labels.with(valueLabel, Numbers.format(value)),
-                key -> Row.empty(key, dropsName.get(group), steps, budget));
+                written ? labels.with(valueLabel, Numbers.format(value)) : labels,
+                key -> Row.empty(key, dropName, steps, budget));
     for (int step = 0; step < steps; step++) {
       for (double value : ((Groups.Members) groups).presentAt(group, step)) {
         double[] counts = byValue.computeIfAbsent(value, rowOf).values();
