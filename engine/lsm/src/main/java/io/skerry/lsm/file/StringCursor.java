@@ -11,6 +11,9 @@ import java.util.Arrays;
 
 /** Reads in place what {@link StringTableWriter} writes. Moving forward is the cheap direction. */
 final class StringCursor {
+  /** A key that is half edited has the start of the next and the end of the last. */
+  private static final int EDITED_BYTES_MAX = 2 * Rows.MAX_KEY_BYTES;
+
   private final Table table;
   private final PageReader pages;
   private final ByteReader in = new ByteReader(Slice.EMPTY);
@@ -44,6 +47,9 @@ final class StringCursor {
     }
     for (; number < wanted; number++) {
       applyEdits();
+    }
+    if (length > Rows.MAX_KEY_BYTES) {
+      throw new MalformedException("a key is too long");
     }
   }
 
@@ -128,7 +134,7 @@ final class StringCursor {
     if (at < 0
         || dropped < 0
         || dropped > length - at
-        || added > Rows.MAX_KEY_BYTES - length + dropped) {
+        || added > EDITED_BYTES_MAX - length + dropped) {
       throw new MalformedException("an edit lies outside its key");
     }
     int newLength = length - dropped + added;
