@@ -14,6 +14,8 @@ import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
+import io.skerry.series.retention.AuditLine;
+import io.skerry.series.retention.AuditLog;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
@@ -31,6 +33,7 @@ import io.skerry.testkit.WatchedStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +84,10 @@ class BackupTest {
             .orElseThrow();
     assertThat(StoredManifest.load(restored, key).missingFrom(restored)).isEmpty();
     return Manifest.load(restored, region, key.checkpoint());
+  }
+
+  private String newestManifest(int region) {
+    return rig.log.state(region).checkpoint().manifest();
   }
 
   private String newestFile(int region) {
@@ -176,16 +183,12 @@ class BackupTest {
   }
 
   @Test
-  void damageThatNoListingShowsIsMendedWithinSevenBackups() throws IOException {
+  void damageThatNoListingShowsIsMendedByTheNextBackup() throws IOException {
     backUp(source);
     flipABit(newestFile(0));
     flipABit(newestFile(1));
     assertThat(problems(1)).hasSize(2);
-    long mended = 0;
-    for (int run = 0; run < 7; run++) {
-      mended += backUp(source).filesMended();
-    }
-    assertThat(mended).isEqualTo(2);
+    assertThat(backUp(source).filesMended()).isEqualTo(2);
     restore(backups);
     assertThat(restoredManifest(0).files()).isEqualTo(rig.manifest(0).files());
   }
@@ -220,7 +223,7 @@ class BackupTest {
 
   @Test
   void regionsWithNoFilesCountInABackupAndInItsRestore() throws IOException {
-    source.list("manifests/0/1/").forEach(source::delete);
+    rig.storedObjects(1).forEach(source::delete);
     assertThat(backUp(source).regionsDone()).isEqualTo(2);
     Copier copier = new Copier(backups, restored, Workforce.SERIAL);
     new Restore(copier, OptionalLong.empty(), false).run("new", rig.world.cluster().founders());
@@ -293,7 +296,7 @@ class BackupTest {
     Manifest parent = rig.manifest(0);
     String key = "manifests/0/7/1-1-1-" + parent.sequence() + ".manifest";
     new Manifest(7, parent.sequence(), parent.files(), List.of()).save(source, key);
-    source.list("manifests/0/0/").forEach(source::delete);
+    new Manifest(0, parent.sequence(), List.of(), List.of()).save(source, newestManifest(0));
     assertThat(backUp(source).filesCopied()).isEqualTo(2);
     assertThat(backups.get(parent.files().getFirst().name())).isPresent();
     assertThat(backups.get("backup/" + key)).isPresent();
@@ -325,7 +328,113 @@ class BackupTest {
   }
 
   @Test
+  void aFileThatIsCutShortIsLeftOutOnlyIfTheLossIsAccepted() throws IOException {
+    flushMore(0);
+    backUp(source);
+    backups.put(newestFile(0), Slice.of(new byte[5]));
+    assertThatThrownBy(() -> restore(backups))
+        .isInstanceOf(DataLossException.class)
+        .hasMessageContaining(newestFile(0));
+    restore(backups, OptionalLong.empty(), true);
+    assertThat(restoredManifest(0).files()).isEqualTo(rig.manifest(0).files().subList(0, 1));
+  }
+
+  @Test
+  void aRegionWhoseManifestIsLostFailsABackupAndARestore() throws IOException {
+    source.list("manifests/0/1/").forEach(source::delete);
+    assertThatThrownBy(() -> backUp(source)).hasMessageContaining("such as [1]");
+    assertThat(new Backups(backups).numbers()).isEmpty();
+    assertThatThrownBy(() -> restore(source))
+        .isInstanceOf(DataLossException.class)
+        .hasMessageContaining("region 1");
+    restore(source, OptionalLong.empty(), true);
+
+    flushMore(1);
+    backUp(source);
+    assertThat(problems(1)).isEmpty();
+  }
+
+  @Test
+  void aRegionThatHasLessThanInTheBackupBeforeFailsTheNext() throws IOException {
+    String first = newestManifest(1);
+    byte[] content = source.get(first).orElseThrow();
+    flushMore(1);
+    backUp(source);
+    rig.storedObjects(1).forEach(source::delete);
+    assertThatThrownBy(() -> backUp(source)).hasMessageContaining("such as [1]");
+    source.put(first, Slice.of(content));
+    assertThatThrownBy(() -> backUp(source)).hasMessageContaining("such as [1]");
+    assertThat(new Backups(backups).numbers()).containsExactly(1L);
+  }
+
+  @Test
+  void aDamagedAuditPageNeverReplacesASoundCopy() throws IOException {
+    AuditLog.store(source, new AuditLog.Page(List.of(AuditLine.ofPurge(7, 8, ""))));
+    String page = source.list(AuditLog.PREFIX).getFirst();
+    backUp(source);
+    flipABit(page);
+    assertThat(problems(1)).singleElement().asString().contains(page);
+    backUp(source);
+
+    source.put(page, Slice.of(new byte[9]));
+    backUp(source);
+    assertThat(problems(1)).isEmpty();
+    assertThat(AuditLog.load(backups, 0)).hasSize(1);
+
+    backups.delete(page);
+    assertThatThrownBy(() -> backUp(source)).hasMessageContaining(page + " is damaged");
+    assertThat(backups.get(page)).isEmpty();
+  }
+
+  @Test
+  void strayFilesStopNothing() throws Exception {
+    LevelStore levels = new LevelStore(source);
+    levels.format(new Levels(1, 2));
+    List<String> strays =
+        Stream.of("cluster/audit", "formats/levels", "formats/nodes", "formats/nodes/s1")
+            .flatMap(folder -> Stream.of(folder + "/Thumbs.db", folder + "/0.bak"))
+            .toList();
+    strays.forEach(key -> source.put(key, Slice.of(new byte[9])));
+    assertThat(levels.join("s1", 1, new Levels(1, 2))).isEqualTo(2);
+    assertThat(levels.nodes()).containsOnlyKeys("s1");
+    assertThat(source.list("")).containsAll(strays);
+    backUp(source);
+    backups.put("cluster/audit/Thumbs.db", Slice.EMPTY);
+    assertThat(problems(1)).isEmpty();
+    restore(backups);
+  }
+
+  @Test
+  void pruningTakesWhatAnInterruptedBackupLeftButNothingOfOneUnderWay() throws IOException {
+    backUp(source);
+    backups.delete("backup/catalogs/1");
+    backups.put("regions/0/notes.txt", Slice.EMPTY);
+    String merged = newestFile(0);
+    mergeAwayIfOfRegionZero(merged);
+    Backup backup = new Backup(new Copier(source, backups, Workforce.SERIAL));
+    backup.run(0);
+    flushMore(1);
+    backups.put(newestFile(1), Slice.of(source.get(newestFile(1)).orElseThrow()));
+
+    assertThat(backup.prune(1)).as("a file and its manifest").isEqualTo(2);
+    assertThat(backups.list("regions/"))
+        .contains("regions/0/notes.txt", newestFile(1))
+        .doesNotContain(merged);
+    assertThat(problems(1)).isEmpty();
+  }
+
+  @Test
+  void aTargetThatHasLostItsOwnersNameStillRefusesAnotherCluster() throws IOException {
+    backUp(source);
+    restore(backups);
+    backups.delete("backup/cluster-id");
+    backups.list("cluster/").forEach(backups::delete);
+    assertThatThrownBy(() -> backUp(restored)).hasMessageContaining("backups of cluster simulated");
+  }
+
+  @Test
   void anotherFileUnderTheSameNameIsNoticed() throws IOException {
+    backUp(source);
     String first = newestFile(0);
     flushMore(0);
     backups.put(newestFile(0), Slice.of(source.get(first).orElseThrow()));

@@ -103,6 +103,69 @@ class BackupCareTest {
     }
   }
 
+  @Test
+  void noClusterIsFormattedOverBackupsAnUnfinishedRestoreOrAnotherCluster() throws Exception {
+    Path backups = dir.resolve("backups");
+    Path store;
+    try (var cluster = LocalCluster.start(dir, SHAPE)) {
+      store = cluster.dataDir().resolve("store");
+      assertThat(cluster.write("meter,customer=a kwh=1").statusCode()).isEqualTo(204);
+      skerry("backup", "--url=" + cluster.url(), "--to=" + backups);
+    }
+    assertNotFormatted(backups, "holds backups");
+    // Earlier releases stored no claim.
+    Files.delete(backups.resolve("cluster/claims/1"));
+    assertNotFormatted(backups, "holds backups");
+
+    Path restored = dir.resolve("restored");
+    skerry("restore", "--from=" + backups, "--store=" + restored);
+    Files.delete(restored.resolve("cluster/spec"));
+    assertNotFormatted(restored, "unfinished restore");
+    skerry("restore", "--from=" + backups, "--store=" + restored);
+
+    Files.delete(store.resolve("cluster/spec"));
+    assertNotFormatted(store, "has no cluster/spec");
+  }
+
+  private static void assertNotFormatted(Path store, String reason) {
+    assertThatIOException()
+        .isThrownBy(() -> skerry("init", "--store=" + store, "--log-nodes=l1,l2,l3"))
+        .withMessageContaining(reason);
+    assertThat(store.resolve("cluster/spec")).doesNotExist();
+  }
+
+  @Test
+  void aRestoreThatCannotLearnOfErasuresStopsAndSaysWhatItNeeds() throws Exception {
+    String from = "--from=" + dir.resolve("backups");
+    Path store;
+    try (var cluster = LocalCluster.start(dir, SHAPE)) {
+      String url = "--url=" + cluster.url();
+      store = cluster.dataDir().resolve("store");
+      assertThat(cluster.write("meter,customer=a kwh=1").statusCode()).isEqualTo(204);
+      skerry("backup", url, "--to=" + dir.resolve("backups"));
+      skerry("delete", url, "--yes", "--purge", "--match={customer=\"a\"}");
+    }
+    Path moved = Files.move(store, dir.resolve("moved"));
+    String first = "--store=" + dir.resolve("first");
+    assertThatIOException()
+        .isThrownBy(() -> skerry("restore", from, first))
+        .withMessageContainingAll("--erasures-from", "--accept-unknown-erasures");
+    assertThat(skerry("restore", from, first, "--erasures-from=" + moved))
+        .contains("left out what was erased");
+
+    Path page;
+    try (Stream<Path> pages = Files.list(moved.resolve("cluster/audit"))) {
+      page = pages.findFirst().orElseThrow();
+    }
+    Files.writeString(page, "damaged");
+    String second = "--store=" + dir.resolve("second");
+    assertThatIOException()
+        .isThrownBy(() -> skerry("restore", from, second, "--erasures-from=" + moved))
+        .withMessageContaining(page.getFileName().toString());
+    assertThat(skerry("restore", from, second, "--accept-unknown-erasures"))
+        .contains("4 of 4 regions");
+  }
+
   private static String export(String url, String customer) throws Exception {
     return skerry("export", url, "--precision=ns", "{customer=\"" + customer + "\"}")
         .lines()

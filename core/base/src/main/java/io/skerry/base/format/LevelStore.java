@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * The format level in the object store, and the levels that each node can run at. Calls block.
@@ -25,6 +26,9 @@ public final class LevelStore {
 
   /** Empty objects named NODE/START-LEVEL, so that one listing tells of every node. */
   private static final String NODES = "formats/nodes/";
+
+  private static final Pattern STEP_KEY = Pattern.compile(STEPS + "[0-9]{12,}");
+  private static final Pattern NODE_KEY = Pattern.compile(NODES + ".+/[0-9]{12,}-[0-9]{1,9}");
 
   private static final int MAX_NAMED_NODES = 10;
 
@@ -68,7 +72,7 @@ public final class LevelStore {
       last = last();
     }
     check(last, own);
-    for (String other : store.list(NODES + node + "/")) {
+    for (String other : records(NODES + node + "/")) {
       if (other.compareTo(key) < 0) {
         store.delete(other);
       }
@@ -94,7 +98,7 @@ public final class LevelStore {
   /** The newest level that each node read at its latest start, by id. */
   public Map<String, Integer> nodes() throws IOException {
     Map<String, Integer> nodes = new TreeMap<>();
-    for (String key : store.list(NODES)) {
+    for (String key : records(NODES)) {
       nodes.put(
           key.substring(NODES.length(), key.lastIndexOf('/')),
           Integer.parseInt(key.substring(key.lastIndexOf('-') + 1)));
@@ -140,15 +144,19 @@ public final class LevelStore {
   /** Stops counting a node that is gone. Should it start again, it joins again. */
   public void forget(String node) throws IOException {
     // The name comes from a request, so it is only compared, and never made into a key.
-    for (String key : store.list(NODES)) {
+    for (String key : records(NODES)) {
       if (key.startsWith(NODES + node + "/")) {
         store.delete(key);
       }
     }
   }
 
+  private List<String> records(String prefix) throws IOException {
+    return store.list(prefix).stream().filter(NODE_KEY.asMatchPredicate()).toList();
+  }
+
   private Step last() throws IOException {
-    List<String> keys = store.list(STEPS);
+    List<String> keys = store.list(STEPS).stream().filter(STEP_KEY.asMatchPredicate()).toList();
     if (keys.isEmpty()) {
       return new Step(0, 1, 1);
     }

@@ -1,6 +1,7 @@
 package io.skerry.series.retention;
 
 import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.cluster.SettingsStore;
@@ -14,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * A cluster's {@link AuditLine}s. A line is born in the settings, in the same version as its
@@ -33,9 +35,11 @@ public final class AuditLog {
   /** The lines that may be in no object yet. */
   public static final Setting<Page> RECENT = Setting.of("audit", Page.class, Page.EMPTY);
 
+  private static final Pattern KEY = Pattern.compile(PREFIX + "[0-9a-f]{16}-[0-9a-f]{8}");
+
   private static final StoredFormat<Page> FORMAT = StoredFormat.of("skerry-audit", 1, Page.class);
 
-  private static final Comparator<AuditLine> OLDEST_FIRST =
+  public static final Comparator<AuditLine> OLDEST_FIRST =
       Comparator.comparingLong(AuditLine::id)
           .thenComparing(AuditLine::isPurge)
           .thenComparingLong(AuditLine::askedAtMillis);
@@ -53,13 +57,35 @@ public final class AuditLog {
   public static List<AuditLine> load(ObjectStore store, long fromId) throws IOException {
     // The settings come first, since a line leaves them only once it is in an object.
     Set<AuditLine> lines = new LinkedHashSet<>(SettingsStore.load(store).get(RECENT).lines);
-    for (String key : store.list(PREFIX)) {
+    for (String key : pages(store)) {
       if (key.compareTo(keyOf(fromId)) >= 0) {
-        byte[] bytes = store.get(key).orElseThrow(() -> new NoSuchFileException(key));
-        lines.addAll(FORMAT.decode(bytes).lines);
+        lines.addAll(linesOf(store, key));
       }
     }
     return lines.stream().filter(line -> line.id() >= fromId).sorted(OLDEST_FIRST).toList();
+  }
+
+  /** The keys of the stored pages, oldest first, and of no stray file. */
+  public static List<String> pages(ObjectStore store) throws IOException {
+    return store.list(PREFIX).stream().filter(KEY.asMatchPredicate()).toList();
+  }
+
+  /** Throws {@link MalformedException}, which names the page, if it is damaged. */
+  public static List<AuditLine> linesOf(ObjectStore store, String page) throws IOException {
+    try {
+      return FORMAT.decode(store.get(page).orElseThrow(() -> new NoSuchFileException(page))).lines;
+    } catch (MalformedException damage) {
+      throw new MalformedException(page + ": " + damage.getMessage());
+    }
+  }
+
+  public static boolean isSound(byte[] page) {
+    try {
+      FORMAT.decode(page);
+      return true;
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   /** The deletes that came before an operator last asked for a purge, oldest first. */

@@ -83,6 +83,12 @@ public final class RestoreCommand extends AdminCommand {
   @Nullable String erasuresFrom;
 
   @Option(
+      names = "--accept-unknown-erasures",
+      description =
+          "Go on if the record of erasures cannot be read, though erased points may come back.")
+  boolean acceptUnknownErasures;
+
+  @Option(
       names = "--undo-erasure",
       split = ",",
       paramLabel = "ID",
@@ -198,10 +204,7 @@ public final class RestoreCommand extends AdminCommand {
         restore.erasures());
   }
 
-  /**
-   * Adds the erasures that came after the latest backup, which only their cluster knows of. A
-   * restore must work when that cluster's store is lost, so only one that was named has to answer.
-   */
+  /** Adds the erasures that came after the latest backup, which only their cluster knows of. */
   private void learnErasures(LaterErasures erasures, ClusterClient client, Optional<Catalog> latest)
       throws IOException {
     if (erasuresFrom != null) {
@@ -217,16 +220,32 @@ public final class RestoreCommand extends AdminCommand {
       try {
         erasures.learnFrom(originOf(latest.get()));
       } catch (IOException | MalformedException lost) {
-        System.err.printf(
-            "erasures after %s are not applied, since the cluster's own store cannot be read (%s)."
-                + " If it has moved or has a successor, restore with --erasures-from%n",
-            name(latest.get()),
-            lost instanceof NoSuchFileException gone
-                ? gone.getFile() + " does not exist"
-                : lost.getMessage());
+        goOnWithout(
+            "the erasures after %s are unknown, since the cluster's own store cannot be read (%s)"
+                .formatted(
+                    name(latest.get()),
+                    lost instanceof NoSuchFileException gone
+                        ? gone.getFile() + " does not exist"
+                        : lost.getMessage()),
+            "If that store has moved or has a successor, give it as --erasures-from");
       }
     }
+    if (!erasures.unreadPages().isEmpty()) {
+      goOnWithout(
+          "the erasures in %s are unknown, since no sound copy was found"
+              .formatted(String.join(", ", erasures.unreadPages())),
+          "If a cluster's store has one, give that as --erasures-from");
+    }
     erasures.undo(Set.copyOf(undone));
+  }
+
+  private void goOnWithout(String unknown, String remedy) {
+    if (!acceptUnknownErasures) {
+      throw new StartupException(
+          "%s. %s. Otherwise --accept-unknown-erasures restores without them, and their points come back"
+              .formatted(unknown, remedy));
+    }
+    System.err.println(unknown + ". Repeat any such erasure");
   }
 
   private ObjectStore originOf(Catalog backup) throws IOException {

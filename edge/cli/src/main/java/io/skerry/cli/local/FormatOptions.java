@@ -11,6 +11,7 @@ import io.skerry.cli.options.TimeSpan;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.StoreCheck;
+import io.skerry.storage.backup.Claims;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,7 @@ final class FormatOptions {
     if (stored.isEmpty()) {
       ClusterSpec planned = plan(logZones);
       StoreCheck.run(store);
+      Claims.forCluster(store);
       RetentionFlag.found(store, retention);
       if (planned.format(store)) {
         new LevelStore(store).format(Levels.OF_THIS_RELEASE);

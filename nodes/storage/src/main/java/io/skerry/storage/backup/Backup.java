@@ -4,6 +4,7 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
@@ -12,12 +13,11 @@ import io.skerry.lsm.FileInfo;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.storage.manifest.Holds;
+import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,30 +37,32 @@ import org.slf4j.LoggerFactory;
  */
 public final class Backup {
   private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
-  private static final String OWNER = Catalog.FOLDER + "cluster-id";
+  private static final int MAX_NAMED_REGIONS = 20;
 
   private final Copier copier;
   private final ObjectStore target;
   private final ClusterSpec cluster;
+  private final Census census;
   private final AtomicLong holdSerials = new AtomicLong();
 
-  /** Takes the target for this cluster, or says why it cannot be used. */
+  /**
+   * The files and manifests that the target had before the finished run chose its own. The cluster
+   * has replaced those that the run does not list, so no later backup can want them.
+   */
+  private List<String> superseded = List.of();
+
+  /**
+   * Takes the target for this cluster, or says why it cannot be used. The cluster is to be flushed
+   * after this, and before the run.
+   */
   public Backup(Copier copier) throws IOException {
     this.copier = copier;
     target = copier.target();
     cluster =
         ClusterSpec.load(copier.source())
             .orElseThrow(() -> new IOException("the source holds no cluster"));
-    if (ClusterSpec.load(target).isPresent()) {
-      throw new IOException("the target is a cluster's own store; back up to another place");
-    }
-    target.putIfAbsent(OWNER, Slice.of(cluster.id().getBytes(StandardCharsets.UTF_8)));
-    String owner = new String(target.get(OWNER).orElseThrow(), StandardCharsets.UTF_8);
-    if (!owner.equals(cluster.id())) {
-      throw new IOException(
-          "the target holds backups of cluster %s, not of %s; back up to another place"
-              .formatted(owner, cluster.id()));
-    }
+    copier.target().claimForBackups(cluster.id());
+    census = Census.take(copier.source(), cluster, copier.workforce());
   }
 
   /** Adds a backup. If another one finishes first, it takes in what that has and comes after it. */
@@ -73,16 +75,13 @@ public final class Backup {
     while (true) {
       List<Long> numbers = Catalog.numbers(target);
       long last = numbers.isEmpty() ? 0 : numbers.getLast();
+      List<ManifestKey> previous =
+          new Backups(target).latest().map(Catalog::manifests).orElse(List.of());
       Map<Integer, ManifestKey> before = new HashMap<>();
-      Optional<Catalog> previous = Catalog.loadIfSound(target, last);
-      previous.ifPresent(
-          catalog -> catalog.manifests().forEach(key -> before.put(key.region(), key)));
-      // 0.4.0 noted no source, and kept copies without a look, so all of its copies are read once.
-      boolean checked =
-          previous.filter(catalog -> catalog.settings().has(Catalog.SOURCE)).isPresent();
+      previous.forEach(key -> before.put(key.region(), key));
+      List<String> found = copiesInTarget();
       long deletedThrough =
           SettingsStore.load(copier.source()).get(Deletes.SETTING).appliedThrough();
-      long sinceMillis = checked ? Catalog.storedMillis(target, last) : Long.MIN_VALUE;
       List<ManifestKey> manifests =
           copier.forNewestManifests(
               cluster,
@@ -90,50 +89,101 @@ public final class Backup {
                   new Hold(
                       copier.source(),
                       () -> Holds.key(region, startedMillis, holdSerials.incrementAndGet())),
-              (key, hold) -> {
-                ManifestKey earlier = before.get(key.region());
-                Set<FileInfo> listed = earlier == null ? Set.of() : filesOf(earlier);
-                return Optional.of(
-                    copy(key, earlier, new Trust(listed, sinceMillis, last + 1), hold));
-              });
+              (key, hold) -> Optional.of(copy(key, before.get(key.region()), hold)));
       // After the manifests, so that no region has dropped what the settings would still show.
       ClusterSettings settings = SettingsStore.load(copier.source());
+      accountForRegions(RegionLayout.of(cluster, settings), manifests, previous);
       copyAuditLog();
       int level = new LevelStore(copier.source()).level();
       ClusterSettings noted =
           settings.with(Catalog.SOURCE, new Catalog.Source(deletedThrough, origin));
       Catalog catalog = new Catalog(last + 1, startedMillis, cluster, noted, manifests, level);
       if (Catalog.numbers(target).equals(numbers) && catalog.store(target)) {
+        superseded = found;
         copier.progress().finish(catalog.layout());
         return catalog;
       }
     }
   }
 
-  /** All backups share it, so that the older ones learn of erasures from the newer. */
+  private List<String> copiesInTarget() throws IOException {
+    List<String> keys = new ArrayList<>(target.list(Catalog.FOLDER));
+    keys.removeIf(key -> ObjectKeys.epochOf(key.substring(Catalog.FOLDER.length())).isEmpty());
+    keys.addAll(copier.filesInTarget());
+    return keys;
+  }
+
+  /**
+   * Fails if the cluster's store has lost a region's manifest, as the run would omit its points.
+   */
+  private void accountForRegions(
+      RegionLayout layout, List<ManifestKey> manifests, List<ManifestKey> previous)
+      throws DataLossException {
+    Set<Integer> lost = new TreeSet<>(census.omittedBy(layout, manifests));
+    Map<Integer, ManifestKey> now = Catalog.byLeaf(layout, manifests);
+    Catalog.byLeaf(layout, previous)
+        .forEach(
+            (leaf, earlier) -> {
+              ManifestKey current = now.get(leaf);
+              if (current == null || hasGoneBack(current, earlier)) {
+                lost.add(leaf);
+              }
+            });
+    if (!lost.isEmpty()) {
+      throw new DataLossException(
+          ("the cluster's store has lost the newest manifest of %d regions, such as %s, so no"
+                  + " backup is added or deleted. A region stores another when it next flushes a"
+                  + " write")
+              .formatted(lost.size(), lost.stream().limit(MAX_NAMED_REGIONS).toList()));
+    }
+  }
+
+  /** The earlier one may never have been committed, but the checkpoint before it was. */
+  private static boolean hasGoneBack(ManifestKey current, ManifestKey earlier) {
+    return current.region() == earlier.region()
+        && ManifestKey.OLDEST_FIRST.compare(current, earlier) < 0
+        && (current.sequence() < earlier.sequence() || current.version() < earlier.version() - 1);
+  }
+
+  /**
+   * All backups share it, so that the older ones learn of erasures from the newer. Pages never
+   * change, so a sound copy stays.
+   */
   private void copyAuditLog() throws IOException {
+    Set<String> pages = new TreeSet<>(AuditLog.pages(copier.source()));
+    pages.addAll(AuditLog.pages(target));
     copier
         .workforce()
         .map(
-            copier.source().list(AuditLog.PREFIX),
+            List.copyOf(pages),
             key -> {
-              byte[] page =
-                  copier.source().get(key).orElseThrow(() -> new NoSuchFileException(key));
-              if (!Arrays.equals(page, target.get(key).orElse(null))) {
-                target.put(key, Slice.of(page));
+              if (target.get(key).filter(AuditLog::isSound).isEmpty()) {
+                target.put(key, Slice.of(soundPage(key)));
               }
               return key;
             });
   }
 
-  private ManifestKey copy(ManifestKey key, @Nullable ManifestKey before, Trust trust, Hold hold)
+  private byte[] soundPage(String key) throws IOException {
+    return copier
+        .source()
+        .get(key)
+        .filter(AuditLog::isSound)
+        .orElseThrow(
+            () ->
+                new DataLossException(
+                    key
+                        + " is damaged, with no sound copy in the cluster's store or the target."
+                        + " Deleting it from both lets backups go on, and forgets its erasures"));
+  }
+
+  private ManifestKey copy(ManifestKey key, @Nullable ManifestKey before, Hold hold)
       throws IOException {
+    Set<FileInfo> listed = before == null ? Set.of() : filesOf(before);
     StoredManifest manifest = StoredManifest.load(copier.source(), key);
-    copier.copyFiles(manifest, trust, Copier.LossPolicy.FAIL, hold::renewIfTaken);
+    copier.copyFiles(manifest, listed, Copier.LossPolicy.FAIL, hold::renewIfTaken);
     ManifestKey copy = key.at(Catalog.FOLDER + key.key());
-    if (!copy.equals(before)
-        || trust.files().isEmpty()
-        || !trust.files().equals(Set.copyOf(manifest.files()))) {
+    if (!copy.equals(before) || listed.isEmpty() || !listed.equals(Set.copyOf(manifest.files()))) {
       manifest.save(target, copy.key());
     }
     return copy;
@@ -149,22 +199,14 @@ public final class Backup {
   }
 
   /**
-   * Deletes all but the latest backups, and returns how many objects only those listed. Objects
-   * that no backup has listed are left, since one that is under way may need them.
+   * After a run, deletes all but the latest backups, and returns how many objects went with them or
+   * were left by interrupted runs. Objects newer than the run's start stay, since a backup that is
+   * under way may need them.
    */
   public int prune(int keep) throws IOException {
     List<Long> numbers = Catalog.numbers(target);
     List<Long> dropped = numbers.subList(0, Math.max(0, numbers.size() - keep));
-    if (dropped.isEmpty()) {
-      return 0;
-    }
-    Set<String> garbage = new TreeSet<>();
-    for (long number : dropped) {
-      Optional<Catalog> catalog = Catalog.loadIfSound(target, number);
-      if (catalog.isPresent()) {
-        garbage.addAll(objectsOf(catalog.get(), this::filesOf));
-      }
-    }
+    Set<String> garbage = new TreeSet<>(superseded);
     for (long number : numbers.subList(dropped.size(), numbers.size())) {
       try {
         garbage.removeAll(filesAndManifestsOf(number));
@@ -179,31 +221,14 @@ public final class Backup {
     for (long number : dropped) {
       Catalog.delete(target, number);
     }
-    copier
-        .workforce()
-        .map(
-            new ArrayList<>(garbage),
-            key -> {
-              target.delete(key);
-              return key;
-            });
+    copier.deleteFromTarget(List.copyOf(garbage));
     return garbage.size();
   }
 
   private Set<String> filesAndManifestsOf(long number) throws IOException {
-    return objectsOf(
-        Catalog.load(target, number), key -> Set.copyOf(StoredManifest.load(target, key).files()));
-  }
-
-  private Set<String> objectsOf(Catalog catalog, Workforce.Job<ManifestKey, Set<FileInfo>> files)
-      throws IOException {
-    List<ManifestKey> manifests = catalog.manifests();
-    Set<String> keys = new HashSet<>();
+    List<ManifestKey> manifests = Catalog.load(target, number).manifests();
+    Set<String> keys = new HashSet<>(copier.filesListedBy(target, manifests));
     manifests.forEach(manifest -> keys.add(manifest.key()));
-    copier
-        .workforce()
-        .map(manifests, key -> files.run(key).stream().map(FileInfo::name).toList())
-        .forEach(keys::addAll);
     return keys;
   }
 }

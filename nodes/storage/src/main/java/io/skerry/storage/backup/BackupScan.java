@@ -65,8 +65,7 @@ public final class BackupScan {
     this.store = store;
     this.files = files;
     catalog = Catalog.load(store, new Backups(store).choose(number));
-    erasures = new LaterErasures(catalog.source().deletedThrough());
-    erasures.learnFromSource(store);
+    erasures = LaterErasures.since(catalog, store);
     lineage = new Lineage(catalog.cluster());
     lineage.update(catalog.settings());
     visible = catalog.settings().get(Retention.SETTING).visible();

@@ -78,16 +78,14 @@ public final class Backups {
     } catch (MalformedException damage) {
       return new Verdict(number, 0, 0, List.of("its catalog: " + damage.getMessage()));
     }
-    try {
-      AuditLog.load(store, 0);
-    } catch (MalformedException damage) {
-      return new Verdict(number, 0, 0, List.of(AuditLog.PREFIX + ": " + damage.getMessage()));
+    List<String> problems = new ArrayList<>();
+    for (String page : AuditLog.pages(store)) {
+      if (store.get(page).filter(AuditLog::isSound).isEmpty()) {
+        problems.add(page + " is damaged");
+      }
     }
     Set<FileInfo> read = ConcurrentHashMap.newKeySet();
-    List<String> problems =
-        workforce.map(catalog.manifests(), key -> problemsOf(key, read)).stream()
-            .flatMap(List::stream)
-            .toList();
+    workforce.map(catalog.manifests(), key -> problemsOf(key, read)).forEach(problems::addAll);
     return new Verdict(
         number, read.size(), read.stream().mapToLong(FileInfo::bytes).sum(), problems);
   }

@@ -20,7 +20,8 @@ import java.util.TreeMap;
 
 /**
  * One finished backup. It is written last, so an interrupted backup leaves the earlier ones as they
- * were. A store of backups has no {@code cluster/spec}, so no node can be started on it.
+ * were. A store of backups has no {@code cluster/spec}, and its {@link Claim} keeps it from getting
+ * one.
  *
  * @param number counts a store's backups from 1
  * @param manifests under their keys in the store of backups
@@ -74,15 +75,6 @@ public record Catalog(
     } catch (NoSuchFileException | MalformedException _) {
       return Optional.empty();
     }
-  }
-
-  /** When a backup finished, by the store's own clock; 0 if there is no such backup. */
-  static long storedMillis(ObjectStore store, long number) throws IOException {
-    return store.describe(PREFIX).stream()
-        .filter(object -> object.key().equals(PREFIX + number))
-        .mapToLong(ObjectStore.Listed::modifiedMillis)
-        .findAny()
-        .orElse(0);
   }
 
   public Source source() {

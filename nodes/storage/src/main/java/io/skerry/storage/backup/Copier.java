@@ -1,6 +1,7 @@
 package io.skerry.storage.backup;
 
 import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Splits;
@@ -8,11 +9,13 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileCheck;
 import io.skerry.lsm.FileInfo;
+import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +34,7 @@ public final class Copier {
   private static final int ATTEMPTS = 20;
 
   private final ObjectStore source;
-  private final ObjectStore target;
+  private final ClaimedStore target;
   private final Workforce workforce;
   private final Progress progress = new Progress();
   private final FileMemory memory = new FileMemory();
@@ -41,7 +44,7 @@ public final class Copier {
 
   public Copier(ObjectStore source, ObjectStore target, Workforce workforce) {
     this.source = source;
-    this.target = target;
+    this.target = new ClaimedStore(target);
     this.workforce = workforce;
   }
 
@@ -57,8 +60,34 @@ public final class Copier {
     return workforce;
   }
 
-  ObjectStore target() {
+  ClaimedStore target() {
     return target;
+  }
+
+  /** The keys of its data files, and of no other program's files. */
+  List<String> filesInTarget() throws IOException {
+    return target.list("regions/").stream()
+        .filter(key -> ObjectKeys.epochOf(key).isPresent())
+        .toList();
+  }
+
+  Set<String> filesListedBy(ObjectStore store, List<ManifestKey> manifests) throws IOException {
+    Set<String> keys = new HashSet<>();
+    workforce
+        .map(
+            manifests,
+            key -> StoredManifest.load(store, key).files().stream().map(FileInfo::name).toList())
+        .forEach(keys::addAll);
+    return keys;
+  }
+
+  void deleteFromTarget(List<String> keys) throws IOException {
+    workforce.map(
+        keys,
+        key -> {
+          target.delete(key);
+          return key;
+        });
   }
 
   /** Runs a job for each region, and counts them. */
@@ -127,31 +156,32 @@ public final class Copier {
   }
 
   /**
-   * Copies the files that the target lacks or has damaged.
+   * Copies the files that the target lacks or has damaged. It reads every copy that it keeps.
    *
+   * @param listed the files that the target ought to have already
    * @param onLoss what to do about a file that the source lacks or has damaged
    * @param onProgress runs after each file that took time
    */
-  void copyFiles(StoredManifest manifest, Trust trust, LossPolicy onLoss, Runnable onProgress)
+  void copyFiles(
+      StoredManifest manifest, Set<FileInfo> listed, LossPolicy onLoss, Runnable onProgress)
       throws IOException {
-    Map<String, ObjectStore.Listed> copies = new HashMap<>();
+    Map<String, Long> sizes = new HashMap<>();
     for (String folder : manifest.folders()) {
-      target.describe(folder).forEach(copy -> copies.put(copy.key(), copy));
+      target.describe(folder).forEach(copy -> sizes.put(copy.key(), copy.bytes()));
     }
     for (FileInfo file : manifest.files()) {
-      ObjectStore.Listed copy = copies.get(file.name());
-      boolean rightSize = copy != null && copy.bytes() == file.bytes();
-      if (copy != null && rightSize && (sound.contains(file) || trust.covers(file, copy))) {
-        keep(file);
+      boolean exists = sizes.containsKey(file.name());
+      boolean rightSize = sizes.getOrDefault(file.name(), -1L) == file.bytes();
+      if (rightSize && sound.contains(file)) {
         continue;
       }
       if (rightSize && memory.damageIn(target, file).isEmpty()) {
         keep(file);
       } else {
-        if (copy != null && !trust.files().contains(file)) {
+        if (exists && !listed.contains(file)) {
           refuseAnother(file);
         }
-        copy(manifest, file, copy != null || trust.files().contains(file), onLoss);
+        copy(manifest, file, exists, exists || listed.contains(file), onLoss);
       }
       onProgress.run();
     }
@@ -172,15 +202,22 @@ public final class Copier {
     }
   }
 
-  private void copy(StoredManifest manifest, FileInfo file, boolean mends, LossPolicy onLoss)
+  /** Only a copy that was found damaged is replaced, so an upload that lands late harms nothing. */
+  private void copy(
+      StoredManifest manifest, FileInfo file, boolean replaces, boolean mends, LossPolicy onLoss)
       throws IOException {
+    boolean stored;
     try {
-      memory.with(
-          file,
-          _ -> {
-            target.put(file.name(), FileCheck.readVerified(source, file));
-            return file;
-          });
+      stored =
+          memory.with(
+              file,
+              _ -> {
+                Slice content = FileCheck.readVerified(source, file);
+                if (replaces) {
+                  target.put(file.name(), content);
+                }
+                return replaces || target.putIfAbsent(file.name(), content);
+              });
     } catch (MalformedException damage) {
       onLoss.handle(file, new DataLossException(String.valueOf(damage.getMessage())));
       return;
@@ -190,6 +227,10 @@ public final class Copier {
       }
       onLoss.handle(file, new DataLossException(file.name() + " is missing from the source"));
       return;
+    }
+    if (!stored) {
+      // Another thread or run came first.
+      refuseAnother(file);
     }
     if (sound.add(file)) {
       progress.filesCopied.incrementAndGet();

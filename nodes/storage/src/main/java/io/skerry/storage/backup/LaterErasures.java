@@ -1,6 +1,8 @@
 package io.skerry.storage.backup;
 
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.series.retention.AuditLine;
@@ -11,64 +13,147 @@ import io.skerry.series.retention.Deletion;
 import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What a restore must not bring back. An <i>erasure</i> is a delete after which an operator asked
  * for a purge. Any other delete may have been a mistake, and a restore undoes it.
  */
 public final class LaterErasures {
+  private final String clusterId;
   private final long afterId;
-  private final NavigableMap<Long, AuditLine> erasures = new TreeMap<>();
-  private final Set<AuditLine> allLines = new LinkedHashSet<>();
+  private final long sinceMillis;
+
+  /** The audit of the cluster that was copied. Only among these does an id tell the order. */
+  private final Set<AuditLine> own = new LinkedHashSet<>();
+
+  /** The erasures that other clusters made since, and the purges that made erasures of them. */
+  private final Set<AuditLine> foreign = new LinkedHashSet<>();
+
+  private final Set<String> soundPages = new HashSet<>();
+  private final Set<String> damagedPages = new TreeSet<>();
   private Set<Long> undone = Set.of();
 
   /** The deletes up to {@code afterId} had finished when the copy began, so none is later. */
-  LaterErasures(long afterId) {
+  private LaterErasures(String clusterId, long afterId, long sinceMillis) {
+    this.clusterId = clusterId;
     this.afterId = afterId;
+    this.sinceMillis = sinceMillis;
   }
 
-  /** Takes in the audit log of a restore's source, which may be a store of backups. */
-  void learnFromSource(ObjectStore store) throws IOException {
-    List<AuditLine> lines = new ArrayList<>(AuditLog.load(store, 0));
+  /** Those that a store of backups knows of. */
+  static LaterErasures since(Catalog backup, ObjectStore backups) throws IOException {
+    LaterErasures erasures =
+        new LaterErasures(
+            backup.cluster().id(), backup.source().deletedThrough(), backup.startedMillis());
+    erasures.own.addAll(erasures.read(backups));
     // The newest lines are in the settings, which a store of backups has in its catalogs.
-    new Backups(store)
+    new Backups(backups)
         .latest()
-        .ifPresent(backup -> lines.addAll(backup.settings().get(AuditLog.RECENT).lines()));
-    learn(lines);
+        .ifPresent(latest -> erasures.own.addAll(latest.settings().get(AuditLog.RECENT).lines()));
+    return erasures;
+  }
+
+  /** Those that a cluster's own store has not finished. Every one of another cluster counts. */
+  static LaterErasures ofCluster(ObjectStore store, ClusterSpec cluster) throws IOException {
+    long applied = SettingsStore.load(store).get(Deletes.SETTING).appliedThrough();
+    LaterErasures erasures = new LaterErasures(cluster.id(), applied, Long.MIN_VALUE);
+    erasures.learnFrom(store);
+    return erasures;
   }
 
   /** Takes in the audit log of a cluster's own store. */
   public void learnFrom(ObjectStore cluster) throws IOException {
-    learn(AuditLog.load(cluster, 0));
-  }
-
-  private void learn(List<AuditLine> lines) {
-    allLines.addAll(lines);
+    List<AuditLine> lines = read(cluster);
+    if (ClusterSpec.load(cluster).filter(spec -> spec.id().equals(clusterId)).isPresent()) {
+      own.addAll(lines);
+      return;
+    }
+    List<AuditLine> later = new ArrayList<>();
+    boolean since = false;
     for (AuditLine line : AuditLog.erasuresAmong(lines)) {
-      if (line.id() > afterId) {
-        erasures.put(line.id(), line);
+      // A cluster that was restored from this one has inherited some of its lines.
+      boolean inherited =
+          own.contains(line) || line.deleted().orElseThrow().salt().equals(clusterId);
+      // Ids rise even if the clock is set back.
+      since |= !inherited && line.askedAtMillis() >= sinceMillis;
+      if (inherited ? line.id() > afterId : since) {
+        later.add(line);
       }
     }
+    if (!later.isEmpty()) {
+      foreign.addAll(later);
+      lines.stream()
+          .filter(line -> line.isPurge() && line.id() >= later.getFirst().id())
+          .forEach(foreign::add);
+    }
+  }
+
+  /** By id. It goes on past a damaged page, of which another store may have a sound copy. */
+  private List<AuditLine> read(ObjectStore store) throws IOException {
+    Set<AuditLine> lines =
+        new LinkedHashSet<>(SettingsStore.load(store).get(AuditLog.RECENT).lines());
+    for (String page : AuditLog.pages(store)) {
+      try {
+        lines.addAll(AuditLog.linesOf(store, page));
+        soundPages.add(page);
+      } catch (MalformedException _) {
+        damagedPages.add(page);
+      }
+    }
+    return lines.stream().sorted(AuditLog.OLDEST_FIRST).toList();
+  }
+
+  /** The audit pages of which no store had a sound copy. They may hold erasures. */
+  public List<String> unreadPages() {
+    return damagedPages.stream().filter(page -> !soundPages.contains(page)).toList();
+  }
+
+  private NavigableMap<Long, AuditLine> ownErasures() {
+    NavigableMap<Long, AuditLine> byId = new TreeMap<>();
+    AuditLog.erasuresAmong(List.copyOf(own)).forEach(line -> byId.put(line.id(), line));
+    return byId.tailMap(afterId, false);
+  }
+
+  private List<AuditLine> foreignErasures() {
+    Set<AuditLine> known = Set.copyOf(ownErasures().values());
+    return foreign.stream().filter(line -> !line.isPurge() && !known.contains(line)).toList();
+  }
+
+  /** Ascending. Two clusters may have used the same. */
+  private List<Long> allIds() {
+    return Stream.concat(ownErasures().values().stream(), foreignErasures().stream())
+        .map(AuditLine::id)
+        .sorted()
+        .toList();
   }
 
   /** Lets the points of these deletes come back, since they were mistakes. */
   public void undo(Set<Long> ids) throws IOException {
-    if (!erasures.keySet().containsAll(ids)) {
-      throw new IOException(
-          "only erasures made since the backup can be undone, and those are " + erasures.keySet());
+    List<Long> all = allIds();
+    for (long id : ids) {
+      if (!all.contains(id)) {
+        throw new IOException(
+            "only erasures made since the backup can be undone, and those are " + all);
+      } else if (Collections.frequency(all, id) > 1) {
+        throw new IOException(
+            "two clusters each have an erasure " + id + ", so neither can be undone by that id");
+      }
     }
     undone = Set.copyOf(ids);
   }
 
   /** The ids of those that will be applied, ascending. */
   public List<Long> ids() {
-    return erasures.keySet().stream().filter(id -> !undone.contains(id)).toList();
+    return allIds().stream().filter(id -> !undone.contains(id)).toList();
   }
 
   /**
@@ -83,10 +168,23 @@ public final class LaterErasures {
       List<ManifestKey> manifests,
       Workforce workforce)
       throws IOException {
-    NavigableMap<Long, AuditLine> lines = new TreeMap<>(erasures);
-    allLines.stream()
+    NavigableMap<Long, AuditLine> lines = new TreeMap<>(ownErasures());
+    Set<Long> blank = new HashSet<>(undone);
+    blank.retainAll(lines.keySet());
+    own.stream()
         .filter(line -> AuditedDeletes.isUnlisted(line, listed))
         .forEach(line -> lines.put(line.id(), line));
+    for (AuditLine line : foreignErasures()) {
+      // No manifest may seem to have it already, and it must displace no other.
+      long id = Math.max(line.id(), listed.lastId() + 1);
+      while (lines.containsKey(id)) {
+        id++;
+      }
+      lines.put(id, new AuditLine(id, line.askedAtMillis(), line.asker(), line.deleted()));
+      if (undone.contains(line.id())) {
+        blank.add(id);
+      }
+    }
     AuditedDeletes audited = new AuditedDeletes(cluster, List.copyOf(lines.values()));
     if (audited.needsValues()) {
       workforce.map(
@@ -97,7 +195,7 @@ public final class LaterErasures {
           });
     }
     return audited.deletes().stream()
-        .map(delete -> undone.contains(delete.id()) ? ofNothing(delete) : delete)
+        .map(delete -> blank.contains(delete.id()) ? ofNothing(delete) : delete)
         .toList();
   }
 
@@ -117,12 +215,18 @@ public final class LaterErasures {
    * @param copiedThrough the latest delete in the settings that are restored
    */
   void storeIn(ObjectStore target, long copiedThrough) throws IOException {
+    Set<Long> erased = ownErasures().keySet();
     List<AuditLine> lines =
-        allLines.stream()
-            .filter(
-                line ->
-                    line.isPurge() || line.id() <= copiedThrough || erasures.containsKey(line.id()))
-            .sorted(Comparator.comparingLong(AuditLine::id))
+        Stream.concat(
+                own.stream()
+                    .filter(
+                        line ->
+                            line.isPurge()
+                                || line.id() <= copiedThrough
+                                || erased.contains(line.id())),
+                foreign.stream())
+            .distinct()
+            .sorted(AuditLog.OLDEST_FIRST)
             .toList();
     if (!lines.isEmpty()) {
       AuditLog.store(target, new AuditLog.Page(lines));

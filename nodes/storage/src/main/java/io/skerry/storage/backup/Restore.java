@@ -18,6 +18,7 @@ import io.skerry.storage.manifest.StoredRegion;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,14 +36,16 @@ import org.slf4j.LoggerFactory;
  * Makes a new cluster in an empty store, from a backup or from a cluster's own store. It takes the
  * files, the manifests, the settings and the format level, and nothing that names a node. Each
  * topic's {@link Baseline} starts its empty log at those manifests. The spec goes last, so an
- * interrupted restore is no cluster, and can be run again.
+ * interrupted restore is no cluster, and can be run again. All but the data files is first made in
+ * a {@link Draft}, to which the target's {@link Claim} then binds every run.
  */
 public final class Restore {
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
 
   private final Copier copier;
   private final ObjectStore source;
-  private final ObjectStore target;
+  private final ClaimedStore target;
+  private final Draft draft;
   private final ClusterSpec original;
   private final boolean acceptLoss;
   private final LaterErasures erasures;
@@ -61,6 +64,7 @@ public final class Restore {
     this.acceptLoss = acceptLoss;
     source = copier.source();
     target = copier.target();
+    draft = new Draft(target);
     Backups backups = new Backups(source);
     if (number.isEmpty() && backups.numbers().isEmpty()) {
       backup = null;
@@ -72,17 +76,11 @@ public final class Restore {
       backup = Catalog.load(source, backups.choose(number));
       original = backup.cluster();
     }
-    if (ClusterSpec.load(target).isPresent()
-        || !target.list("log/members/").isEmpty()
-        || !target.list(Catalog.FOLDER).isEmpty()) {
-      throw new IOException("the target holds a cluster or its backups; restore to an empty store");
-    }
+    var _ = Claims.checkForRestore(target);
     erasures =
-        new LaterErasures(
-            backup == null
-                ? SettingsStore.load(source).get(Deletes.SETTING).appliedThrough()
-                : backup.source().deletedThrough());
-    erasures.learnFromSource(source);
+        backup == null
+            ? LaterErasures.ofCluster(source, original)
+            : LaterErasures.since(backup, source);
   }
 
   /** Those that the source knows of. More may be added before the run. */
@@ -102,18 +100,24 @@ public final class Restore {
   public ClusterSpec run(String clusterId, List<List<String>> founders) throws IOException {
     ClusterSpec cluster =
         new ClusterSpec(clusterId, original.regions(), original.partitionBy(), founders);
-    for (String leftover : target.list(ManifestKey.PREFIX)) {
-      target.delete(leftover);
-    }
+    target.claimForRestore(clusterId);
     List<ManifestKey> manifests;
     ClusterSettings settings;
     int level;
     if (backup == null) {
+      Census census = Census.take(source, original, copier.workforce());
       manifests =
           copier.forNewestManifests(
               original, _ -> new Hold(source, null), (key, _) -> copy(usable(key)));
       settings = SettingsStore.load(source);
       level = new LevelStore(source).level();
+      for (int region : census.omittedBy(RegionLayout.of(original, settings), manifests)) {
+        giveUp(
+            region,
+            new DataLossException(
+                "region %d has files and no manifest: the store has lost it, or the region's first flush never finished"
+                    .formatted(region)));
+      }
     } else {
       manifests =
           copier.forRegions(backup.manifests(), key -> copy(Optional.of(key))).stream()
@@ -122,18 +126,18 @@ public final class Restore {
       settings = backup.clusterSettings();
       level = backup.formatLevel();
     }
-    new LevelStore(target).format(new Levels(level, level));
+    new LevelStore(draft).format(new Levels(level, level));
     RegionLayout layout = restored(RegionLayout.of(cluster, settings));
     Deletes listed = settings.get(Deletes.SETTING);
     ClusterSettings placed =
         RestoredDeletes.place(
-            target,
+            draft,
             manifests,
             settings,
-            erasures.deletesFor(cluster, listed, target, manifests, copier.workforce()));
-    erasures.storeIn(target, listed.lastId());
+            erasures.deletesFor(cluster, listed, draft, manifests, copier.workforce()));
+    erasures.storeIn(draft, listed.lastId());
     SettingsStore.update(
-        target,
+        draft,
         _ -> placed.has(Splits.SETTING) ? placed.with(Splits.SETTING, layout.splits()) : placed);
     List<ManifestKey> ofLeaves = inheritWhereMissing(layout, manifests);
     ofLeaves.addAll(emptyForTheRest(layout, ofLeaves, placed.get(Deletes.SETTING).lastId()));
@@ -145,8 +149,14 @@ public final class Restore {
     for (int topic = 0; topic < layout.topics(); topic++) {
       int id = topic;
       new Baseline(epoch, ofLeaves.stream().filter(key -> key.topic() == id).toList())
-          .store(target, topic);
+          .store(draft, topic);
     }
+    target.claimFor(draft);
+    // An earlier run may have copied another backup.
+    Set<String> wanted = copier.filesListedBy(draft, manifests);
+    copier.deleteFromTarget(
+        copier.filesInTarget().stream().filter(key -> !wanted.contains(key)).toList());
+    draft.publish(copier.workforce());
     if (!cluster.format(target)) {
       throw new IOException("another cluster was made in the target meanwhile");
     }
@@ -177,26 +187,34 @@ public final class Restore {
       } else {
         ManifestKey key =
             ManifestKey.of(layout.cluster(), leaf, nearest.epoch(), nearest.counter(), 1, 0);
-        StoredManifest.load(target, nearest).inheritedBy(leaf).save(target, key.key());
+        StoredManifest.load(draft, nearest).inheritedBy(leaf).save(draft, key.key());
         ofLeaves.add(key);
       }
     }
     return ofLeaves;
   }
 
-  /** A region that had no manifest needs one all the same, to record the deletes so far. */
+  /**
+   * A region that had no manifest needs one all the same, to record the deletes so far, or to show
+   * a {@link Census} that nothing of its parent is missing.
+   */
   private List<ManifestKey> emptyForTheRest(
       RegionLayout layout, List<ManifestKey> ofLeaves, long lastDelete) throws IOException {
     Set<Integer> covered = ofLeaves.stream().map(ManifestKey::region).collect(Collectors.toSet());
     List<Integer> rest =
-        layout.leaves().filter(leaf -> lastDelete > 0 && !covered.contains(leaf)).boxed().toList();
+        layout
+            .leaves()
+            .filter(leaf -> lastDelete > 0 || layout.parent(leaf).isPresent())
+            .filter(leaf -> !covered.contains(leaf))
+            .boxed()
+            .toList();
     return copier
         .workforce()
         .map(
             rest,
             leaf -> {
               ManifestKey key = ManifestKey.of(layout.cluster(), leaf, 1, 1, 1, 0);
-              StoredManifest.empty(leaf).pastDelete(lastDelete).save(target, key.key());
+              StoredManifest.empty(leaf).pastDelete(lastDelete).save(draft, key.key());
               return key;
             });
   }
@@ -214,27 +232,39 @@ public final class Restore {
     try {
       manifest = StoredManifest.load(source, key);
     } catch (NoSuchFileException | MalformedException _) {
-      giveUp(key, new DataLossException(key.key() + " is missing or damaged"));
+      giveUp(key.region(), new DataLossException(key.key() + " is missing or damaged"));
       return Optional.empty();
     }
     Set<FileInfo> lost = new HashSet<>();
-    copier.copyFiles(
-        manifest,
-        Trust.NONE,
+    Copier.LossPolicy onLoss =
         (file, loss) -> {
-          giveUp(key, loss);
+          giveUp(key.region(), loss);
           lost.add(file);
-        },
-        () -> {});
+        };
+    for (FileInfo file : cutShort(manifest)) {
+      onLoss.handle(file, new DataLossException(file.name() + " is damaged: it is cut short"));
+    }
+    copier.copyFiles(manifest.forNewCluster(lost), Set.of(), onLoss, () -> {});
     ManifestKey copy = key.asFirst();
-    manifest.forNewCluster(lost).save(target, copy.key());
+    manifest.forNewCluster(lost).save(draft, copy.key());
     return Optional.of(copy);
   }
 
-  private void giveUp(ManifestKey manifest, DataLossException loss) throws DataLossException {
+  /** A read of such a file fails as it would in an outage, so only a listing shows the damage. */
+  private List<FileInfo> cutShort(StoredManifest manifest) throws IOException {
+    Map<String, Long> sizes = new HashMap<>();
+    for (String folder : manifest.folders()) {
+      source.describe(folder).forEach(object -> sizes.put(object.key(), object.bytes()));
+    }
+    return manifest.files().stream()
+        .filter(file -> sizes.getOrDefault(file.name(), file.bytes()) < file.bytes())
+        .toList();
+  }
+
+  private void giveUp(int region, DataLossException loss) throws DataLossException {
     if (!acceptLoss) {
       throw loss;
     }
-    LOG.warn("region {} loses points: {}", manifest.region(), loss.getMessage());
+    LOG.warn("region {} loses points: {}", region, loss.getMessage());
   }
 }

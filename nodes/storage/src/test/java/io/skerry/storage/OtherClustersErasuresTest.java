@@ -1,0 +1,138 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.logclient.Baseline;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.series.retention.AuditLine;
+import io.skerry.series.retention.AuditLog;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Selector;
+import io.skerry.storage.backup.Backup;
+import io.skerry.storage.backup.Copier;
+import io.skerry.storage.backup.Restore;
+import io.skerry.storage.backup.Workforce;
+import io.skerry.storage.manifest.Manifest;
+import io.skerry.testkit.SimStore;
+import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A restore also reads the audit of a cluster that was not backed up, whose ids are its own. */
+class OtherClustersErasuresTest {
+  private static final long BACKUP_MILLIS = 1_000;
+
+  private final Rig rig = new Rig(1, 1);
+  private final SimStore original = rig.world.store();
+  private final SimStore other = emptyStore();
+  private final SimStore restored = emptyStore();
+
+  @BeforeEach
+  void formatBoth() throws IOException {
+    ClusterSpec cluster = rig.world.cluster();
+    cluster.format(original);
+    new ClusterSpec("other", 1, List.of(), cluster.founders()).format(other);
+    rig.write(0, 2, 0);
+    rig.flush(0);
+  }
+
+  @Test
+  void itsErasureFromBeforeTheBackupIsNotApplied() throws IOException {
+    erase(other, 500, 500, 1);
+    erase(other, 1_500, 1_500, 2);
+    assertThat(markersAppliedBy(backUp())).containsExactly(2L);
+  }
+
+  @Test
+  void itsPlainDeleteIsNeitherAppliedNorHandedOn() throws IOException {
+    AuditLog.store(other, new AuditLog.Page(List.of(lineOf(other, 500, 500, 1))));
+    finishElsewhere(700);
+    assertThat(markersAppliedBy(backUp())).isEmpty();
+    assertThat(AuditLog.load(restored, 0)).isEmpty();
+  }
+
+  @Test
+  void itsErasureIsAppliedThoughTheOriginalsIdsHaveRunAhead() throws IOException {
+    finishElsewhere(90_000);
+    erase(other, 1_500, 1_500, 1);
+    assertThat(markersAppliedBy(backUp())).containsExactly(1L);
+    assertThat(AuditLog.erasures(restored)).extracting(AuditLine::id).containsExactly(1_500L);
+  }
+
+  @Test
+  void twoErasuresWithOneIdAreBothApplied() throws IOException {
+    Restore restore = backUp();
+    erase(original, 90_001, 1_400, 1);
+    erase(other, 90_001, 1_500, 2);
+    restore.erasures().learnFrom(original);
+    assertThat(markersAppliedBy(restore)).containsExactly(1L, 2L);
+    assertThatIOException().isThrownBy(() -> restore.erasures().undo(Set.of(90_001L)));
+  }
+
+  @Test
+  void anErasureThatASuccessorInheritedCountsOnceAndWhateverTheClockSaid() throws IOException {
+    Restore restore = backUp();
+    erase(original, 600, 600, 1);
+    AuditLog.store(other, new AuditLog.Page(AuditLog.load(original, 0)));
+    restore.erasures().learnFrom(other);
+    assertThat(restore.erasures().ids()).containsExactly(600L);
+    restore.erasures().learnFrom(original);
+    assertThat(markersAppliedBy(restore)).containsExactly(1L);
+  }
+
+  /** The original has finished a delete that did not reach its region, and has not purged it. */
+  private void finishElsewhere(long id) throws IOException {
+    Deletes deletes =
+        Deletes.NONE.with(1, id, deletion(0), new Deletes.Reach(List.of(), 1)).reached(id, 0);
+    SettingsStore.update(original, old -> old.with(Deletes.SETTING, deletes));
+  }
+
+  private static void erase(SimStore cluster, long id, long atMillis, long marker)
+      throws IOException {
+    AuditLog.store(
+        cluster,
+        new AuditLog.Page(
+            List.of(lineOf(cluster, id, atMillis, marker), AuditLine.ofPurge(id, atMillis, ""))));
+  }
+
+  private static AuditLine lineOf(SimStore cluster, long id, long atMillis, long marker)
+      throws IOException {
+    return AuditLine.ofDelete(
+        new Deletes.Delete(id, 0, atMillis, deletion(marker), Deletes.Reach.EVERYWHERE),
+        "",
+        ClusterSpec.load(cluster).orElseThrow().id());
+  }
+
+  /** The marker is its start, by which a tombstone tells which delete it is. */
+  private static Deletion deletion(long marker) {
+    return new Deletion(List.of(Selector.of(List.of())), marker, Long.MAX_VALUE);
+  }
+
+  private Restore backUp() throws IOException {
+    SimStore backups = emptyStore();
+    new Backup(new Copier(original, backups, Workforce.SERIAL)).run(BACKUP_MILLIS);
+    return new Restore(
+        new Copier(backups, restored, Workforce.SERIAL), OptionalLong.empty(), false);
+  }
+
+  private List<Long> markersAppliedBy(Restore restore) throws IOException {
+    restore.erasures().learnFrom(other);
+    restore.run("new", rig.world.cluster().founders());
+    ManifestKey key = Baseline.load(restored, 0).manifests().getFirst();
+    return Manifest.load(restored, 0, key.checkpoint()).tombstones().list().stream()
+        .map(tombstone -> tombstone.deletion().minNanos())
+        .toList();
+  }
+
+  private SimStore emptyStore() {
+    return new SimWorld(0, rig.world.cluster()).store();
+  }
+}
