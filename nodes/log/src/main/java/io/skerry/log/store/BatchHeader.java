@@ -1,12 +1,16 @@
 package io.skerry.log.store;
 
 import io.skerry.base.bytes.Bytes;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What precedes each group commit in a segment. Batches are numbered without gaps, and each is
  * synced before the next is written. So a bad batch with a later one behind it was damaged at rest,
  * while a bad last one may just be torn.
+ *
+ * <p>Behind the last batch lie bytes that writers chose: those of a torn batch, or what a reused
+ * file held. So each start numbers its batches from a secret, which no look-alike can come near.
  *
  * @param length the bytes of {@link JournalRecord}s that follow
  */
@@ -17,6 +21,10 @@ record BatchHeader(long number, int length, int checksum) {
   private static final int MAGIC = 0x014A4B53;
 
   private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
+
+  static long firstNumber(RandomGenerator random) {
+    return random.nextLong(1L << 48, 1L << 62);
+  }
 
   /** Fills in the header of the batch that lies between two offsets. */
   static void stamp(byte[] array, int from, int to, long number, long generation) {

@@ -34,12 +34,13 @@ public final class DiskContents implements TopicLog.Recorder {
   long imageGeneration;
 
   Set<Long> segmentsAwaited = Set.of();
-  long nextBatch = 1;
 
   private final Disk disk;
   private final ClusterSpec cluster;
   private final LogSettings settings;
   private final Map<Long, StoredFile> segments = new TreeMap<>();
+
+  private long nextBatch;
 
   /** Whether entries that may have been acknowledged are known to be gone. */
   private boolean damaged;
@@ -156,14 +157,13 @@ public final class DiskContents implements TopicLog.Recorder {
       file.sync();
       file.read(0, bytes, 0, bytes.length);
     }
-    for (int at = 0; at < bytes.length; ) {
+    int at = 0;
+    while (true) {
       BatchHeader header = BatchHeader.at(bytes, at, segment.generation);
-      if (header != null && header.number() > nextBatch) {
-        return false;
-      }
-      if (header == null || header.number() < nextBatch || !header.recordsIntact(bytes, at)) {
-        at++;
-        continue;
+      if (header == null || header.number() != nextBatch || !header.recordsIntact(bytes, at)) {
+        // No writer's bytes lie at the very start.
+        boolean misplaced = at == 0 && header != null && header.number() != nextBatch;
+        return !misplaced && !holdsLaterBatch(bytes, at, segment.generation);
       }
       ByteReader in = new ByteReader(new Slice(bytes, at + BatchHeader.BYTES, header.length()));
       while (in.hasRemaining()) {
@@ -177,7 +177,17 @@ public final class DiskContents implements TopicLog.Recorder {
       at = in.position();
       nextBatch++;
     }
-    return true;
+  }
+
+  /** Only a number that the bytes before it leave room for counts. */
+  private boolean holdsLaterBatch(byte[] bytes, int from, long generation) {
+    for (int at = from; at < bytes.length; at++) {
+      BatchHeader header = BatchHeader.at(bytes, at, generation);
+      if (header != null && header.number() > nextBatch && header.number() <= nextBatch + at) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean replay(JournalRecord record, StoredFile segment, int end) {

@@ -39,7 +39,7 @@ final class FloorFiles {
     for (int turn = 0; turn < 2; turn++) {
       try (DiskFile file = disk.open(name(turn))) {
         file.sync();
-        Optional<Content> content = Framed.read(file).map(FORMAT::decode);
+        Optional<Content> content = Framed.read(file, List.of(FORMAT)).map(FORMAT::decode);
         if (content.isPresent() && content.get().serial > serial) {
           serial = content.get().serial;
           latest = content.get().topics;

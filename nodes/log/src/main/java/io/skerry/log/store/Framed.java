@@ -1,5 +1,6 @@
 package io.skerry.log.store;
 
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
@@ -67,10 +68,11 @@ final class Framed {
   }
 
   /**
-   * The encoded value, unless it is damaged. Its version is left for the decoder to refuse, since
-   * to take an unknown one for damage would discard data that another release can read.
+   * The encoded value, unless it is damaged or belongs in another kind of file. Its version is left
+   * for the decoder to refuse, since to take an unknown one for damage would discard data that
+   * another release can read.
    */
-  static Optional<byte[]> read(DiskFile file) throws IOException {
+  static Optional<byte[]> read(DiskFile file, List<StoredFormat<?>> formats) throws IOException {
     byte[] prefix = new byte[Integer.BYTES];
     if (file.size() < prefix.length) {
       return Optional.empty();
@@ -83,7 +85,11 @@ final class Framed {
     byte[] encoded = new byte[length];
     file.read(prefix.length, encoded, 0, length);
     int checked = length - Integer.BYTES;
-    boolean sound = Bytes.crc32c(encoded, 0, checked) == Bytes.getInt(encoded, checked);
-    return sound ? Optional.of(encoded) : Optional.empty();
+    if (Bytes.crc32c(encoded, 0, checked) != Bytes.getInt(encoded, checked)) {
+      return Optional.empty();
+    }
+    String name = new ByteReader(Slice.of(encoded)).readString();
+    boolean expected = formats.stream().anyMatch(format -> format.name().equals(name));
+    return expected ? Optional.of(encoded) : Optional.empty();
   }
 }

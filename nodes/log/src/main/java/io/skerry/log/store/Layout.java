@@ -1,6 +1,7 @@
 package io.skerry.log.store;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import java.io.IOException;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the header of an {@link IndexFile} or a {@link RunFile} says. */
 record Layout(Optional<Image> image, List<Placed> runs, long size) {
+  static final List<StoredFormat<?>> FORMATS = List.of(IndexFile.FORMAT, RunFile.FORMAT);
+
   /**
    * A run, and where it lies.
    *
@@ -27,7 +30,7 @@ record Layout(Optional<Image> image, List<Placed> runs, long size) {
   static Optional<Layout> read(Disk disk, String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
       long size = file.size();
-      return Framed.read(file).map(header -> decode(Slice.of(header), size));
+      return Framed.read(file, FORMATS).map(header -> decode(Slice.of(header), size));
     }
   }
 

@@ -70,9 +70,8 @@ public final class LogStore {
         .mayRegroup(settings.segmentBytes())) {
       segment.regroupedIn = memory;
     }
-    journal =
-        new Journal(
-            context, settings.pageBytes() / 4, segment, contents.nextBatch, this::onDurable);
+    long firstBatch = BatchHeader.firstNumber(context.loop().random());
+    journal = new Journal(context, settings.pageBytes() / 4, segment, firstBatch, this::onDurable);
     damage = new DamageCount(context.metrics());
     reader = new EntryReader(context, journal, damage);
     copies = new CopyWriter(context, settings, catalog);
