@@ -1,6 +1,7 @@
 package io.skerry.base.cluster;
 
 import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
@@ -26,8 +27,8 @@ public final class NodeDirectory {
       StoredFormat.of("skerry-incarnation", 1, Incarnation.class);
 
   /**
-   * How many of a node's incarnations are kept, for {@link #rulesOut}. Keeping more than one also
-   * lets a listing find a node that registers meanwhile.
+   * How many of a node's incarnations are listed. Keeping more than one lets a listing find a node
+   * that registers meanwhile. Each earlier one leaves an empty object, for {@link #rulesOut}.
    */
   private static final int KEPT = 16;
 
@@ -48,6 +49,10 @@ public final class NodeDirectory {
     }
     for (String key : earlier) {
       if (numberIn(key) <= number - KEPT) {
+        Optional<Incarnation> past = load(store, key);
+        if (past.isPresent()) {
+          store.put(pastKeyOf(past.get()), Slice.EMPTY);
+        }
         store.delete(key);
       }
     }
@@ -59,13 +64,10 @@ public final class NodeDirectory {
     return newestUnder(store, prefix(node.role(), node.id()), List.of()).stream().findFirst();
   }
 
-  /** Whether this store is known not to be the one that gave an incarnation out. */
+  /** Whether this store has no record of having given an incarnation out. */
   public static boolean rulesOut(ObjectStore store, Incarnation start) throws IOException {
-    String key = keyOf(start);
-    Optional<Incarnation> stored = store.get(key).flatMap(bytes -> decode(key, bytes));
-    return stored.isPresent()
-        ? stored.get().token() != start.token()
-        : newest(store, start.node()).map(Incarnation::number).orElse(0L) < start.number();
+    return load(store, keyOf(start)).filter(stored -> stored.token() == start.token()).isEmpty()
+        && store.get(pastKeyOf(start)).isEmpty();
   }
 
   /**
@@ -114,6 +116,10 @@ public final class NodeDirectory {
     return store.list(prefix).stream().filter(KEY.asMatchPredicate()).toList();
   }
 
+  private static Optional<Incarnation> load(ObjectStore store, String key) throws IOException {
+    return store.get(key).flatMap(bytes -> decode(key, bytes));
+  }
+
   private static Optional<Incarnation> decode(String key, byte[] stored) {
     try {
       return Optional.of(FORMAT.decode(stored)).filter(found -> key.equals(keyOf(found)));
@@ -125,6 +131,12 @@ public final class NodeDirectory {
 
   private static String keyOf(Incarnation start) {
     return prefix(start.node().role(), start.node().id()) + start.number();
+  }
+
+  private static String pastKeyOf(Incarnation start) {
+    NodeInfo node = start.node();
+    return "incarnations/past/%s/%s/%s-%s"
+        .formatted(node.role().label(), node.id(), start.number(), start.token());
   }
 
   private static String folderOf(String key) {
