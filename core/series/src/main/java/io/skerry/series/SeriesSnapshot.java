@@ -1,6 +1,7 @@
 package io.skerry.series;
 
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * One region's data at one moment. Immutable and safe to read from several threads. Reads may block
@@ -20,6 +21,26 @@ public interface SeriesSnapshot extends AutoCloseable {
   /** Reports the values that one label has among the selected series, maybe repeatedly. */
   default void labelValues(String name, Selection selection, ScanGuard guard, LabelSink values) {
     DistinctLabels.values(this, name, selection, guard, values);
+  }
+
+  /** How far a snapshot reached. It pins none of the snapshot's data. */
+  interface Extent {
+    Extent NOTHING = new Extent() {};
+  }
+
+  /**
+   * Reports, maybe repeatedly, each series that has a point from {@code sinceNanos} on and that an
+   * earlier snapshot of the region may have lacked. It may report others that have lately been
+   * written, too. Returns what to pass to a later snapshot.
+   */
+  default Extent seriesBeyond(Extent earlier, long sinceNanos, Consumer<SeriesKey> found) {
+    var recent = new Selection(List.of(), sinceNanos, Long.MAX_VALUE, Selection.Need.LABELS);
+    try (SeriesCursor series = open(recent, ScanGuard.NONE)) {
+      while (series.next()) {
+        found.accept(series.key());
+      }
+    }
+    return Extent.NOTHING;
   }
 
   /** A blocking job that brings into the caches what some scans will read from one file. */

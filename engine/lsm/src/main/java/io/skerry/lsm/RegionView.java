@@ -9,6 +9,7 @@ import io.skerry.series.Labels;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -150,6 +151,11 @@ record RegionView(
       }
     }
     return parts;
+  }
+
+  @Override
+  public Extent seriesBeyond(Extent earlier, long sinceNanos, Consumer<SeriesKey> found) {
+    return RegionExtent.advance(earlier, this, sinceNanos, found);
   }
 
   @Override

@@ -66,7 +66,7 @@ class LimiterTest implements Sender {
   @Test
   void aTokenThatGrewPastItsLimitElsewhereIsNotFreedBySilentLeaders() {
     limit(Limit.NEW_SERIES_PER_HOUR, 10);
-    var use = new UsageMessage.Use(token(), 11, 0, List.of(new Growth(11, "m", "m{}", host())));
+    var use = new UsageMessage.Use(token(), 11, 0, List.of(new Growth(11, "m", "m{}", host())), 0);
     rig.world
         .addHost(Role.GATEWAY, "g2")
         .start(

@@ -29,15 +29,31 @@ public sealed interface SeriesMessage {
    * @param uncheckedRows those of regions whose series the node could not tell
    * @param newFields a bit for each field of each row, in order, that is set if its series is new.
    *     Format level 1 leaves it empty
+   * @param unsure whether some that it calls new may be stored after all, since their region could
+   *     not be read in time
    */
   @Tag(2)
   record Counted(
-      long id, int newSeries, int exampleRow, int exampleField, int uncheckedRows, long[] newFields)
+      long id,
+      int newSeries,
+      int exampleRow,
+      int exampleField,
+      int uncheckedRows,
+      long[] newFields,
+      boolean unsure)
       implements SeriesMessage {}
 
-  /** Says that the rows of a {@link Count} are paid for, so that their series are no longer new. */
+  /**
+   * Says that the rows of a {@link Count} are stored, so that their series are no longer new.
+   *
+   * @param newFields those of the {@link Counted}. Unless it is empty, a {@link Learned} answers
+   */
   @Tag(3)
-  record Learn(Slice rows) implements SeriesMessage {}
+  record Learn(Slice rows, long id, long[] newFields) implements SeriesMessage {}
+
+  /** How many of a {@link Learn}'s new series no other write has paid for meanwhile. */
+  @Tag(6)
+  record Learned(long id, int unpaidSeries) implements SeriesMessage {}
 
   /** Asks whether a stored point is its series' first in a {@link #WINDOW}. */
   @Tag(4)

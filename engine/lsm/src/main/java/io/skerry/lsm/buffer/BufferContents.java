@@ -1,6 +1,7 @@
 package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.PackedKeys;
 import io.skerry.lsm.scan.Source;
@@ -8,8 +9,11 @@ import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
 import java.lang.invoke.VarHandle;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A {@link RowTable} at one moment. The arrays are shared with the writer, and the counts and the
@@ -28,6 +32,7 @@ public final class BufferContents implements Source {
   final int streamCount;
   final Schemas schemas;
   final LabelIndex labels;
+  private final Object identity;
   private final long minNanos;
   private final long maxNanos;
 
@@ -38,6 +43,7 @@ public final class BufferContents implements Source {
       StreamIndex streams,
       Schemas schemas,
       LabelIndex labels,
+      Object identity,
       long minNanos,
       long maxNanos) {
     this.rows = rows;
@@ -51,6 +57,7 @@ public final class BufferContents implements Source {
     streamCount = streams.streamCount();
     this.schemas = schemas;
     this.labels = labels;
+    this.identity = identity;
     this.minNanos = minNanos;
     this.maxNanos = maxNanos;
   }
@@ -88,6 +95,31 @@ public final class BufferContents implements Source {
     for (int key = 0; key < keyCount; key++) {
       values.acceptValue(keyBytes, keyStart(key), keyLength(key), name);
     }
+  }
+
+  /** The same for every moment of one table. It refers to none of the table's memory. */
+  public Object identity() {
+    return identity;
+  }
+
+  /** Reports the series of the streams from {@code first} on, and returns the count of streams. */
+  public int seriesFromStream(int first, Consumer<SeriesKey> found) {
+    ByteWriter scratch = new ByteWriter();
+    SeriesKey key = new SeriesKey();
+    for (int stream = first; stream < streamCount; stream++) {
+      int schema = Streams.schema(records, stream);
+      int start = Streams.keyStart(records, stream);
+      int length = Streams.keyLength(records, stream);
+      schemas.forEachField(
+          schema,
+          (_, suffixAt) -> {
+            Slice name = schemas.name(schema, suffixAt, scratch);
+            String metric =
+                new String(name.array(), name.offset(), name.length(), StandardCharsets.UTF_8);
+            found.accept(key.set(metric, keyBytes, start, length));
+          });
+    }
+    return streamCount;
   }
 
   /** Sorts and codes the rows. */

@@ -20,6 +20,7 @@ final class RowTable {
   private final ByteKeyTable schemas = new ByteKeyTable();
 
   private final LabelIndex labels;
+  private final Object identity = new Object();
   private final IntList schemaStarts = new IntList();
   private long fieldCount;
 
@@ -53,6 +54,7 @@ final class RowTable {
         streams,
         new Schemas(schemas.arena(), schemaStarts.array(), schemas.size()),
         labels,
+        identity,
         minNanos,
         maxNanos);
   }

@@ -1,11 +1,13 @@
 package io.skerry.gateway.limits;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +16,14 @@ import java.util.Objects;
 /** What one token has written through all gateways, and what it may still write. */
 final class Account {
   private static final Duration HOUR = Duration.ofHours(1);
+  private static final long WRITE_LIFE_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int METRICS_KEPT = 16;
 
   /** A metric's growth, until it has had none for an hour. */
   private record Growing(Growth growth, long lastNanos) {}
+
+  /** Another gateway's word for its writes on their way. It lapses once they must have ended. */
+  private record Reserved(long series, long heardNanos) {}
 
   final String token;
   final Allowance points;
@@ -30,6 +36,9 @@ final class Account {
   private final RecentCount refusedLastHour;
   private final RecentCount refusedSeriesLastMinute;
   private final Map<String, Growing> growing = new LinkedHashMap<>();
+
+  private final Map<Address, Reserved> reservedElsewhere = new HashMap<>();
+  private long reservedHere;
 
   // What the other gateways have not been told yet.
   private long untoldPoints;
@@ -77,6 +86,17 @@ final class Account {
     addPoints(count, nowNanos);
   }
 
+  /** Keeps room for the new series of a write on its way. A negative count frees it. */
+  void reserveSeries(long count) {
+    reservedHere += count;
+  }
+
+  /** The new series that writes on their way, through any gateway, may yet be charged. */
+  long reservedSeries(long nowNanos) {
+    reservedElsewhere.values().removeIf(each -> nowNanos - each.heardNanos > WRITE_LIFE_NANOS);
+    return reservedHere + reservedElsewhere.values().stream().mapToLong(Reserved::series).sum();
+  }
+
   void grow(Growth growth, long nowNanos) {
     newSeriesHere.add(growth.newSeries());
     untoldGrowth.add(growth);
@@ -100,14 +120,17 @@ final class Account {
   }
 
   UsageMessage.Use takeUntold() {
-    var use = new UsageMessage.Use(token, untoldPoints, untoldRefusals, List.copyOf(untoldGrowth));
+    var use =
+        new UsageMessage.Use(
+            token, untoldPoints, untoldRefusals, List.copyOf(untoldGrowth), reservedHere);
     untoldPoints = 0;
     untoldRefusals = 0;
     untoldGrowth.clear();
     return use;
   }
 
-  void heard(UsageMessage.Use use, long nowNanos) {
+  void heard(Address from, UsageMessage.Use use, long nowNanos) {
+    reservedElsewhere.put(from, new Reserved(use.reservedSeries(), nowNanos));
     addPoints(use.points(), nowNanos);
     refusedLastHour.add(use.refusedWrites(), nowNanos);
     use.growth().forEach(growth -> addGrowth(growth, nowNanos));

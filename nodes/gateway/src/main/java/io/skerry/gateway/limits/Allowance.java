@@ -49,6 +49,11 @@ final class Allowance {
     used = Math.max(used(nowNanos), theirs);
   }
 
+  /** How much fits now. */
+  double room(long nowNanos) {
+    return isSet() ? limit - used(nowNanos) : Double.POSITIVE_INFINITY;
+  }
+
   /** How long until an amount fits; 0 if it does now. */
   long nanosUntilRoom(long amount, long nowNanos) {
     double excess = used(nowNanos) + amount - limit;

@@ -30,6 +30,10 @@ public record Growth(long newSeries, String metric, String example, String host)
     return new Slice(rows.bodies(), Rows.keyOffset(body), Rows.keyLength(rows.bodies(), body));
   }
 
+  Growth withCount(long count) {
+    return new Growth(count, metric, example, host);
+  }
+
   /** The sum, with the later one's example. */
   Growth plus(Growth later) {
     return new Growth(newSeries + later.newSeries, later.metric, later.example, later.host);

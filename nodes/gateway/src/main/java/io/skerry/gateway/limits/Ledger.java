@@ -103,7 +103,7 @@ final class Ledger {
         }
       }
       case UsageMessage.Report(List<UsageMessage.Use> uses) ->
-          uses.forEach(use -> account(use.token()).heard(use, now));
+          uses.forEach(use -> account(use.token()).heard(from, use, now));
     }
   }
 

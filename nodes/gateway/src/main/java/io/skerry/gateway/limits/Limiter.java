@@ -25,10 +25,14 @@ public final class Limiter {
   private static final Duration TELL_LIMITED_POINTS = Duration.ofMillis(100);
   private static final Duration TELL_OTHERWISE = Duration.ofSeconds(1);
 
+  /** A write that others keep from its room is counted again after this, or its age if more. */
+  private static final Duration RECOUNT_MIN = Duration.ofMillis(20);
+
   private final Loop loop;
   private final GatewayNode gateway;
   private final Ledger ledger;
   private final SeriesChecks checks;
+  private final Claims claims;
   private final GrowthSampler sampler;
 
   /** The named tokens' metrics show 0 from the start, so that a monitor sees their first rise. */
@@ -40,6 +44,7 @@ public final class Limiter {
     Network.Channel<SeriesMessage> channel =
         context.network().open(SeriesMessage.PROTOCOL, this::receive);
     checks = new SeriesChecks(context, gateway, channel);
+    claims = new Claims(loop, channel);
     sampler = new GrowthSampler(loop, gateway, channel, this::grow);
   }
 
@@ -64,10 +69,10 @@ public final class Limiter {
     Charged write = new Charged(account, rows, sender);
     if (!account.newSeries.isSet()) {
       gateway.write(rows, arrivedNanos, write);
-    } else if (checks.isFull()) {
+    } else if (checks.waitingBytes() + claims.heldBytes() >= gateway.settings().memoryBytes() / 4) {
       write.onResult(new WriteResult.Refused("too many writes wait for a count of new series"));
     } else {
-      checks.count(rows, sender.host(), check -> onChecked(check, write, arrivedNanos));
+      count(rows, write, arrivedNanos);
     }
   }
 
@@ -76,14 +81,26 @@ public final class Limiter {
     return ledger.gateways();
   }
 
-  /** Either charges all the write's new series, or goes on without them. */
-  private void onChecked(SeriesChecks.Check check, Charged write, long arrivedNanos) {
+  private void count(RoutedRows rows, Charged write, long arrivedNanos) {
+    double room = write.account.newSeries.room(loop.nowNanos());
+    checks.count(rows, write.sender.host(), check -> onChecked(check, room, write, arrivedNanos));
+  }
+
+  /**
+   * Either keeps room for all the write's new series, or goes on without them.
+   *
+   * <p>Series are charged once stored, so none that had been charged when the leaders were asked is
+   * among the new. Later charges, and writes on their way, may be for these very series. So only
+   * {@code roomWhenAsked} can show that they do not fit.
+   */
+  private void onChecked(
+      SeriesChecks.Check check, double roomWhenAsked, Charged write, long arrivedNanos) {
+    long now = loop.nowNanos();
+    double room = write.account.newSeries.room(now);
     Growth growth = check.growth();
     Account account = write.account;
     // A fault must not stop a token that keeps to its limit, nor free one that does not.
-    if (!check.isWhole()
-        && account.newSeries.isSet()
-        && account.isGrowingTooFast(loop.nowNanos())) {
+    if (!check.isWhole() && account.newSeries.isSet() && account.isGrowingTooFast(now)) {
       countRefusal(account, Limit.NEW_SERIES_PER_HOUR);
       write.onResult(
           new WriteResult.Refused(
@@ -91,12 +108,43 @@ public final class Limiter {
                   .formatted(account.token)));
     } else if (growth == null) {
       gateway.write(check.rows(), arrivedNanos, write);
-    } else if (account.newSeries.nanosUntilRoom(growth.newSeries(), loop.nowNanos()) == 0) {
-      check.learn();
-      grow(account, growth);
+    } else if (growth.newSeries() + account.reservedSeries(now) <= room) {
+      reserve(account, growth.newSeries());
+      write.claim = claims.open(check.shares(), unpaid -> charge(account, growth, unpaid));
       gateway.write(check.rows(), arrivedNanos, write);
-    } else {
+    } else if (check.isSure() && growth.newSeries() > Math.max(room, roomWhenAsked)) {
       writeKnownSeries(check, growth, write, arrivedNanos);
+    } else {
+      countAgain(check, write, arrivedNanos);
+    }
+  }
+
+  private void countAgain(SeriesChecks.Check check, Charged write, long arrivedNanos) {
+    Duration age = Duration.ofNanos(loop.nowNanos() - arrivedNanos);
+    Duration delay = age.compareTo(RECOUNT_MIN) > 0 ? age : RECOUNT_MIN;
+    if (age.plus(delay)
+            .plus(SeriesChecks.DEADLINE)
+            .compareTo(gateway.settings().admissionDeadline())
+        < 0) {
+      checks.hold(check, delay, () -> count(check.rows(), write, arrivedNanos));
+    } else {
+      countRefusal(write.account, Limit.NEW_SERIES_PER_HOUR);
+      write.onResult(
+          new WriteResult.Refused(
+              "it is not yet known whether the new series fit in the limit of the token "
+                  + write.account.token));
+    }
+  }
+
+  private void reserve(Account account, long series) {
+    account.reserveSeries(series);
+    ledger.tell(account, TELL_LIMITED_SERIES);
+  }
+
+  private void charge(Account account, Growth reserved, long unpaid) {
+    reserve(account, -reserved.newSeries());
+    if (unpaid > 0) {
+      grow(account, reserved.withCount(unpaid));
     }
   }
 
@@ -143,6 +191,8 @@ public final class Limiter {
   private void receive(Address from, SeriesMessage message) {
     if (message instanceof SeriesMessage.Counted counted) {
       checks.onCounted(from, counted);
+    } else if (message instanceof SeriesMessage.Learned learned) {
+      claims.onLearned(from, learned);
     } else if (message instanceof SeriesMessage.Probed probed) {
       sampler.onProbed(probed);
     }
@@ -157,6 +207,8 @@ public final class Limiter {
     /** The rows, if the sampler has yet to see them. A checked write needs no sampling. */
     private @Nullable RoutedRows unsampled;
 
+    Claims.@Nullable Claim claim;
+
     Charged(Account account, RoutedRows rows, Sender sender) {
       this.account = account;
       points = rows.points();
@@ -166,6 +218,11 @@ public final class Limiter {
 
     @Override
     public void onResult(WriteResult result) {
+      if (claim != null && result instanceof WriteResult.Stored) {
+        claim.settle();
+      } else if (claim != null) {
+        claim.drop();
+      }
       if (result instanceof WriteResult.Refused) {
         usePoints(account, -points);
       } else if (result instanceof WriteResult.Stored) {

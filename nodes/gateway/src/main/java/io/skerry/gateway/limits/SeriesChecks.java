@@ -13,19 +13,17 @@ import io.skerry.rows.RoutedRows;
 import io.skerry.write.SeriesHashes;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks leaders which of a write's series are new, before any of it is sent. */
 final class SeriesChecks {
-  private static final Duration DEADLINE = SeriesMessage.PATIENCE.plusMillis(500);
+  static final Duration DEADLINE = SeriesMessage.PATIENCE.plusMillis(500);
 
   /** A check's own memory, and an allowance for each row's hashes. */
   private static final int OVERHEAD_BYTES = 1024;
@@ -36,7 +34,6 @@ final class SeriesChecks {
   private static final class Question {
     final SeriesHashes.Writer hashes;
     int rows;
-    BitSet newFields = new BitSet();
 
     Question(int schemas) {
       hashes = new SeriesHashes.Writer(schemas);
@@ -50,12 +47,13 @@ final class SeriesChecks {
     private final String host;
     private final Consumer<Check> onDone;
     private final Map<Address, Question> unanswered = new LinkedHashMap<>();
-    private final List<Map.Entry<Address, Question>> withNewSeries = new ArrayList<>();
+    private final Map<Address, Claims.Share> withNewSeries = new LinkedHashMap<>();
     private final Loop.Timer deadline = loop.after(DEADLINE, this::finish);
     private final long bytes;
     private SeriesMessage.@Nullable Counted example;
     private long newSeries;
     private int unchecked;
+    private boolean unsure;
 
     private Check(RoutedRows rows, String host, Consumer<Check> onDone) {
       this.rows = rows;
@@ -73,6 +71,11 @@ final class SeriesChecks {
       return unchecked == 0;
     }
 
+    /** Whether every series that leaders called new was so when they were asked. */
+    boolean isSure() {
+      return !unsure;
+    }
+
     /** Null if no series is new. */
     @Nullable Growth growth() {
       if (example == null) {
@@ -86,21 +89,17 @@ final class SeriesChecks {
     /** The write without its new series. Null if a leader of the last release did not name them. */
     @Nullable RoutedRows knownRows() {
       KnownRows known = new KnownRows(rows);
-      for (Map.Entry<Address, Question> asked : withNewSeries) {
-        Question question = asked.getValue();
-        if (question.newFields.isEmpty()) {
+      for (Claims.Share share : withNewSeries.values()) {
+        if (share.newFields().isEmpty()) {
           return null;
         }
-        known.markNew(new SeriesHashes.Reader(question.hashes.rows()), question.newFields);
+        known.markNew(new SeriesHashes.Reader(share.rows()), share.newFields());
       }
       return known.build(gateway.partitioner());
     }
 
-    /** Tells the leaders that the new series are paid for. */
-    void learn() {
-      for (Map.Entry<Address, Question> asked : withNewSeries) {
-        channel.send(asked.getKey(), new SeriesMessage.Learn(asked.getValue().hashes.rows()));
-      }
+    Map<Address, Claims.Share> shares() {
+      return withNewSeries;
     }
 
     private void ask() {
@@ -137,8 +136,10 @@ final class SeriesChecks {
       }
       unchecked += counted.uncheckedRows();
       if (counted.newSeries() > 0) {
-        question.newFields = BitSet.valueOf(counted.newFields());
-        withNewSeries.add(Map.entry(from, question));
+        BitSet newFields = BitSet.valueOf(counted.newFields());
+        withNewSeries.put(
+            from, new Claims.Share(question.hashes.rows(), newFields, counted.newSeries()));
+        unsure |= counted.unsure();
         newSeries += counted.newSeries();
         example = example == null || example.newSeries() < counted.newSeries() ? counted : example;
       }
@@ -183,8 +184,19 @@ final class SeriesChecks {
                 "Rows under a limit on new series that no leader could judge");
   }
 
-  boolean isFull() {
-    return waitingBytes >= gateway.settings().memoryBytes() / 4;
+  long waitingBytes() {
+    return waitingBytes;
+  }
+
+  /** Runs a task after a delay, for which an ended check's write counts as waiting. */
+  void hold(Check check, Duration delay, Runnable then) {
+    waitingBytes += check.bytes;
+    loop.after(
+        delay,
+        () -> {
+          waitingBytes -= check.bytes;
+          then.run();
+        });
   }
 
   void count(RoutedRows rows, String host, Consumer<Check> onDone) {

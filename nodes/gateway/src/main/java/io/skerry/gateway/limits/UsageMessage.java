@@ -23,6 +23,11 @@ public sealed interface UsageMessage {
   @Tag(3)
   record Report(List<Use> uses) implements UsageMessage {}
 
-  /** One token's share of a {@link Report}. */
-  record Use(String token, long points, long refusedWrites, List<Growth> growth) {}
+  /**
+   * One token's share of a {@link Report}.
+   *
+   * @param reservedSeries the new series in all the sender's writes that are now on their way
+   */
+  record Use(
+      String token, long points, long refusedWrites, List<Growth> growth, long reservedSeries) {}
 }

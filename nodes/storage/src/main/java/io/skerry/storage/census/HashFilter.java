@@ -39,6 +39,23 @@ final class HashFilter {
     return false;
   }
 
+  /** Takes in the members of another, which may not be used again. */
+  void addAll(HashFilter other) {
+    LongHashSet theirs = other.whole;
+    LongHashSet own = whole;
+    if (theirs != null) {
+      theirs.forEachLong(this::add);
+    } else if (own != null) {
+      words = other.words;
+      whole = null;
+      own.forEachLong(this::add);
+    } else {
+      for (int word = 0; word < Math.max(words.length, other.words.length); word++) {
+        words[wordOf(word)] |= other.words[other.wordOf(word)];
+      }
+    }
+  }
+
   void halve() {
     LongHashSet members = whole;
     if (members != null) {

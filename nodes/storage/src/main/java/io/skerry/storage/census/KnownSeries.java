@@ -4,16 +4,11 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.query.node.RegionSource;
 import io.skerry.rows.Partitioner;
-import io.skerry.series.ScanGuard;
-import io.skerry.series.Selection;
-import io.skerry.series.SeriesCursor;
-import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.write.SeriesHashes;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -21,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The hashes of the series in the regions that gateways have asked about. A table is read from the
- * region's buffers and files, so a flush, a move or a restart makes no series new.
+ * region's buffers and files, so a flush, a move or a restart makes no series new. Writes do not
+ * pass through it, so it must catch up with the region before its word that a series is new counts.
  */
 final class KnownSeries {
   /** A table is read again after this or up to twice this, and so forgets what has ended. */
@@ -34,6 +30,9 @@ final class KnownSeries {
   /** Growing or halving a table holds up the loop, for some milliseconds at this size. */
   private static final int TABLE_HASHES_MAX = 1 << 19;
 
+  /** What a region had beyond a table's extent, and how far it reached. */
+  private record Added(HashFilter hashes, SeriesSnapshot.Extent extent) {}
+
   /** One region's series, within one epoch. */
   final class Table {
     private final int region;
@@ -41,6 +40,15 @@ final class KnownSeries {
     private @Nullable HashFilter hashes;
     private boolean awaited = true;
     private Loop.Timer timer = loop.after(SeriesMessage.PATIENCE, this::stopWaiting);
+
+    private SeriesSnapshot.Extent extent = SeriesSnapshot.Extent.NOTHING;
+
+    // Moments, by the count in KnownSeries.now: when the last read to end was begun, when the last
+    // to succeed was, and the latest question that waits for one.
+    private long triedAt;
+    private long readAt;
+    private long wantedAt;
+    private boolean reading;
 
     private Table(int region, long epoch) {
       this.region = region;
@@ -57,12 +65,34 @@ final class KnownSeries {
       return awaited;
     }
 
+    /** Whether it has every series that was stored before a moment. */
+    boolean isCurrent(long moment) {
+      return readAt > moment;
+    }
+
+    /** Whether waiting for {@link #catchUp} from a moment is over, with or without success. */
+    boolean hasTried(long moment) {
+      return triedAt > moment || isDropped();
+    }
+
+    /** Sees to a read that begins after a moment. Questions that come meanwhile share the next. */
+    void catchUp(long moment) {
+      wantedAt = Math.max(wantedAt, moment);
+      if (!reading && !hasTried(wantedAt)) {
+        read();
+      }
+    }
+
     void add(long hash) {
       if (hashes != null && hashes.add(hash)) {
-        take(1);
-        if (hashes.size() > tableCapacity) {
-          halve(hashes);
-        }
+        grown(hashes, 1);
+      }
+    }
+
+    private void grown(HashFilter own, int by) {
+      take(by);
+      while (own.size() > tableCapacity) {
+        halve(own);
       }
     }
 
@@ -71,19 +101,53 @@ final class KnownSeries {
       onChange.run();
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private void onRead(Optional<HashFilter> read) {
-      if (tables.get(region) != this) {
+    private void read() {
+      reading = true;
+      long begunAt = now();
+      long sinceNanos = loop.wallMillis() * 1_000_000 - SeriesMessage.WINDOW.toNanos();
+      SeriesSnapshot.Extent earlier = extent;
+      scans.run(
+          region,
+          snapshot -> readBeyond(snapshot, earlier, sinceNanos),
+          added -> onRead(added, begunAt));
+    }
+
+    private void onRead(Optional<Added> added, long begunAt) {
+      reading = false;
+      triedAt = begunAt;
+      if (isDropped()) {
+        onChange.run();
         return;
       }
-      if (read.isEmpty()) {
+      if (added.isPresent()) {
+        readAt = begunAt;
+        extent = added.get().extent;
+        takeIn(added.get().hashes);
+        catchUp(wantedAt);
+      } else if (hashes == null) {
         dropAfter(RETRY_UNREADABLE);
       } else {
-        hashes = read.get();
-        take(hashes.size());
-        dropAfter(LIFETIME.plusMillis(loop.random().nextLong(LIFETIME.toMillis())));
+        catchUp(wantedAt);
       }
       stopWaiting();
+    }
+
+    private void takeIn(HashFilter added) {
+      HashFilter own = hashes;
+      if (own == null) {
+        hashes = added;
+        take(added.size());
+        dropAfter(LIFETIME.plusMillis(loop.random().nextLong(LIFETIME.toMillis())));
+      } else {
+        int before = own.size();
+        own.addAll(added);
+        grown(own, own.size() - before);
+      }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isDropped() {
+      return tables.get(region) != this;
     }
 
     private void dropAfter(Duration delay) {
@@ -107,13 +171,20 @@ final class KnownSeries {
   /** How many more hashes the tables may hold. */
   private long room;
 
-  /** Calls {@code onChange} when a table is no longer awaited. */
+  private long moments;
+
+  /** Calls {@code onChange} when a read ends, or a table is no longer awaited. */
   KnownSeries(NodeContext context, RegionSource regions, long memoryBytes, Runnable onChange) {
     loop = context.loop();
     scans = new RegionScans(loop, regions);
     this.onChange = onChange;
     room = memoryBytes / BYTES_PER_HASH;
     tableCapacity = Math.min(room / RegionScans.RUNNING_MAX, TABLE_HASHES_MAX);
+  }
+
+  /** A number that rises with each call, and so orders questions and reads. */
+  long now() {
+    return ++moments;
   }
 
   /** Begins to read the table if there is none, or if the region has since had another leader. */
@@ -126,8 +197,7 @@ final class KnownSeries {
     }
     Table next = new Table(region, epoch);
     tables.put(region, next);
-    long sinceNanos = loop.wallMillis() * 1_000_000 - SeriesMessage.WINDOW.toNanos();
-    scans.run(region, snapshot -> read(snapshot, sinceNanos), next::onRead);
+    next.read();
     return next;
   }
 
@@ -151,19 +221,20 @@ final class KnownSeries {
   }
 
   /** Runs off the loop. */
-  private HashFilter read(SeriesSnapshot snapshot, long sinceNanos) {
+  private Added readBeyond(
+      SeriesSnapshot snapshot, SeriesSnapshot.Extent earlier, long sinceNanos) {
     HashFilter hashes = new HashFilter();
-    var recent = new Selection(List.of(), sinceNanos, Long.MAX_VALUE, Selection.Need.LABELS);
-    try (SeriesCursor series = snapshot.open(recent, ScanGuard.NONE)) {
-      while (series.next()) {
-        SeriesKey key = series.key();
-        long keyHash = Partitioner.hash(key.bytes(), key.offset(), key.length());
-        hashes.add(SeriesHashes.ofSeries(keyHash, SeriesHashes.ofName(key.metric())));
-        if (hashes.size() > tableCapacity) {
-          hashes.halve();
-        }
-      }
-    }
-    return hashes;
+    SeriesSnapshot.Extent extent =
+        snapshot.seriesBeyond(
+            earlier,
+            sinceNanos,
+            key -> {
+              long keyHash = Partitioner.hash(key.bytes(), key.offset(), key.length());
+              hashes.add(SeriesHashes.ofSeries(keyHash, SeriesHashes.ofName(key.metric())));
+              if (hashes.size() > tableCapacity) {
+                hashes.halve();
+              }
+            });
+    return new Added(hashes, extent);
   }
 }

@@ -1,6 +1,5 @@
 package io.skerry.storage.census;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
@@ -8,9 +7,13 @@ import io.skerry.base.env.Network;
 import io.skerry.query.node.RegionSource;
 import io.skerry.write.SeriesHashes;
 import io.skerry.write.SeriesMessage;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.agrona.collections.LongHashSet;
 
 /** A storage node's side of {@link SeriesMessage}. It does nothing until it is asked. */
@@ -18,32 +21,51 @@ public final class SeriesCensus {
   private static final int WAITING_BYTES_MAX = 16 << 20;
   private static final int PROBES_MAX = 64;
 
-  private record Waiting(Address from, SeriesMessage.Count count, long sinceNanos) {}
+  /** A count that is yet to be answered. */
+  private final class Question {
+    final Address from;
+    final SeriesMessage.Count count;
+    final long moment = known.now();
+
+    /** The tables that are being read for it. */
+    final Set<KnownSeries.Table> awaited = new LinkedHashSet<>();
+
+    Question(Address from, SeriesMessage.Count count) {
+      this.from = from;
+      this.count = count;
+    }
+
+    boolean waits() {
+      awaited.removeIf(
+          table -> table.hashes() == null ? !table.isAwaited() : table.hasTried(moment));
+      return !awaited.isEmpty();
+    }
+  }
 
   private final Loop loop;
   private final Network.Channel<SeriesMessage> channel;
   private final KnownSeries known;
   private final RegionScans probes;
-  private final List<Waiting> waiting = new ArrayList<>();
+  private final PaidSeries paid;
+
+  /** Each with the end of its patience. */
+  private final Map<Question, Loop.Timer> waiting = new LinkedHashMap<>();
+
   private long waitingBytes;
 
   /** The regions' tables of series may take {@code memoryBytes} together. */
   public SeriesCensus(NodeContext context, RegionSource regions, long memoryBytes) {
     loop = context.loop();
     known = new KnownSeries(context, regions, memoryBytes, this::answerWaiting);
+    paid = new PaidSeries(loop);
     probes = new RegionScans(loop, regions);
     channel = context.network().open(SeriesMessage.PROTOCOL, this::receive);
   }
 
   private void receive(Address from, SeriesMessage message) {
     switch (message) {
-      case SeriesMessage.Count count -> {
-        if (!answer(from, count, waitingBytes < WAITING_BYTES_MAX)) {
-          waiting.add(new Waiting(from, count, loop.nowNanos()));
-          waitingBytes += count.rows().length();
-        }
-      }
-      case SeriesMessage.Learn(Slice rows) -> learn(rows);
+      case SeriesMessage.Count count -> ask(new Question(from, count));
+      case SeriesMessage.Learn learn -> learn(from, learn);
       case SeriesMessage.Probe probe when probes.pending() < PROBES_MAX ->
           probes.run(
               probe.region(),
@@ -51,36 +73,51 @@ public final class SeriesCensus {
               first ->
                   first.ifPresent(
                       is -> channel.send(from, new SeriesMessage.Probed(probe.id(), is))));
-      case SeriesMessage.Probe _, SeriesMessage.Counted _, SeriesMessage.Probed _ -> {}
+      case SeriesMessage.Probe _,
+          SeriesMessage.Counted _,
+          SeriesMessage.Probed _,
+          SeriesMessage.Learned _ -> {}
+    }
+  }
+
+  private void ask(Question question) {
+    if (!answer(question, waitingBytes < WAITING_BYTES_MAX)) {
+      waiting.put(question, loop.after(SeriesMessage.PATIENCE, () -> retry(question, false)));
+      waitingBytes += question.count.rows().length();
     }
   }
 
   private void answerWaiting() {
-    waiting.removeIf(
-        one -> {
-          boolean patient = loop.nowNanos() - one.sinceNanos < SeriesMessage.PATIENCE.toNanos();
-          boolean answered = answer(one.from, one.count, patient);
-          waitingBytes -= answered ? one.count.rows().length() : 0;
-          return answered;
-        });
+    for (Question question : List.copyOf(waiting.keySet())) {
+      if (!question.waits()) {
+        retry(question, true);
+      }
+    }
   }
 
-  /** Returns false, and sends nothing, if it may wait and a region's table is on its way. */
-  private boolean answer(Address from, SeriesMessage.Count count, boolean mayWait) {
+  private void retry(Question question, boolean mayWait) {
+    if (answer(question, mayWait)) {
+      Objects.requireNonNull(waiting.remove(question)).cancel();
+      waitingBytes -= question.count.rows().length();
+    }
+  }
+
+  /** Returns false, and sends nothing, if it may wait and a region's table is being read for it. */
+  private boolean answer(Question question, boolean mayWait) {
     LongHashSet fresh = new LongHashSet();
     BitSet newFields = new BitSet();
     int firstField = 0;
     int exampleRow = 0;
     int exampleField = 0;
     int unchecked = 0;
-    boolean waits = false;
-    for (var rows = new SeriesHashes.Reader(count.rows()); rows.next(); ) {
+    boolean unsure = false;
+    for (var rows = new SeriesHashes.Reader(question.count.rows()); rows.next(); ) {
       KnownSeries.Table table = known.of(rows.region(), rows.epoch());
       HashFilter hashes = table.hashes();
       if (hashes == null) {
-        waits |= mayWait && table.isAwaited();
+        question.awaited.add(table);
         unchecked++;
-      } else if (!waits && mayHaveNewSeries(rows, hashes)) {
+      } else if (mayHaveNewSeries(rows, hashes)) {
         boolean allKnown = true;
         for (int field = 0; field < rows.fields(); field++) {
           if (hashes.isNew(rows.series(field))) {
@@ -93,22 +130,28 @@ public final class SeriesCensus {
         }
         if (allKnown && hashes.isWhole()) {
           table.add(rows.allSeries());
+        } else if (!allKnown && !table.isCurrent(question.moment)) {
+          unsure = true;
+          table.catchUp(question.moment);
+          question.awaited.add(table);
         }
       }
       firstField += rows.fields();
     }
-    if (!waits) {
-      channel.send(
-          from,
-          new SeriesMessage.Counted(
-              count.id(),
-              fresh.size(),
-              exampleRow,
-              exampleField,
-              unchecked,
-              newFields.toLongArray()));
+    if (mayWait && question.waits()) {
+      return false;
     }
-    return !waits;
+    channel.send(
+        question.from,
+        new SeriesMessage.Counted(
+            question.count.id(),
+            fresh.size(),
+            exampleRow,
+            exampleField,
+            unchecked,
+            newFields.toLongArray(),
+            unsure));
+    return true;
   }
 
   /** A whole table also remembers rows, so a known one takes one look-up for all its fields. */
@@ -116,15 +159,19 @@ public final class SeriesCensus {
     return !hashes.isWhole() || hashes.isNew(row.allSeries());
   }
 
-  private void learn(Slice packed) {
-    for (var rows = new SeriesHashes.Reader(packed); rows.next(); ) {
+  private void learn(Address from, SeriesMessage.Learn learn) {
+    BitSet newFields = BitSet.valueOf(learn.newFields());
+    int bit = 0;
+    int unpaid = 0;
+    for (var rows = new SeriesHashes.Reader(learn.rows()); rows.next(); ) {
       KnownSeries.Table table = known.of(rows.region(), rows.epoch());
-      HashFilter hashes = table.hashes();
-      if (hashes != null && mayHaveNewSeries(rows, hashes)) {
-        for (int field = 0; field < rows.fields(); field++) {
-          table.add(rows.series(field));
-        }
+      for (int field = 0; field < rows.fields(); field++) {
+        table.add(rows.series(field));
+        unpaid += newFields.get(bit++) && paid.pay(rows.series(field)) ? 1 : 0;
       }
+    }
+    if (!newFields.isEmpty()) {
+      channel.send(from, new SeriesMessage.Learned(learn.id(), unpaid));
     }
   }
 }

@@ -9,6 +9,7 @@ import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,11 @@ final class RevocableSnapshot implements SeriesSnapshot {
   @Override
   public void labelValues(String name, Selection selection, ScanGuard guard, LabelSink values) {
     valid(snapshot).labelValues(name, selection, guard, values);
+  }
+
+  @Override
+  public Extent seriesBeyond(Extent earlier, long sinceNanos, Consumer<SeriesKey> found) {
+    return valid(snapshot).seriesBeyond(earlier, sinceNanos, found);
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -37,12 +38,14 @@ class SeriesCensusTest {
       gateway.start(
           node -> node.network().open(SeriesMessage.PROTOCOL, (_, answer) -> answers.add(answer)));
 
+  private boolean readable = true;
+
   @Test
   void seriesAreNewUntilTheyArePaidForAndTablesEndWithTheirEpoch() {
     start(1 << 20);
     assertThat(count(rows(1, 100, 1))).isEqualTo(200);
     assertThat(count(rows(1, 100, 1))).isEqualTo(200);
-    send(new SeriesMessage.Learn(rows(1, 60, 1)));
+    send(new SeriesMessage.Learn(rows(1, 60, 1), 0, new long[0]));
     assertThat(count(rows(1, 100, 1))).isEqualTo(80);
     assertThat(count(rows(1, 100, 2))).isEqualTo(200);
   }
@@ -51,14 +54,65 @@ class SeriesCensusTest {
   void tablesThatOutgrowTheirMemoryStillKnowOldSeriesAndNameNearlyAllNewOnes() {
     start(256 << 10);
     count(rows(1, 50_000, 1));
-    send(new SeriesMessage.Learn(rows(1, 50_000, 1)));
+    send(new SeriesMessage.Learn(rows(1, 50_000, 1), 0, new long[0]));
     assertThat(count(rows(1, 50_000, 1))).isZero();
     assertThat(count(rows(2, 50_000, 1))).isCloseTo(100_000, withinPercentage(5));
   }
 
+  @Test
+  void ofWritesThatWereAllToldOfANewSeriesTheFirstToBeStoredPays() {
+    start(1 << 20);
+    long[] first = counted(rows(1, 60, 1)).newFields();
+    long[] second = counted(rows(1, 100, 1)).newFields();
+    send(new SeriesMessage.Learn(rows(1, 60, 1), 7, first));
+    send(new SeriesMessage.Learn(rows(1, 100, 1), 8, second));
+    assertThat(answers)
+        .containsExactly(new SeriesMessage.Learned(7, 120), new SeriesMessage.Learned(8, 80));
+  }
+
+  @Test
+  void aLeaderThatCannotReadItsRegionAgainIsUnsureOnlyOfNewSeries() {
+    start(1 << 20);
+    assertThat(counted(rows(1, 60, 1)).unsure()).isFalse();
+    send(new SeriesMessage.Learn(rows(1, 60, 1), 0, new long[0]));
+    readable = false;
+    assertThat(counted(rows(1, 60, 1)).unsure()).isFalse();
+    assertThat(counted(rows(1, 61, 1)).unsure()).isTrue();
+    readable = true;
+    assertThat(counted(rows(1, 61, 1)).unsure()).isFalse();
+  }
+
+  @Test
+  void filtersOfAnyKindAndSizeKeepEveryMemberWhenJoined() {
+    for (int ownHalvings = 0; ownHalvings < 4; ownHalvings++) {
+      for (int otherHalvings = 0; otherHalvings < 4; otherHalvings++) {
+        HashFilter own = filter(1, ownHalvings);
+        own.addAll(filter(2, otherHalvings));
+        assertThat(new SplittableRandom(1).longs(1000).filter(own::isNew)).isEmpty();
+        assertThat(new SplittableRandom(2).longs(1000).filter(own::isNew)).isEmpty();
+        assertThat(new SplittableRandom(3).longs(1000).filter(own::isNew).count())
+            .isGreaterThan(900);
+      }
+    }
+  }
+
+  private static HashFilter filter(long seed, int halvings) {
+    HashFilter filter = new HashFilter();
+    new SplittableRandom(seed).longs(1000).forEach(filter::add);
+    for (int halving = 0; halving < halvings; halving++) {
+      filter.halve();
+    }
+    return filter;
+  }
+
   private void start(long memoryBytes) {
     RegionSource regions =
-        (ids, _, onDone) -> onDone.accept(List.of(new RegionSource.Pinned(ids[0], new Empty())));
+        (ids, _, onDone) ->
+            onDone.accept(
+                List.of(
+                    readable
+                        ? new RegionSource.Pinned(ids[0], new Empty())
+                        : new RegionSource.NotHere(ids[0], Optional.empty())));
     storage.start(node -> new SeriesCensus(node, regions, memoryBytes));
   }
 
@@ -72,11 +126,15 @@ class SeriesCensusTest {
   }
 
   private int count(Slice rows) {
+    return counted(rows).newSeries();
+  }
+
+  private SeriesMessage.Counted counted(Slice rows) {
     send(new SeriesMessage.Count(1, rows));
     var counted = (SeriesMessage.Counted) answers.removeLast();
     assertThat(counted.uncheckedRows()).isZero();
     assertThat(BitSet.valueOf(counted.newFields()).cardinality()).isEqualTo(counted.newSeries());
-    return counted.newSeries();
+    return counted;
   }
 
   private void send(SeriesMessage message) {

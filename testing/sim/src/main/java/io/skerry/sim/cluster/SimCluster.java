@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** The four roles' production code on simulated hosts, with limits so small that all are hit. */
 public final class SimCluster {
@@ -40,6 +41,7 @@ public final class SimCluster {
   private StorageSettings storageSettings;
   private final Map<String, Node> nodes = new HashMap<>();
   private final Map<String, Gateway> gateways = new HashMap<>();
+  private BiConsumer<NodeContext, Node> onStart = (_, _) -> {};
 
   public SimCluster(long seed, Shape shape) {
     this(seed, shape, LogSettings.tiny());
@@ -86,6 +88,11 @@ public final class SimCluster {
     storageSettings = storageSettings.withDeletionDelay(delay);
   }
 
+  /** Adds to the nodes that start from now on what a real process runs beside them. */
+  void onStart(BiConsumer<NodeContext, Node> extra) {
+    onStart = extra;
+  }
+
   public SimWorld world() {
     return world;
   }
@@ -102,7 +109,14 @@ public final class SimCluster {
   public void start(SimHost host) {
     if (!host.running()) {
       history.disturb(host.id());
-      nodes.put(host.id(), host.start(context -> build(host, context)));
+      nodes.put(
+          host.id(),
+          host.start(
+              context -> {
+                Node node = build(host, context);
+                onStart.accept(context, node);
+                return node;
+              }));
     }
   }
 

@@ -1,0 +1,218 @@
+package io.skerry.sim.cluster;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Loop;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.WriteResult;
+import io.skerry.gateway.limits.Limit;
+import io.skerry.gateway.limits.Limiter;
+import io.skerry.gateway.limits.Sender;
+import io.skerry.log.LogSettings;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.RoutedRows;
+import io.skerry.storage.StorageNode;
+import io.skerry.storage.census.SeriesCensus;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A series is charged once, when it is stored, and one that is stored is never left out. */
+final class SeriesLimitTest {
+  private static final String TOKEN = "meters";
+  private static final int REGIONS = 4;
+  private static final Duration PATIENCE = ofSeconds(30);
+
+  private final Map<String, Limiter> limiters = new HashMap<>();
+  private final Map<String, Loop> loops = new HashMap<>();
+  private SimCluster cluster;
+  private SimWorld world;
+  private Operator operator;
+
+  /** One write, as its sender sees it. */
+  private static final class Sent implements Sender {
+    final String token;
+    String ending;
+    int leftOut;
+
+    Sent(String token) {
+      this.token = token;
+    }
+
+    @Override
+    public String token() {
+      return token;
+    }
+
+    @Override
+    public String host() {
+      return "10.0.0.1";
+    }
+
+    @Override
+    public void onOverLimit(String cause, Duration wait) {
+      ending = cause;
+    }
+
+    @Override
+    public Sender withoutPoints(int points, String cause) {
+      leftOut = points;
+      return this;
+    }
+
+    @Override
+    public void onResult(WriteResult result) {
+      ending = leftOut > 0 ? leftOut + " left out" : result.getClass().getSimpleName();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void seriesThatWereBegunWhileTheLimitWasLiftedAreKnown(boolean flushed) {
+    start(1);
+    limit(100);
+    assertThat(write(TOKEN, 0, 50)).isEqualTo("Stored");
+    limit(Limit.NONE);
+    assertThat(write(TOKEN, 0, 550)).isEqualTo("Stored");
+    if (flushed) {
+      call(new AdminRequest.FlushAll());
+    }
+    limit(100);
+    assertThat(write(TOKEN, 0, 550)).isEqualTo("Stored");
+    assertThat(write(TOKEN, 0, 651)).isEqualTo("101 left out");
+  }
+
+  @Test
+  void seriesThatAnotherTokenBeganCostNothing() {
+    start(2);
+    limit(100);
+    assertThat(write(TOKEN, 0, 50)).isEqualTo("Stored");
+    assertThat(write("other", 50, 90)).isEqualTo("Stored");
+    assertThat(write(TOKEN, 0, 95)).isEqualTo("Stored");
+    assertCharged(55);
+  }
+
+  /** The limit has room for one copy of the series, for two, or for all eight. */
+  @ParameterizedTest
+  @CsvSource({"1, 100", "2, 190", "3, 250", "4, 10000"})
+  void writesOnTheirWayTogetherThroughAnyGatewaysPayOnce(long seed, long limit) {
+    start(seed);
+    limit(limit);
+    List<Sent> sent = IntStream.range(0, 8).mapToObj(n -> send(n % 2, TOKEN, 0, 100)).toList();
+    assertThat(sent.stream().map(this::ending)).containsOnly("Stored");
+    assertCharged(100);
+  }
+
+  @Test
+  void writesOnTheirWayTogetherWithOtherSeriesKeepToTheLimit() {
+    start(5);
+    limit(250);
+    List<Sent> sent =
+        IntStream.range(0, 4).mapToObj(n -> send(0, TOKEN, 100 * n, 100 * n + 100)).toList();
+    assertThat(sent.stream().map(this::ending))
+        .containsExactlyInAnyOrder("Stored", "Stored", "100 left out", "100 left out");
+    assertCharged(200);
+  }
+
+  @Test
+  void aRefusedWritePaysNothingAndItsRepeatPaysOnceAfterMoves() {
+    start(6);
+    limit(1000);
+    assertThat(write(TOKEN, 0, 30)).isEqualTo("Stored");
+    List<SimHost> quorum = world.hosts(Role.LOG).subList(0, 2);
+    quorum.forEach(SimHost::pause);
+    Sent stuck = send(0, TOKEN, 0, 30);
+    world.runFor(ofSeconds(4));
+    assertThat(write(TOKEN, 30, 830)).isEqualTo("Refused");
+    quorum.forEach(SimHost::resume);
+    assertThat(ending(stuck)).isEqualTo("Stored");
+    cluster.awaitReady(PATIENCE);
+    world.runFor(ofSeconds(20));
+    assertCharged(30);
+
+    for (int region = 0; region < REGIONS; region++) {
+      call(new AdminRequest.Move(region, "s1"));
+      call(new AdminRequest.Move(region, "s2"));
+    }
+    world.runFor(ofSeconds(2));
+    assertThat(write(TOKEN, 30, 830)).isEqualTo("Stored");
+    assertCharged(830);
+  }
+
+  private void start(long seed) {
+    cluster =
+        new SimCluster(
+            seed, new Shape(3, 2, 2, 1, REGIONS, 1, 0, 4 << 20, 0), LogSettings.defaults());
+    cluster.setFlushAge(Duration.ofHours(1));
+    cluster.onStart(
+        (context, node) -> {
+          if (node instanceof StorageNode storage) {
+            new SeriesCensus(context, storage.regionSource(), 1 << 20);
+          } else if (node instanceof GatewayNode gateway) {
+            loops.put(context.self().id(), context.loop());
+            limiters.put(context.self().id(), new Limiter(context, gateway, List.of()));
+          }
+        });
+    world = cluster.world();
+    operator = new Operator(cluster);
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    // The gateways look for each other once a minute.
+    world.runFor(ofSeconds(65));
+  }
+
+  private void limit(long series) {
+    call(AdminRequest.Configure.of(Limit.NEW_SERIES_PER_HOUR.of(TOKEN), series));
+    world.runFor(ofSeconds(1));
+  }
+
+  private void call(AdminRequest request) {
+    List<AdminReply> replies = new ArrayList<>();
+    operator.call(request, replies::add);
+    world.await("an answer to " + request, PATIENCE, () -> !replies.isEmpty());
+  }
+
+  private void assertCharged(long series) {
+    world.runFor(ofSeconds(2));
+    assertThat(limiters.values())
+        .extracting(limiter -> limiter.usage(TOKEN).newSeriesLastHour())
+        .containsExactly(series, series);
+  }
+
+  private String write(String token, int from, int to) {
+    return ending(send(0, token, from, to));
+  }
+
+  private String ending(Sent sent) {
+    world.await("an answer", PATIENCE, () -> sent.ending != null);
+    return sent.ending;
+  }
+
+  private Sent send(int gateway, String token, int from, int to) {
+    SimHost host = world.hosts(Role.GATEWAY).get(gateway);
+    Loop loop = loops.get(host.id());
+    BatchBuilder batch = new BatchBuilder();
+    for (int id = from; id < to; id++) {
+      batch.point("meter", Map.of("id", "m" + id), loop.wallMillis() * 1_000_000, 1.5);
+    }
+    var node = (GatewayNode) cluster.node(host);
+    RoutedRows rows = RoutedRows.of(batch.build(), node.partitioner());
+    Sent sent = new Sent(token);
+    Limiter limiter = limiters.get(host.id());
+    host.post(() -> limiter.write(rows, loop.nowNanos(), sent));
+    return sent;
+  }
+}
