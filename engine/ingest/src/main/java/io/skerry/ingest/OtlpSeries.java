@@ -152,7 +152,7 @@ final class OtlpSeries {
   private void addTargetInfo(long nanos) {
     flushIfFull();
     try {
-      store(groupOf(resource), "target_info", nanos, Values.putDouble(value, 0, 1));
+      store(groupOf(resource), WriteParser.TARGET_INFO, nanos, Values.putDouble(value, 0, 1));
     } catch (Flaw _) {
       // Only its own retention can refuse it. It is no point of the sender's, so none is lost.
     }

@@ -10,6 +10,9 @@ import java.time.Duration;
  * BodyException}.
  */
 public final class WriteParser {
+  /** The metric that is added to an OTLP request, for each resource. */
+  public static final String TARGET_INFO = "target_info";
+
   /** A body or its rows past this size make a request large. */
   public static final int LARGE_BYTES = 4 << 20;
 

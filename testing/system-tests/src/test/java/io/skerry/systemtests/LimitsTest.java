@@ -39,6 +39,7 @@ class LimitsTest {
 
   private static LocalCluster cluster;
   private static StoreClient admin;
+  private int probes;
 
   @BeforeAll
   static void start() throws Exception {
@@ -48,7 +49,7 @@ class LimitsTest {
         Stream.of("admin root", "admin north db=north", "write south db=south", "write meters")
                 .map(line -> line.replaceFirst(" (\\w+)", " " + secret("$1") + " name=$1"))
                 .collect(joining("\n", "", "\n"))
-            + Stream.of("fast", "leaky", "steady")
+            + Stream.of("fast", "leaky", "steady", "billing")
                 .map(name -> "write " + secret(name) + " name=" + name + "\n")
                 .collect(joining()));
     cluster =
@@ -172,6 +173,36 @@ class LimitsTest {
 
     limits("meters", "--new-series-per-hour=none");
     assertThat(write(1, "meters", meters("lost", 0, 51)).statusCode()).isEqualTo(204);
+  }
+
+  @Test
+  void anOtlpRequestIsJudgedWithoutTheTargetInfoThatTheGatewayAdds() throws Exception {
+    assertThat(gauges("known").body()).isEqualTo("{}");
+    limits("billing", "--new-series-per-hour=0");
+    Await.until("the limit refuses a series", () -> gauges("probe" + probes++).statusCode() == 400);
+    Await.until(
+        "the limit refuses one of two",
+        () -> gauges("known", "probe" + probes++).body().contains("\"rejectedDataPoints\":\"1\""));
+  }
+
+  /** From a resource with an attribute beside its name, which therefore has a target_info. */
+  private static HttpResponse<String> gauges(String... names)
+      throws IOException, InterruptedException {
+    String body =
+        """
+        {'resourceMetrics':[{'resource':{'attributes':[
+          {'key':'service.name','value':{'stringValue':'billing'}},
+          {'key':'host.name','value':{'stringValue':'h1'}}]},
+         'scopeMetrics':[{'metrics':[%s]}]}]}
+        """
+            .formatted(
+                Stream.of(names)
+                    .map(
+                        name ->
+                            "{'name':'%s','gauge':{'dataPoints':[{'timeUnixNano':'%d000000','asDouble':1}]}}"
+                                .formatted(name, System.currentTimeMillis()))
+                    .collect(joining(",")));
+    return send(0, "billing", "/v1/metrics", body.replace('\'', '"'));
   }
 
   @Test

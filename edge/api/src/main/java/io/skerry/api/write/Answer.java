@@ -4,6 +4,7 @@ import io.skerry.control.GatewayLink;
 import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.limits.Sender;
 import io.skerry.ingest.Parsed;
+import io.skerry.rows.RoutedRows;
 import io.skerry.runtime.http.HttpExchange;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ record Answer(
   Answer(HttpExchange exchange, Parsed parsed, Style style, GatewayLink link) {
     this(
         exchange,
-        parsed.rows().points(),
+        ownPoints(style, parsed.rows()),
         parsed.rejected(),
         listCauses(parsed),
         parsed.hasUntimedLines(),
@@ -68,6 +69,15 @@ record Answer(
   public void onOverLimit(String cause, Duration wait) {
     long seconds = Math.min(wait.toSeconds() + 1, RETRY_SECONDS_MAX);
     refuse(exchange.setHeader("retry-after", Long.toString(seconds)), style, cause);
+  }
+
+  @Override
+  public int ownPoints(RoutedRows rows) {
+    return ownPoints(style, rows);
+  }
+
+  private static int ownPoints(Style style, RoutedRows rows) {
+    return style instanceof Style.Otlp ? Style.Otlp.ownPoints(rows) : rows.points();
   }
 
   @Override

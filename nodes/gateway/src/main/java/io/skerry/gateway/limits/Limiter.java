@@ -166,7 +166,9 @@ public final class Limiter {
     String cause =
         "%d new series, such as %s, %s".formatted(growth.newSeries(), growth.example(), limit);
     int leftOut = write.points - known.points();
-    Sender rest = write.sender.withoutPoints(leftOut, cause);
+    Sender rest =
+        write.sender.withoutPoints(
+            write.sender.ownPoints(check.rows()) - write.sender.ownPoints(known), cause);
     usePoints(account, rest == null ? -write.points : -leftOut);
     if (rest != null) {
       gateway.write(known, arrivedNanos, new Charged(account, known, rest));

@@ -177,6 +177,11 @@ public final class Replicas {
     }
 
     @Override
+    public int ownPoints(RoutedRows rows) {
+      return sender.ownPoints(rows);
+    }
+
+    @Override
     public @Nullable Sender withoutPoints(int points, String cause) {
       Sender rest = sender.withoutPoints(points, cause);
       return rest == null ? null : new AfterAgreement(rest, leftOut, leftOutPoints);
