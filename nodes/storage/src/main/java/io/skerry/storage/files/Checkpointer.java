@@ -48,6 +48,9 @@ public final class Checkpointer {
   private boolean publishing;
   private boolean closed;
 
+  /** A manifest's put has failed and may yet land, and no later one is committed. */
+  private boolean putInDoubt;
+
   public Checkpointer(
       int region,
       RegionData data,
@@ -126,7 +129,7 @@ public final class Checkpointer {
   public void close() {
     closed = true;
     gauges.set(0, 0);
-    if (!publishing) {
+    if (!publishing && !putInDoubt) {
       objects.deleteUnlisted();
     }
   }
@@ -139,6 +142,23 @@ public final class Checkpointer {
     } else {
       workers.janitor().sweepLater(this);
     }
+  }
+
+  /** Has a sweep's garbage deleted, after a manifest of this epoch if it needs one. */
+  void discard(List<String> garbage) {
+    if (lifecycle.stage() instanceof Stage.Sealed && isFlushedThroughLog()) {
+      // No epoch stores a manifest after that one.
+      garbage.forEach(workers.janitor()::deleteLater);
+      return;
+    }
+    objects.deleteOnceSuperseded(garbage);
+    if (objects.awaitManifest()) {
+      publish();
+    }
+  }
+
+  private boolean isFlushedThroughLog() {
+    return data.checkpoint().sequence() >= intake.logged();
   }
 
   boolean isFlushed(RegionData.Frozen frozen) {
@@ -190,7 +210,7 @@ public final class Checkpointer {
       case Stage.Sealing(long dueAt) -> publishChanges(dueAt);
       case Stage.Sealed _ -> {
         // The children take over the manifest that holds the last entry, so none may follow it.
-        if (data.checkpoint().sequence() < intake.logged()) {
+        if (!isFlushedThroughLog()) {
           publishChanges(0);
         }
       }
@@ -202,7 +222,7 @@ public final class Checkpointer {
     PendingChanges.Draft draft = changes.draft();
     Manifest next = draft.manifest();
     boolean sealed = next.sequence() >= sealedFrom;
-    if (draft.changed() || sealed != data.checkpoint().sealed()) {
+    if (draft.changed() || objects.awaitManifest() || sealed != data.checkpoint().sealed()) {
       boolean forgets = mayForgetMarks(next.sequence(), sealed);
       save(
           forgets ? next.withMarks(Marks.newestOnly(next.marks())) : next,
@@ -238,6 +258,7 @@ public final class Checkpointer {
           if (!backoff.failing()) {
             LOG.warn("region {}: cannot store {}: {}", region, key, failure.toString());
           }
+          putInDoubt = true;
           workers.janitor().deleteLater(key);
           abandon(key);
           loop.after(backoff.next(), this::stopPublishing);
@@ -254,6 +275,7 @@ public final class Checkpointer {
   }
 
   private void onCommitted(Checkpoint checkpoint, Manifest manifest, boolean withRewrite) {
+    putInDoubt = false;
     objects.onCommitted(checkpoint, manifest);
     changes.onCommitted(manifest, withRewrite);
     boolean inherited = data.awaitsParent();

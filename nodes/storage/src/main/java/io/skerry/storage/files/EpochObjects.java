@@ -24,6 +24,9 @@ final class EpochObjects {
   /** The objects that are being written, or are written and may yet be listed. */
   private final Set<String> unlisted = new TreeSet<>();
 
+  /** Earlier epochs' garbage, which waits for this one's first checkpoint. */
+  private final Set<String> deferred = new TreeSet<>();
+
   EpochObjects(ObjectKeys keys, long epoch, RegionData data, Janitor janitor) {
     this.keys = keys;
     this.epoch = epoch;
@@ -60,6 +63,26 @@ final class EpochObjects {
         .toList();
   }
 
+  /**
+   * An earlier epoch's manifest may still be on its way to the store, and list a file that is
+   * garbage. Without the log, only a later manifest shows that it does not count. So such files
+   * stay until there is one.
+   */
+  void deleteOnceSuperseded(List<String> garbage) {
+    boolean superseded = ObjectKeys.epochOf(data.checkpoint().manifest()).orElse(0) == epoch;
+    for (String key : garbage) {
+      if (!superseded && ObjectKeys.isData(key) && ObjectKeys.epochOf(key).orElse(0) < epoch) {
+        deferred.add(key);
+      } else {
+        janitor.deleteLater(key);
+      }
+    }
+  }
+
+  boolean awaitManifest() {
+    return !deferred.isEmpty();
+  }
+
   /** Deletes what a committed checkpoint replaces. The data must still be at the one before. */
   void onCommitted(Checkpoint checkpoint, Manifest manifest) {
     Set<String> listed = objectsOf(checkpoint, manifest);
@@ -73,6 +96,8 @@ final class EpochObjects {
       }
     }
     unlisted.removeIf(listed::contains);
+    deferred.forEach(janitor::deleteLater);
+    deferred.clear();
   }
 
   private String reserve(String key) {

@@ -220,7 +220,7 @@ public final class Janitor {
               found.ofAncestors.garbage().forEach(this::deleteLater);
               if (!region.closed()) {
                 List<String> garbage = region.objects().garbageAmong(found.own);
-                garbage.forEach(this::deleteLater);
+                region.discard(garbage);
                 onGarbage.accept(
                     Stream.concat(garbage.stream(), found.ofAncestors.stored().stream()).toList());
               }

@@ -51,11 +51,15 @@ public final class ObjectKeys {
   /** Deletes objects, and no file before all the manifests among them are gone. Blocks. */
   public static void delete(ObjectStore store, List<String> keys) throws IOException {
     for (boolean files : new boolean[] {false, true}) {
-      List<String> batch = keys.stream().filter(key -> key.endsWith(DATA) == files).toList();
+      List<String> batch = keys.stream().filter(key -> isData(key) == files).toList();
       if (!batch.isEmpty()) {
         store.deleteAll(batch);
       }
     }
+  }
+
+  public static boolean isData(String key) {
+    return key.endsWith(DATA);
   }
 
   /** The epoch that wrote an object; empty if the key is not one of ours. */
