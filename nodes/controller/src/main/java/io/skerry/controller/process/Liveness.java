@@ -31,6 +31,10 @@ public final class Liveness {
   private static final class Pulse {
     NodeInfo node;
     long heardAt;
+
+    /** When it was last heard after a missed beat. */
+    long resumedAt;
+
     long excusedUntil;
     int breaks;
     boolean alive = true;
@@ -72,6 +76,9 @@ public final class Liveness {
       pulse.node = node;
     } else if (pulse.breaks == 0) {
       noteGap(ticks.since(pulse.heardAt));
+    }
+    if (ticks.since(pulse.heardAt) > BEAT_TICKS) {
+      pulse.resumedAt = ticks.now();
     }
     pulse.heardAt = ticks.now();
     pulse.excusedUntil = 0;
@@ -163,13 +170,17 @@ public final class Liveness {
 
   /**
    * Gives up a silent machine or zone, unless the fault may be this controller's. Most nodes must
-   * have been heard over a beat later than the place, which one cut here cannot cause.
+   * have been heard over a beat later than the place, which one cut here cannot cause. Its end can,
+   * so a node that was itself silent counts only once the place has had a beat to follow it.
    */
   private void judge(Places places, Places.Place place) {
     List<Pulse> live = pulses.values().stream().filter(pulse -> pulse.alive).toList();
     List<Pulse> inside = live.stream().filter(pulse -> places.contains(place, pulse.node)).toList();
     long heardSince =
-        live.stream().filter(pulse -> pulse.heardAt > place.heardAt + BEAT_TICKS).count();
+        live.stream()
+            .filter(pulse -> pulse.heardAt > place.heardAt + BEAT_TICKS)
+            .filter(pulse -> ticks.since(pulse.resumedAt) > BEAT_TICKS)
+            .count();
     if (inside.size() >= PLACE_QUORUM && 2 * heardSince > live.size()) {
       place.lost = true;
       inside.forEach(pulse -> pulse.alive = ticks.now() < pulse.excusedUntil);
