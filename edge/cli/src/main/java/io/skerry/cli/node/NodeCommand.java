@@ -11,6 +11,7 @@ import io.skerry.base.env.Disk;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.FormatLevel;
 import io.skerry.cli.options.HostPort;
+import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.StoreLocation;
 import io.skerry.runtime.LowPriority;
 import io.skerry.runtime.NettyLoop;
@@ -24,13 +25,17 @@ import io.skerry.runtime.store.MeteredStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What the four roles' commands share: the options of any node, and building its environment. */
 public abstract class NodeCommand implements Callable<Integer> {
+  private static final int SECONDS_PER_REMINDER = 60;
+
   @Option(
       names = "--id",
       required = true,
@@ -78,6 +83,9 @@ public abstract class NodeCommand implements Callable<Integer> {
 
   abstract RoleOptions roleOptions();
 
+  /** Refuses options that are at odds with what the cluster's store says. */
+  void checkOptionsAgainst(ObjectStore objects) throws IOException {}
+
   /** Refuses a node name that could not stand in a file name, a URL or an object key. */
   public static void checkId(String id) {
     if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
@@ -108,7 +116,8 @@ public abstract class NodeCommand implements Callable<Integer> {
     return 0;
   }
 
-  private NodeProcess start(NodeInfo self, HostPort peers, NodeFolder folder) throws IOException {
+  private NodeProcess start(NodeInfo self, HostPort peers, NodeFolder folder)
+      throws IOException, InterruptedException {
     Tls tls = common.security.tls();
     HttpServer.Options serving =
         new HttpServer.Options(
@@ -118,14 +127,15 @@ public abstract class NodeCommand implements Callable<Integer> {
             common.security.tokens(),
             tls == null ? null : tls.server());
     PrometheusMetrics metrics = new PrometheusMetrics();
-    ObjectStore objects =
-        new MeteredStore(common.s3.open(store.location), common.uploadBytesPerSecond(), metrics);
+    ObjectStore found = folder.claimed() ? awaitStore() : common.s3.open(store.location);
+    ObjectStore objects = new MeteredStore(found, common.uploadBytesPerSecond(), metrics);
     ClusterSpec cluster =
         ClusterSpec.load(objects)
             .orElseThrow(
                 () ->
                     StartupException.passing(
                         store.location + " holds no cluster; run skerry init"));
+    checkOptionsAgainst(objects);
     Disk disk = folder.claim(cluster.id(), self.role(), id);
     folder.checkUsedWith(objects, self);
 
@@ -162,6 +172,27 @@ public abstract class NodeCommand implements Callable<Integer> {
             formats,
             metrics));
     return process;
+  }
+
+  /** For a node that has run before, a store without a cluster is an absent one, not a new one. */
+  private ObjectStore awaitStore() throws IOException, InterruptedException {
+    for (int seconds = 0; ; seconds++) {
+      if (S3Options.mayExist(store.location)) {
+        ObjectStore objects = common.s3.open(store.location);
+        if (ClusterSpec.load(objects).isPresent()) {
+          return objects;
+        }
+      }
+      if (seconds % SECONDS_PER_REMINDER == 0) {
+        LoggerFactory.getLogger(NodeCommand.class)
+            .warn(
+                "{} belongs to a cluster that is not in {}, so this node waits. Is the store"
+                    + " mounted, and is --store right?",
+                directory,
+                store.location);
+      }
+      Thread.sleep(Duration.ofSeconds(1));
+    }
   }
 
   private Address advertised(HostPort peers) {

@@ -1,5 +1,6 @@
 package io.skerry.cli.node;
 
+import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.options.RetentionFlag;
 import io.skerry.cli.options.TimeSpan;
 import java.io.IOException;
@@ -20,11 +21,10 @@ public final class StorageCommand extends NodeCommand {
   @Nullable TimeSpan retention;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
-    if (retention != null && !printJvmOptions) {
-      new RetentionFlag(retention).check(common.s3.open(store.location));
+  void checkOptionsAgainst(ObjectStore objects) throws IOException {
+    if (retention != null) {
+      new RetentionFlag(retention).check(objects);
     }
-    return super.call();
   }
 
   @Override

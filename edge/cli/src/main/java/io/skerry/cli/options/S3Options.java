@@ -7,6 +7,7 @@ import io.skerry.runtime.store.LocalDisk;
 import io.skerry.runtime.store.S3Store;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -43,6 +44,11 @@ public final class S3Options {
       throw new StartupException("--store is a directory or s3://bucket/prefix, not " + store);
     }
     return Path.of(store).toAbsolutePath().normalize().toString();
+  }
+
+  /** False for a directory that is missing, as one on an unmounted volume is. */
+  public static boolean mayExist(String store) {
+    return absolute(store).startsWith(SCHEME) || Files.exists(Path.of(store));
   }
 
   /** Opens a store, first making its directory if it is one. */

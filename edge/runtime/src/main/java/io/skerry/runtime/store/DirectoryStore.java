@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -26,17 +27,24 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An object store in a directory that several processes share. An object is written and synced
  * under a temporary name, takes its key in one step, and then its directory is synced.
  *
- * <p>If the directory goes missing, as an unmounted volume does, every call fails: it never passes
- * for an empty store.
+ * <p>Every call checks that the directory still shows the identity that it first showed. So an
+ * unmounted volume is an outage, and passes neither for an empty store nor for whatever is made in
+ * its mount point. A change checks before it begins, and all calls check before they report.
  */
 public final class DirectoryStore implements ObjectStore {
   private static final String STAGING = ".staging";
   private static final Duration ABANDONED_AFTER = Duration.ofHours(1);
+
+  /** A cluster's store has the first and a store of backups the second. Neither ever changes. */
+  private static final List<String> IDENTITY_KEYS = List.of("cluster/spec", "backup/cluster-id");
+
+  private record Identity(Path file, ByteBuffer content) {}
 
   private final Path root;
   private final Path staging;
@@ -44,12 +52,26 @@ public final class DirectoryStore implements ObjectStore {
   /** Another process may have made a directory and not yet synced it, so each checks for itself. */
   private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
 
-  /** Opens an existing directory, and clears away uploads that a crash left behind. */
+  private volatile @Nullable Identity identity;
+
+  /** Whether this process has written here, and so made {@link #STAGING}. */
+  private volatile boolean staged;
+
+  /** Opens an existing directory, and changes nothing in it. */
   public DirectoryStore(Path root) throws IOException {
     this.root = root.toRealPath();
     this.staging = this.root.resolve(STAGING);
     durableDirectories.add(this.root);
+    checkPresent();
+  }
+
+  /** Makes the folder for uploads, and clears away those that a crash left behind. */
+  private void stage() throws IOException {
     ensureDirectory(staging);
+    if (staged) {
+      return;
+    }
+    staged = true;
     long cutoffMillis = Instant.now().minus(ABANDONED_AFTER).toEpochMilli();
     try (Stream<Path> uploads = Files.list(staging)) {
       for (Path upload : uploads.toList()) {
@@ -75,7 +97,9 @@ public final class DirectoryStore implements ObjectStore {
     Path target = resolve(key);
     Path upload = staging.resolve(UUID.randomUUID().toString());
     boolean stored = true;
+    checkPresent();
     try {
+      stage();
       try (LocalFile file = new LocalFile(upload, CREATE_NEW, WRITE)) {
         file.write(0, content.array(), content.offset(), content.length());
         file.sync();
@@ -94,6 +118,7 @@ public final class DirectoryStore implements ObjectStore {
       Files.deleteIfExists(upload);
     }
     LocalFile.syncDirectory(parent(target));
+    checkPresent();
     return stored;
   }
 
@@ -108,13 +133,17 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public Optional<byte[]> get(String key) throws IOException {
-    Path path = resolve(key);
+    Optional<byte[]> content = read(resolve(key));
+    checkPresent();
+    return content;
+  }
+
+  private static Optional<byte[]> read(Path path) throws IOException {
     try (LocalFile file = new LocalFile(path, READ)) {
       byte[] content = new byte[Math.toIntExact(file.size())];
       file.read(0, content, 0, content.length);
       return Optional.of(content);
     } catch (NoSuchFileException missing) {
-      checkPresent();
       return Optional.empty();
     }
   }
@@ -125,6 +154,8 @@ public final class DirectoryStore implements ObjectStore {
       byte[] content = new byte[length];
       file.read(offset, content, 0, length);
       return content;
+    } finally {
+      checkPresent();
     }
   }
 
@@ -177,11 +208,11 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public void delete(String key) throws IOException {
     Path target = resolve(key);
+    checkPresent();
     if (Files.deleteIfExists(target)) {
       LocalFile.syncDirectory(parent(target));
-    } else {
-      checkPresent();
     }
+    checkPresent();
   }
 
   private boolean isForeign(Path path) {
@@ -189,8 +220,25 @@ public final class DirectoryStore implements ObjectStore {
   }
 
   private void checkPresent() throws IOException {
-    if (!Files.isDirectory(staging)) {
-      throw new IOException("the object store at " + root + " is gone");
+    Identity known = identity;
+    boolean present =
+        known == null
+            ? Files.isDirectory(staged ? staging : root)
+            : read(known.file).map(ByteBuffer::wrap).equals(Optional.of(known.content));
+    if (!present) {
+      throw new IOException("the object store at " + root + " is gone; is its volume mounted?");
+    } else if (known == null) {
+      learnIdentity();
+    }
+  }
+
+  private void learnIdentity() throws IOException {
+    for (String key : IDENTITY_KEYS) {
+      Optional<byte[]> content = read(resolve(key));
+      if (content.isPresent()) {
+        identity = new Identity(resolve(key), ByteBuffer.wrap(content.get()));
+        return;
+      }
     }
   }
 

@@ -38,6 +38,46 @@ class DirectoryStoreTest extends ObjectStoreContract {
     assertThatIOException().isThrownBy(() -> store.delete("a/key"));
   }
 
+  @Test
+  void whatIsMadeInTheMountPointNeverPassesForTheStore() throws IOException {
+    emptyStore().put("cluster/spec", ONE);
+    Path root = directory.resolve("store");
+    ObjectStore running = new DirectoryStore(root);
+    running.put("a/key", ONE);
+    Files.move(root, directory.resolve("away"));
+    ObjectStore other = emptyStore();
+
+    for (String made : List.of("a/other", "cluster/spec")) {
+      other.put(made, Slice.of(new byte[] {42}));
+      assertThatIOException().isThrownBy(() -> running.put("a/stray", ONE));
+      assertThatIOException().isThrownBy(() -> running.putIfAbsent("a/stray", ONE));
+      assertThatIOException().isThrownBy(() -> running.delete("a/other"));
+      assertThatIOException().isThrownBy(() -> running.get("a/key"));
+      assertThatIOException().isThrownBy(() -> running.get("a/other"));
+      assertThatIOException().isThrownBy(() -> running.getRange("a/other", 0, 1));
+      assertThatIOException().isThrownBy(() -> running.list("a/"));
+      assertThat(other.list("a/")).containsExactly("a/other");
+    }
+
+    Files.move(root, directory.resolve("hidden"));
+    Files.move(directory.resolve("away"), root);
+    running.put("a/later", ONE);
+    assertThat(running.list("a/")).containsExactly("a/key", "a/later");
+  }
+
+  @Test
+  void readingChangesNothingAndACopyWithoutHiddenFilesTakesWrites() throws IOException {
+    emptyStore().put("cluster/spec", ONE);
+    Path root = directory.resolve("store");
+    Files.delete(root.resolve(".staging"));
+
+    ObjectStore copy = new DirectoryStore(root);
+    assertThat(copy.list("cluster/")).containsExactly("cluster/spec");
+    assertThat(copy.get("a/key")).isEmpty();
+    assertThat(root.resolve(".staging")).doesNotExist();
+    assertThat(copy.putIfAbsent("a/key", ONE)).isTrue();
+  }
+
   /** The settings are kept so, and a cluster whose listing of them is empty has none. */
   @Test
   void aListingShowsAnObjectOrTheOneThatReplacesIt() throws Exception {
@@ -89,7 +129,9 @@ class DirectoryStoreTest extends ObjectStoreContract {
       Files.createFile(root.resolve(stray));
     }
     Files.setLastModifiedTime(root.resolve(".staging/folder"), FileTime.fromMillis(0));
-    assertThat(new DirectoryStore(root).list("a/")).containsExactly("a/key");
+    ObjectStore reopened = new DirectoryStore(root);
+    reopened.put("b/key", ONE);
+    assertThat(reopened.list("a/")).containsExactly("a/key");
   }
 
   @Test
