@@ -217,6 +217,7 @@ final class ActiveController implements ControllerNode.Duty {
       views.publishMetrics(topics, true);
       views.announceOutage(topics);
       topicKeeper.review(topics);
+      settings.chooseWitnesses(topics);
       roster.reviewLogContact(topics.allLed());
       rollCall.everySecond();
       storeChecks.everySecond();
@@ -292,7 +293,12 @@ final class ActiveController implements ControllerNode.Duty {
         .send(
             node.address(),
             new ControlMessage.Ack(
-                process.session, process.reportsVersion, released, controllers, process.identity));
+                process.session,
+                process.reportsVersion,
+                released,
+                controllers,
+                process.identity,
+                settings.witnesses()));
   }
 
   private void onReports(ControlMessage.Reports reports) {

@@ -166,7 +166,7 @@ public final class GatewayNode implements Node {
 
   @Override
   public boolean ready() {
-    return serves() && !pauses.justEnded();
+    return serves() && link.lease().held() && !pauses.justEnded();
   }
 
   private boolean serves() {

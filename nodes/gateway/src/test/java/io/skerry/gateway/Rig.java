@@ -142,7 +142,8 @@ final class Rig {
             Duration.ofMillis(300),
             () -> {
               channel.send(to, new ControlMessage.Offer(context.incarnation(), session));
-              channel.send(to, new ControlMessage.Ack(session, 0, false, List.of(), identity));
+              channel.send(
+                  to, new ControlMessage.Ack(session, 0, false, List.of(), identity, List.of()));
             });
   }
 }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,11 @@ final class Reads implements RegionSource {
   private final Services services;
   private final Regions regions;
   private final Snapshots snapshots;
+  private final BooleanSupplier settingsVouched;
 
-  Reads(Services services, Regions regions, Snapshots snapshots) {
+  /** A read hides what the settings say, so none is served while they are not vouched for. */
+  Reads(Services services, Regions regions, Snapshots snapshots, BooleanSupplier settingsVouched) {
+    this.settingsVouched = settingsVouched;
     this.services = services;
     this.regions = regions;
     this.snapshots = snapshots;
@@ -57,11 +61,11 @@ final class Reads implements RegionSource {
       List<Wanted> followed = new ArrayList<>();
       for (int id : ids) {
         Region region = regions.get(id);
-        if (region != null && region.held()) {
+        if (!settingsVouched.getAsBoolean() || (region != null && region.held())) {
           answers.add(notHere(id));
         } else if (region != null && region.role() instanceof Leader leader) {
           led.add(new Wanted(this, region, leader, leader.intake().committed()));
-        } else if (region != null && followerWillDo && region.servesAsFollower()) {
+        } else if (region != null && followerWillDo && mayShowAsFollower(region)) {
           followed.add(new Wanted(this, region, null, region.followerReadsThrough().orElseThrow()));
         } else {
           answers.add(notHere(id));
@@ -155,6 +159,12 @@ final class Reads implements RegionSource {
         request.add(notHere(region.id()));
       }
     }
+  }
+
+  /** A delete may be answered without this follower, so its reads go to the leader meanwhile. */
+  private static boolean mayShowAsFollower(Region region) {
+    return region.servesAsFollower()
+        && region.owedDeletes().areAllIn(region.data().manifest().tombstones());
   }
 
   private NotHere notHere(int region) {

@@ -98,7 +98,9 @@ public final class StorageNode implements Node {
             new Peers(context.network(), regions),
             link::report,
             new FileWorkers(
-                new Flusher(services), new Compactor(services), new Janitor(services, snapshots)),
+                new Flusher(services),
+                new Compactor(services, link::adopt),
+                new Janitor(services, snapshots)),
             new Failovers(context, writes.gateways()));
     deleter = new Deleter(services, workers, regions);
     link.onDeleteSurvey(deleter::survey);
@@ -107,7 +109,7 @@ public final class StorageNode implements Node {
     // Until a node has its regions, a wipe would empty the cache that they are about to need.
     link.onWipe(wipe -> sweeper.wipe(ready ? wipe.throughId() : 0));
     governor = new Governor(services, workers, regions);
-    reads = new Reads(services, regions, snapshots);
+    reads = new Reads(services, regions, snapshots, () -> link.lease().held() || !link.hasOrders());
     new ReadService(context, reads, settings.reads());
     roundNanos = loop.nowNanos();
     tick = loop.after(BUSY_TICK, this::tick);
@@ -148,6 +150,7 @@ public final class StorageNode implements Node {
 
   private void onSettings(ClusterSettings settings) {
     services.lineage().update(settings);
+    regions.all().forEach(region -> region.owedDeletes().update());
     List.copyOf(early.values()).forEach(orders()::onOrder);
   }
 

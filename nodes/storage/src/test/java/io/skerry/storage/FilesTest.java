@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.logclient.LogMessage;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.LsmSettings;
@@ -284,6 +285,22 @@ class FilesTest {
     rig.await("the file to go", () -> rig.manifest(0).files().isEmpty());
     awaitClean(rig);
     assertThat(rig.storedObjects(0)).hasSize(1);
+  }
+
+  @Test
+  void nothingIsDroppedByARetentionThatTheStoreHasReplaced() throws IOException {
+    Rig rig = new Rig(5, 1);
+    long now = 1_800_000_000_000L;
+    long day = Duration.ofDays(1).toMillis();
+    Retention shortened = RetentionChange.period(day).applyTo(Retention.KEEP_ALL, now);
+    setRetention(rig, shortened.advance(day, now + day));
+    SettingsStore.update(
+        rig.world.store(), stored -> stored.with(Retention.SETTING, Retention.KEEP_ALL));
+    rig.write(0, 5, 0);
+    rig.flush(0);
+    rig.runMillis(15_000);
+    assertThat(rig.manifest(0).files()).isNotEmpty();
+    rig.assertWhole(0);
   }
 
   private static void setRetention(Rig rig, Retention retention) {

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -51,6 +52,7 @@ public abstract class ControlLink {
   private final Set<Address> controllers = new LinkedHashSet<>();
   private final List<Runnable> onReleased = new ArrayList<>();
   private final List<Consumer<ClusterSettings>> settingsWatchers = new ArrayList<>();
+  private final SettingsLease lease;
   private volatile ClusterSettings settings = ClusterSettings.NONE;
   private ToLongFunction<ControlMessage.Wipe> wiper = _ -> 0;
   private boolean settingsLoaded;
@@ -65,6 +67,7 @@ public abstract class ControlLink {
 
   protected ControlLink(NodeContext context) {
     this.context = context;
+    lease = new SettingsLease(context, this);
     channel =
         context
             .network()
@@ -109,11 +112,16 @@ public abstract class ControlLink {
   }
 
   /**
-   * The latest settings that this node knows; any thread may ask. A node reads them from the store
-   * before it joins a controller, and so before it has regions or takes writes.
+   * The latest settings that this node knows; any thread may ask. They may be defaults, or have
+   * been replaced, unless the {@link #lease} is held.
    */
   public final ClusterSettings settings() {
     return settings;
+  }
+
+  /** Only gateways and storage nodes ever hold it. */
+  public final SettingsLease lease() {
+    return lease;
   }
 
   /** Calls back on the loop with each newer version of the settings. */
@@ -198,6 +206,8 @@ public abstract class ControlLink {
         }
       }
       case ControlMessage.Settings(ClusterSettings stored) -> adopt(stored);
+      case ControlMessage.AskWitness question -> testify(from, question);
+      case ControlMessage.Testimony answer -> lease.onAnswer(from, answer);
       case ControlMessage.Wipe wipe ->
           channel.send(
               from, new ControlMessage.Wiped(context.self().id(), wiper.applyAsLong(wipe)));
@@ -212,6 +222,21 @@ public abstract class ControlLink {
     }
   }
 
+  private void testify(Address to, ControlMessage.AskWitness question) {
+    if (settingsLoaded) {
+      channel.send(
+          to,
+          new ControlMessage.Testimony(
+              question.incarnation(),
+              question.askedAfterNanos(),
+              Optional.of(settings).filter(own -> own.version() > question.version())));
+    }
+  }
+
+  private boolean needsLease() {
+    return active != null && SettingsLease.isNeededBy(context.self().role());
+  }
+
   private void accept(Address from, Offer offer) {
     if (offer.incarnation() != context.incarnation() || !offer.session().isAfter(session)) {
       return;
@@ -224,12 +249,18 @@ public abstract class ControlLink {
     silentBeats = 0;
     heartbeatNow();
     sessionStarted();
+    if (needsLease()) {
+      lease.renew();
+    }
   }
 
   private void onAck(Ack ack) {
     silentBeats = 0;
     controllers.retainAll(ack.controllers());
     ack.controllers().forEach(this::addController);
+    if (needsLease()) {
+      lease.onAck(ack.witnesses());
+    }
     acknowledged(ack);
     if (ack.released()) {
       release();
@@ -245,6 +276,9 @@ public abstract class ControlLink {
     boolean withStatus = ++beats % BEATS_PER_STATUS == 0;
     silentBeats++;
     beforeBeat(withStatus);
+    if (needsLease()) {
+      lease.renew();
+    }
     for (Address controller : controllers) {
       boolean full = withStatus && controller.equals(active);
       channel.send(controller, heartbeat(full ? status() : new NodeStatus.None()));

@@ -155,6 +155,11 @@ public final class Cutoffs {
     return clockMillis;
   }
 
+  /** Whether these are the same cutoffs as some others, or what time has made of them. */
+  public boolean followFrom(Cutoffs earlier) {
+    return policies.equals(earlier.policies) && clockMillis >= earlier.clockMillis;
+  }
+
   /** Tells these policies from others, in any process. */
   public long fingerprint() {
     return fingerprint;

@@ -2,11 +2,13 @@ package io.skerry.api.admin;
 
 import io.skerry.api.read.Lookback;
 import io.skerry.api.read.ReadApi;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.format.LevelStore;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.Requester;
+import io.skerry.control.SettingsLease;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.replicas.Replicas;
@@ -112,8 +114,15 @@ public final class AdminApi {
     }
   }
 
+  private ClusterSettings vouchedSettings() {
+    if (!link.lease().held()) {
+      throw new HttpException(503, link.explain(SettingsLease.NOT_HELD));
+    }
+    return link.settings();
+  }
+
   private void showLookback(HttpExchange exchange) {
-    respond(exchange, Map.of("lookback_ms", link.settings().get(Lookback.SETTING)));
+    respond(exchange, Map.of("lookback_ms", vouchedSettings().get(Lookback.SETTING)));
   }
 
   private static AdminRequest setLookback(HttpExchange exchange) {
@@ -127,7 +136,7 @@ public final class AdminApi {
   }
 
   private void showReplicaLabel(HttpExchange exchange) {
-    respond(exchange, Map.of("replica_label", link.settings().get(Replicas.LABEL)));
+    respond(exchange, Map.of("replica_label", vouchedSettings().get(Replicas.LABEL)));
   }
 
   private AdminRequest setReplicaLabel(HttpExchange exchange) {

@@ -3,6 +3,7 @@ package io.skerry.api.admin;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.env.Loop;
 import io.skerry.control.GatewayLink;
+import io.skerry.control.SettingsLease;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.limits.Growth;
@@ -140,6 +141,10 @@ public final class LimitsApi {
   }
 
   private void show(HttpExchange exchange) {
+    if (!link.lease().held()) {
+      exchange.fail(503, link.explain(SettingsLease.NOT_HELD));
+      return;
+    }
     List<TokenView> tokens =
         writers.stream()
             .map(this::view)

@@ -4,6 +4,7 @@ import io.skerry.api.write.InfluxHandshake;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.GatewayLink;
+import io.skerry.control.SettingsLease;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.ReadSettings;
@@ -213,6 +214,10 @@ public final class ReadApi {
   }
 
   private void serve(HttpExchange exchange, Job job, boolean export) {
+    if (!new LeaseWait(link.lease()).until(System.nanoTime() + SettingsLease.TERM.toNanos())) {
+      fail(exchange, new QueryException(QueryException.Kind.UNAVAILABLE, SettingsLease.NOT_HELD));
+      return;
+    }
     var request = new Request(exchange, context, reader, memory.newBudget(), lookbackMillis);
     try (request;
         var _ = running.add(exchange, request, export)) {

@@ -1,6 +1,7 @@
 package io.skerry.api.write;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.control.SettingsLease;
 import io.skerry.ingest.WriteParser;
 import io.skerry.rows.Partitioner;
 import java.util.Map;
@@ -10,12 +11,14 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 
 /**
  * Chooses the thread that parses a request. An HTTP thread parses what is quick, since a hand-over
  * would cost more. The rest queues for a pool, so that small requests never wait behind it. Under
  * overload the pool waits for the loop, and requests are refused from its queue, before any work is
- * spent on them.
+ * spent on them. The cluster's settings decide what a request stores, so the pool also waits for
+ * the lease on those.
  */
 final class Parsers {
   /** One request. Exactly one of its two calls runs to the end, on any thread. */
@@ -106,8 +109,13 @@ final class Parsers {
       threads.execute(
           () -> {
             handover.awaitShort(arrivedNanos + QUEUE_NANOS);
+            boolean vouched = awaitLease.test(arrivedNanos + QUEUE_NANOS);
             queuedBytes.addAndGet(-copy.length());
-            parse(workers.get(), job, copy, expectedBytes, arrivedNanos);
+            if (vouched) {
+              parse(workers.get(), job, copy, expectedBytes, arrivedNanos);
+            } else {
+              job.refuse(SettingsLease.NOT_HELD);
+            }
           });
     }
   }
@@ -117,6 +125,7 @@ final class Parsers {
   private final Partitioner partitioner;
   private final long queueBytes;
   private final Handover handover;
+  private final LongPredicate awaitLease;
   private final Pool ordinary;
 
   /** By kind. A parser is up to a hundred times slower until it has been compiled. */
@@ -125,8 +134,13 @@ final class Parsers {
   /** A large request may need 250 MB for a fraction of a second, so they go one at a time. */
   private final Pool large;
 
-  /** Each of the two pools queues up to {@code queueBytes} of bodies. */
-  Parsers(Partitioner partitioner, long queueBytes, Handover handover) {
+  /**
+   * Each of the two pools queues up to {@code queueBytes} of bodies.
+   *
+   * @param awaitLease as {@code LeaseWait.until}
+   */
+  Parsers(Partitioner partitioner, long queueBytes, Handover handover, LongPredicate awaitLease) {
+    this.awaitLease = awaitLease;
     this.handover = handover;
     this.partitioner = partitioner;
     this.queueBytes = queueBytes;
@@ -153,7 +167,9 @@ final class Parsers {
         self.hasTime(startNanos)
             && expectedBytes <= quickBytes
             && (expectedBytes <= SMALL_BYTES || hasProvedQuick(job, expectedBytes));
-    if ((quick || expectedBytes <= TINY_BYTES) && !handover.isFull()) {
+    if ((quick || expectedBytes <= TINY_BYTES)
+        && !handover.isFull()
+        && awaitLease.test(startNanos)) {
       parse(self, job, body, expectedBytes, arrivedNanos);
       self.spentNanos += System.nanoTime() - startNanos;
     } else {

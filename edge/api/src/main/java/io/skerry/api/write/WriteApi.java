@@ -1,5 +1,6 @@
 package io.skerry.api.write;
 
+import io.skerry.api.read.LeaseWait;
 import io.skerry.api.read.Lookback;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
@@ -62,7 +63,12 @@ public final class WriteApi {
     expiry = new ClusterExpiry(gateway.controlLink());
     pauses = gateway.pauses();
     replicas = new Replicas(context, gateway, limiter::otherGateways, limiter::write);
-    parsers = new Parsers(gateway.partitioner(), gateway.settings().memoryBytes() / 4, handover);
+    parsers =
+        new Parsers(
+            gateway.partitioner(),
+            gateway.settings().memoryBytes() / 4,
+            handover,
+            new LeaseWait(link.lease())::until);
     partitionWatch = new PartitionWatch(context);
     Metrics metrics = context.metrics();
     rejectedLines =

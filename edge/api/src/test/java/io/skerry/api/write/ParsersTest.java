@@ -17,7 +17,8 @@ class ParsersTest {
   private static final int ORDINARY_BYTES = 100_000;
 
   private final Handover handover = new Handover(1000);
-  private final Parsers parsers = new Parsers(new Partitioner(1, List.of()), 1 << 20, handover);
+  private final Parsers parsers =
+      new Parsers(new Partitioner(1, List.of()), 1 << 20, handover, _ -> true);
 
   /** Completes with the handover's state when the request was parsed, or with "refused". */
   private CompletableFuture<String> submit(int bytes, Duration age) {

@@ -74,6 +74,10 @@ public final class DeleteKeeper {
   private DeleteBacklog backlog = DeleteBacklog.SETTING.fallback();
   private long version;
   private long eagerUntil;
+
+  /** Up to this delete, a follower that lacks one knows it, and leaves its reads to the leader. */
+  private long knownToFollowers;
+
   private long waitingForFollowersSince = -1;
   private boolean storing;
   private boolean recording;
@@ -224,6 +228,10 @@ public final class DeleteKeeper {
   }
 
   private void onRecorded(List<Asked> batch) {
+    long lastId = current().lastId();
+    settings.whenInForce(
+        node -> mayShowDeleted(node, lastId),
+        () -> knownToFollowers = Math.max(knownToFollowers, lastId));
     Map<Long, Long> idOfCall = new HashMap<>();
     current().list().forEach(delete -> idOfCall.put(delete.callId(), delete.id()));
     for (Asked each : batch) {
@@ -238,6 +246,12 @@ public final class DeleteKeeper {
         await(each.callId, new Waiter(id, false, around.ticks().now(), each.onDone));
       }
     }
+  }
+
+  private boolean mayShowDeleted(Member node, long id) {
+    return around.settings().followers() > 0
+        && node.role() == Role.STORAGE
+        && appliedByFollowers.getOrDefault(node.id(), 0L) < id;
   }
 
   private void await(long callId, Waiter waiter) {
@@ -259,7 +273,7 @@ public final class DeleteKeeper {
 
   private Optional<AdminReply> outcome(Waiter waiter, Deletes now) {
     if (!waiter.forPurge) {
-      return waiter.id <= now.appliedThrough()
+      return waiter.id <= Math.min(now.appliedThrough(), knownToFollowers)
           ? Optional.of(new AdminReply.Done())
           : Optional.empty();
     }

@@ -4,11 +4,13 @@ import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
+import io.skerry.control.SettingsLease;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminReply.Failed;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
+import io.skerry.controller.cluster.Topics;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
@@ -16,8 +18,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +38,9 @@ public final class SettingsKeeper {
 
   /** How often it looks for changes that a command or another controller made in the store. */
   private static final int REFRESH_TICKS = 10 * Ticks.PER_SECOND;
+
+  /** A lease's term, and some more for clocks that run at different rates. */
+  private static final long LAPSE_NANOS = SettingsLease.TERM.plusMillis(50).toNanos();
 
   /** Thrown by a change that the latest settings do not allow. */
   public static final class Refusal extends RuntimeException {
@@ -57,7 +65,21 @@ public final class SettingsKeeper {
 
   private record Update(UnaryOperator<ClusterSettings> change, Consumer<AdminReply> onStored) {}
 
-  private record Spreading(long version, Runnable onDone) {}
+  /** A version on its way to the nodes. */
+  private static final class Spreading {
+    final long version;
+    final Predicate<Member> concerned;
+    final Runnable onDone;
+
+    /** Since when no lease has been given for an older version. */
+    OptionalLong witnessedNanos = OptionalLong.empty();
+
+    Spreading(long version, Predicate<Member> concerned, Runnable onDone) {
+      this.version = version;
+      this.concerned = concerned;
+      this.onDone = onDone;
+    }
+  }
 
   private final Surroundings around;
   private final Roster roster;
@@ -68,6 +90,7 @@ public final class SettingsKeeper {
 
   private final List<Spreading> spreading = new ArrayList<>();
   private final long holder;
+  private List<Member> witnesses = List.of();
   private @Nullable Failed failure;
   private boolean writing;
   private boolean loaded;
@@ -117,8 +140,8 @@ public final class SettingsKeeper {
   }
 
   /**
-   * Like {@link #store}, but once for each call, and done only when every node that is not down has
-   * the change. It writes a version even if no value changes, since that is what stops an earlier
+   * Like {@link #store}, but once for each call, and done only when no node can act on earlier
+   * settings. It writes a version even if no value changes, since that is what stops an earlier
    * write, whose outcome is unknown, from landing afterwards.
    */
   public void storeAndSpread(
@@ -132,11 +155,28 @@ public final class SettingsKeeper {
         },
         reply -> {
           if (reply instanceof AdminReply.Done) {
-            spreading.add(new Spreading(current().version(), () -> onDone.accept(reply)));
+            whenInForce(_ -> true, () -> onDone.accept(reply));
           } else {
             onDone.accept(reply);
           }
         });
+  }
+
+  /** Calls back once none of the concerned nodes can act on settings before the current ones. */
+  void whenInForce(Predicate<Member> concerned, Runnable onDone) {
+    spreading.add(new Spreading(current().version(), concerned, onDone));
+  }
+
+  /** Those whom the nodes ask to renew their {@link SettingsLease}. */
+  public List<Address> witnesses() {
+    return witnesses.stream().map(Member::address).toList();
+  }
+
+  /** Topic 0's replicas are the witnesses, since no controller is active without most of them. */
+  public void chooseWitnesses(Topics topics) {
+    if (witnesses.isEmpty() || topics.leader(0) != null) {
+      witnesses = topics.replicas(0).stream().map(roster::find).filter(Objects::nonNull).toList();
+    }
   }
 
   public void onHeartbeat(ControlMessage.Heartbeat heartbeat) {
@@ -148,7 +188,7 @@ public final class SettingsKeeper {
 
   /** Saves a node the wait for its next heartbeat. */
   public void sendIfBehind(Member node) {
-    if (versionOfNode.getOrDefault(node.id(), 0L) < current().version()) {
+    if (lacks(node, current().version())) {
       send(node.address());
     }
   }
@@ -157,8 +197,10 @@ public final class SettingsKeeper {
     if (!writing && around.ticks().every(claimed ? REFRESH_TICKS : Ticks.PER_SECOND)) {
       refresh();
     }
-    while (!spreading.isEmpty() && allNodesHave(spreading.getFirst().version)) {
-      spreading.removeFirst().onDone.run();
+    spreading.forEach(this::noteIfWitnessed);
+    for (Spreading change : spreading.stream().filter(this::inForce).toList()) {
+      spreading.remove(change);
+      change.onDone.run();
     }
   }
 
@@ -166,11 +208,29 @@ public final class SettingsKeeper {
     stopped = true;
   }
 
-  private boolean allNodesHave(long version) {
+  private void noteIfWitnessed(Spreading change) {
+    long lacking = witnesses.stream().filter(node -> lacks(node, change.version)).count();
+    if (lacking > witnesses.size() / 2) {
+      change.witnessedNanos = OptionalLong.empty();
+    } else if (change.witnessedNanos.isEmpty()) {
+      change.witnessedNanos = OptionalLong.of(around.loop().nowNanos());
+    }
+  }
+
+  /** A node that is down may only be cut off from this controller, and go on serving clients. */
+  private boolean inForce(Spreading change) {
+    boolean lapsed =
+        change.witnessedNanos.isPresent()
+            && around.loop().nowNanos() - change.witnessedNanos.getAsLong() >= LAPSE_NANOS;
     return roster
         .listed()
-        .filter(node -> !node.down() && !roster.isSelf(node))
-        .allMatch(node -> versionOfNode.getOrDefault(node.id(), 0L) >= version);
+        .filter(change.concerned)
+        .filter(node -> !roster.isSelf(node) && lacks(node, change.version))
+        .allMatch(node -> node.down() && (lapsed || !SettingsLease.isNeededBy(node.role())));
+  }
+
+  private boolean lacks(Member node, long version) {
+    return versionOfNode.getOrDefault(node.id(), 0L) < version;
   }
 
   private void refresh() {

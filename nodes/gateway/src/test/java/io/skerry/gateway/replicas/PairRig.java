@@ -195,7 +195,12 @@ final class PairRig {
             reply.accept(new ControlMessage.Offer(beat.incarnation(), session));
             reply.accept(
                 new ControlMessage.Ack(
-                    session, 0, false, List.of(context.self().address()), Optional.empty()));
+                    session,
+                    0,
+                    false,
+                    List.of(context.self().address()),
+                    Optional.empty(),
+                    List.of()));
           }
         };
     channel.add(context.network().open(ControlMessage.PROTOCOL, receiver));

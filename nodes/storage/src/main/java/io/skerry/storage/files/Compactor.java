@@ -1,5 +1,7 @@
 package io.skerry.storage.files;
 
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.Loop;
 import io.skerry.lsm.Compaction;
 import io.skerry.lsm.CompactionPlanner;
@@ -21,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,10 +42,13 @@ public final class Compactor {
   }
 
   private final Services services;
+  private final Consumer<ClusterSettings> onSettings;
   private final SequencedMap<Integer, Checkpointer> queue = new LinkedHashMap<>();
   private int running;
 
-  public Compactor(Services services) {
+  /** It passes the settings that it reads from the store to {@code onSettings}. */
+  public Compactor(Services services, Consumer<ClusterSettings> onSettings) {
+    this.onSettings = onSettings;
     this.services = services;
   }
 
@@ -77,8 +83,16 @@ public final class Compactor {
     long retainFromNanos = cutoffs.earliestNanos();
     List<FileInfo> expired = CompactionPlanner.expired(set.files(), retainFromNanos);
     if (!expired.isEmpty()) {
-      logExpiry(region, expired, retainFromNanos);
-      region.finishRewrite(current -> current.without(expired), List.of());
+      running++;
+      confirmExpiry(
+          region,
+          expired,
+          cutoffs,
+          retainFromNanos,
+          () -> {
+            region.finishRewrite(current -> current.without(expired), List.of());
+            freeSlot();
+          });
       return;
     }
     LsmSettings lsm = services.removals().adjust(services.settings().lsm());
@@ -90,7 +104,8 @@ public final class Compactor {
       merge(
           region,
           ExpiryOrder.limit(planned.get(), set.files(), erasures(region, cutoffs)),
-          (current, _) -> current);
+          (current, _) -> current,
+          cutoffs);
       return;
     }
     DeletePurge.plan(set, services.removals().deletes().purgeThrough())
@@ -122,7 +137,8 @@ public final class Compactor {
                 merge(
                     region,
                     found.rewrite().get(),
-                    (current, outputs) -> found.note(purge, current, outputs));
+                    (current, outputs) -> found.note(purge, current, outputs),
+                    cutoffs);
               } else {
                 region.finishRewrite(
                     current -> purge.finish(current, found.clean(), List.of()), List.of());
@@ -132,25 +148,51 @@ public final class Compactor {
             failure -> rest(region, "search its files", failure));
   }
 
-  private static void logExpiry(Checkpointer region, List<FileInfo> files, long cutoffNanos) {
+  /**
+   * Goes on with a rewrite only if what it may drop has expired under the stored settings. A
+   * gateway may have taken those points under a longer retention than this node has heard of.
+   */
+  private void confirmExpiry(
+      Checkpointer region, List<FileInfo> files, Cutoffs planned, long cutoffNanos, Runnable next) {
     List<String> names =
         files.stream()
             .filter(file -> file.spans().stream().anyMatch(span -> span.minNanos() < cutoffNanos))
             .map(FileInfo::name)
             .toList();
-    if (!names.isEmpty()) {
-      LOG.info(
-          "region {}: retention drops expired points, all before {}, from {}",
-          region.region(),
-          Instant.EPOCH.plusNanos(cutoffNanos),
-          names);
+    if (names.isEmpty()) {
+      next.run();
+      return;
     }
+    services
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> SettingsStore.load(services.context().store()),
+            stored -> {
+              onSettings.accept(stored);
+              if (!region.closed() && services.removals().purgeable().followFrom(planned)) {
+                LOG.info(
+                    "region {}: retention drops expired points, all before {}, from {}",
+                    region.region(),
+                    Instant.EPOCH.plusNanos(cutoffNanos),
+                    names);
+                next.run();
+              } else {
+                region.cancelRewrite();
+                offer(region);
+                freeSlot();
+              }
+            },
+            failure -> rest(region, "confirm the retention", failure));
   }
 
-  private void merge(Checkpointer region, Compaction compaction, Outcome outcome) {
-    Cutoffs cutoffs = services.removals().purgeable();
-    logExpiry(region, compaction.inputs(), cutoffs.latestNanos());
-    writeNext(region, compaction, services.files().merge(compaction), outcome);
+  private void merge(Checkpointer region, Compaction compaction, Outcome outcome, Cutoffs cutoffs) {
+    confirmExpiry(
+        region,
+        compaction.inputs(),
+        cutoffs,
+        cutoffs.latestNanos(),
+        () -> writeNext(region, compaction, services.files().merge(compaction), outcome));
   }
 
   /** Each output is a job of its own, so flushes get the pool in between and a move ends it. */

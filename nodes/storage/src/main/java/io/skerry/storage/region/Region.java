@@ -42,6 +42,7 @@ public final class Region {
   private final Replayer replayer;
   private final Reporter reporter;
   private final EpochCheck epochCheck;
+  private final OwedDeletes owedDeletes;
   private RegionOrder order;
   private Role role = new Role.Following(false);
   private RegionState known = RegionState.INITIAL;
@@ -62,6 +63,7 @@ public final class Region {
     data = new RegionData(id, services);
     reporter = new Reporter(id, workers.controller());
     epochCheck = new EpochCheck(id, services, this::learn);
+    owedDeletes = new OwedDeletes(id, services);
     replayer = new Replayer(this, services);
   }
 
@@ -71,6 +73,10 @@ public final class Region {
 
   public RegionData data() {
     return data;
+  }
+
+  public OwedDeletes owedDeletes() {
+    return owedDeletes;
   }
 
   public Role role() {

@@ -32,10 +32,13 @@ public record Services(
   /** The unpurged deletes that reach a region and that its manifest does not have, oldest first. */
   public List<Delete> deletesLacking(int region, Tombstones tombstones) {
     Deletes deletes = removals.deletes();
-    // A child has only series of the region that the cluster was formatted with.
-    int formatted = lineage.layout().lineage(region).min().orElseThrow();
     return deletes.after(Math.max(deletes.purgedThrough(), tombstones.appliedThrough())).stream()
-        .filter(delete -> delete.reach().includes(formatted))
+        .filter(delete -> reaches(delete, region))
         .toList();
+  }
+
+  public boolean reaches(Delete delete, int region) {
+    // A child has only series of the region that the cluster was formatted with.
+    return delete.reach().includes(lineage.layout().lineage(region).min().orElseThrow());
   }
 }

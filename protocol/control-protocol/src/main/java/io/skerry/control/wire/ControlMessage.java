@@ -120,6 +120,7 @@ public sealed interface ControlMessage {
    *
    * @param received the version of the node's feed that the controller has
    * @param released whether a leaving node has handed over all that it can
+   * @param witnesses whom to {@link AskWitness ask} for the settings; empty if that is not known
    */
   @Tag(12)
   record Ack(
@@ -127,7 +128,8 @@ public sealed interface ControlMessage {
       long received,
       boolean released,
       List<Address> controllers,
-      Optional<GatewayIdentity> identity)
+      Optional<GatewayIdentity> identity,
+      List<Address> witnesses)
       implements ToNode {}
 
   /** Changes in a storage node's orders or a gateway's routes. */
@@ -177,6 +179,20 @@ public sealed interface ControlMessage {
   /** The cluster's settings, for a node whose heartbeat showed an older version. */
   @Tag(30)
   record Settings(ClusterSettings settings) implements ToNode {}
+
+  /**
+   * Asks a log node whether it has later settings than a version.
+   *
+   * @param askedAfterNanos since the asking process began
+   */
+  @Tag(80)
+  record AskWitness(long incarnation, long askedAfterNanos, long version)
+      implements ControlMessage {}
+
+  /** The answer to an {@link AskWitness}, whose first two fields it repeats. */
+  @Tag(81)
+  record Testimony(long incarnation, long askedAfterNanos, Optional<ClusterSettings> newer)
+      implements ControlMessage {}
 
   /** Asks a storage node to go on with the deletes in the settings, and for its progress. */
   @Tag(31)

@@ -1,0 +1,134 @@
+package io.skerry.control;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.control.wire.ControlMessage;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How long a node may act on its settings. Each second it asks the <i>witnesses</i>, a few log
+ * nodes, for newer ones, and it reads the store if most of those do not answer. A change succeeds
+ * only when a node has it, or a {@link #TERM} after the store and the witnesses had it. So a node
+ * that holds the lease has every change that has succeeded, and needs no controller to know that.
+ */
+public final class SettingsLease {
+  /** From the question, so that an answer which was held up counts for no longer. */
+  public static final Duration TERM = Duration.ofSeconds(5);
+
+  /** What to tell a client that is turned away for want of the lease. */
+  public static final String NOT_HELD =
+      "the gateway cannot vouch for the cluster's settings: it is starting, or reaches neither the"
+          + " log nodes of topic 0 nor the object store";
+
+  private static final long RENEW_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final NodeContext context;
+  private final Loop loop;
+  private final ControlLink link;
+  private final long bornNanos;
+
+  /** For each witness, the latest question that it has answered. */
+  private final Map<Address, Long> answered = new HashMap<>();
+
+  private List<Address> witnesses = List.of();
+  private volatile long vouchedNanos;
+  private long nextQuestionNanos;
+  private long nextLoadNanos;
+  private boolean loading;
+
+  SettingsLease(NodeContext context, ControlLink link) {
+    this.context = context;
+    this.link = link;
+    loop = context.loop();
+    bornNanos = loop.nowNanos();
+    vouchedNanos = bornNanos - TERM.toNanos();
+    nextQuestionNanos = bornNanos;
+    nextLoadNanos = bornNanos;
+  }
+
+  /** Whether nodes of a role answer clients by the settings. */
+  public static boolean isNeededBy(Role role) {
+    return role == Role.GATEWAY || role == Role.STORAGE;
+  }
+
+  /** Any thread may ask, and must do so before it looks at the settings. */
+  public boolean held() {
+    return ageNanos() < TERM.toNanos();
+  }
+
+  /** Call it only once the node has joined, since no change waits for a node that is unknown. */
+  void renew() {
+    long now = loop.nowNanos();
+    if (now - nextQuestionNanos >= 0) {
+      ask();
+    }
+    if (ageNanos() >= 2 * RENEW_NANOS && !loading && now - nextLoadNanos >= 0) {
+      load();
+    }
+  }
+
+  void onAck(List<Address> named) {
+    if (!named.isEmpty() && !named.equals(witnesses)) {
+      witnesses = named;
+      answered.keySet().retainAll(named);
+      ask();
+    } else if (witnesses.isEmpty() && held()) {
+      // A controller of 0.5.0 names no witnesses, and a store outage must not stop an upgrade.
+      extend(loop.nowNanos());
+    }
+  }
+
+  void onAnswer(Address from, ControlMessage.Testimony answer) {
+    if (answer.incarnation() != context.incarnation() || !witnesses.contains(from)) {
+      return;
+    }
+    answer.newer().ifPresent(link::adopt);
+    answered.merge(from, answer.askedAfterNanos(), Math::max);
+    answered.values().stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(witnesses.size() / 2)
+        .findFirst()
+        .ifPresent(askedAfterNanos -> extend(bornNanos + askedAfterNanos));
+  }
+
+  private void ask() {
+    long now = loop.nowNanos();
+    nextQuestionNanos = now + RENEW_NANOS;
+    var question =
+        new ControlMessage.AskWitness(
+            context.incarnation(), now - bornNanos, link.settings().version());
+    witnesses.forEach(witness -> link.send(witness, question));
+  }
+
+  private void load() {
+    long askedNanos = loop.nowNanos();
+    nextLoadNanos = askedNanos + RENEW_NANOS;
+    loading = true;
+    loop.offload(
+        Loop.Pool.IO,
+        () -> SettingsStore.load(context.store()),
+        stored -> {
+          loading = false;
+          link.adopt(stored);
+          extend(askedNanos);
+        },
+        _ -> loading = false);
+  }
+
+  private long ageNanos() {
+    return loop.nowNanos() - vouchedNanos;
+  }
+
+  private void extend(long askedNanos) {
+    if (askedNanos - vouchedNanos > 0) {
+      vouchedNanos = askedNanos;
+    }
+  }
+}

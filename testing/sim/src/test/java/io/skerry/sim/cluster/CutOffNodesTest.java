@@ -1,0 +1,183 @@
+package io.skerry.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.Setting;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.WriteResult;
+import io.skerry.log.LogSettings;
+import io.skerry.query.node.RegionSource;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.series.Matcher;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.Selector;
+import io.skerry.sim.history.History;
+import io.skerry.storage.StorageNode;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Once a change has succeeded, no node serves by the settings before it, whatever is cut. */
+final class CutOffNodesTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+  private static final Setting<Long> SIZE = Setting.of("size", Long.class, 0L);
+  private static final String STORE = "store";
+
+  private SimCluster cluster;
+  private SimWorld world;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c1", "c1 store", "c1 l1 l2 l3", "c1 l1 store"})
+  void aGatewayThatIsCutOffLearnsOfAChangeAndStaysReady(String from) {
+    start(1, 2, 0);
+    cut("g2", from);
+    assertThat(call(AdminRequest.Configure.of(SIZE, 7L))).isEqualTo(new AdminReply.Done());
+    assertThat(gateway("g2").controlLink().settings().get(SIZE)).isEqualTo(7);
+    assertThat(gateway("g2").ready()).isTrue();
+  }
+
+  @Test
+  void aGatewayThatCannotLearnOfAChangeHasStoppedServingWhenItSucceeds() {
+    start(1, 2, 0);
+    cut("g2", "c1 l1 l2 l3 store");
+    assertThat(call(AdminRequest.Configure.of(SIZE, 7L))).isEqualTo(new AdminReply.Done());
+    assertThat(gateway("g2").ready()).isFalse();
+
+    world.store().cutOff("g2", false);
+    world.await("g2 to be ready", PATIENCE, gateway("g2")::ready);
+    assertThat(gateway("g2").controlLink().settings().get(SIZE)).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c1", "c1 store"})
+  void aStorageNodeThatIsCutOffShowsAndKeepsWhatALongerRetentionLetsIn(String from) {
+    start(1, 1, 0);
+    retain(Duration.ofDays(7));
+    world.runFor(Duration.ofSeconds(5));
+    cut("s1", from);
+    retain(Duration.ofDays(365));
+    write(Duration.ofDays(30));
+    assertThat(read()).isEqualTo(1);
+
+    world.store().cutOff("s1", false);
+    world.runFor(Duration.ofSeconds(30));
+    world.network().heal();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(read()).isEqualTo(1);
+  }
+
+  @Test
+  void writesAndReadsGoOnWithoutTheControllerAndTheStoreAndALogNode() {
+    start(1, 1, 0);
+    world.host("c1").kill();
+    world.hosts().forEach(host -> world.store().cutOff(host.id(), true));
+    world.host("l1").kill();
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(gateway("g1").ready()).isTrue();
+    write(Duration.ZERO);
+    assertThat(read()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leader", "leader c1", "c1 l1 l2 l3 store"})
+  void aFollowerThatLacksAFinishedDeleteServesNoRead(String from) {
+    start(2, 1, 1);
+    write(Duration.ZERO);
+    world.runFor(Duration.ofSeconds(3));
+    var regions = (AdminReply.Regions) call(new AdminRequest.ListRegions());
+    var topics = (AdminReply.Topics) call(new AdminRequest.ListTopics());
+    String follower = regions.regions().getFirst().followers().getFirst();
+    assertThat(servesAsFollower(follower)).isTrue();
+
+    cut(follower, from.replace("leader", topics.topics().getFirst().leader()));
+    Selector all = Selector.of(List.of(Matcher.metric("kw")));
+    Deletion deletion = new Deletion(List.of(all), Long.MIN_VALUE, Long.MAX_VALUE);
+    assertThat(call(new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE)))
+        .isEqualTo(new AdminReply.Done());
+    assertThat(servesAsFollower(follower)).isFalse();
+
+    world.network().heal();
+    world.store().cutOff(follower, false);
+    world.runFor(Duration.ofSeconds(20));
+    assertThat(servesAsFollower(follower)).isTrue();
+  }
+
+  private void start(int storage, int gateways, int followers) {
+    Shape shape = new Shape(3, storage, gateways, 1, 1, 1, followers, 1 << 20, 0);
+    cluster = new SimCluster(1, shape, LogSettings.defaults());
+    world = cluster.world();
+    cluster.setFlushAge(Duration.ofSeconds(5));
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    world.runFor(Duration.ofSeconds(3));
+  }
+
+  private void cut(String node, String from) {
+    Stream.of(from.split(" ", -1))
+        .forEach(
+            other -> {
+              if (other.equals(STORE)) {
+                world.store().cutOff(node, true);
+              } else {
+                world.network().cut(node, other);
+                world.network().cut(other, node);
+              }
+            });
+  }
+
+  private GatewayNode gateway(String id) {
+    return (GatewayNode) cluster.node(world.host(id));
+  }
+
+  private void retain(Duration period) {
+    RetentionChange change =
+        new RetentionChange(
+            Optional.empty(), Optional.of(period.toMillis()), false, Optional.of(1_000L), false);
+    assertThat(call(new AdminRequest.ChangeRetention(change, true, false)))
+        .isInstanceOf(AdminReply.RetentionState.class);
+  }
+
+  private void write(Duration age) {
+    BatchBuilder points = new BatchBuilder();
+    points.point("kw", Map.of("d", "0"), Writers.NOW_NANOS - age.toNanos(), 1);
+    Slice batch = points.build();
+    List<WriteResult> results = new ArrayList<>();
+    world.host("g1").post(() -> gateway("g1").write(batch, results::add));
+    world.await("a write", PATIENCE, () -> results.contains(new WriteResult.Stored()));
+  }
+
+  /** How many points the leader shows. */
+  private int read() {
+    History history = new History(1);
+    new Readers(cluster, new Fleet(cluster), "kw", history).read(new int[] {0}, true, _ -> {});
+    world.await("a read", PATIENCE, () -> !history.reads().isEmpty());
+    return history.reads().getFirst().points().size();
+  }
+
+  private boolean servesAsFollower(String id) {
+    RegionSource source = ((StorageNode) cluster.node(world.host(id))).regionSource();
+    List<RegionSource.Answer> answers = new ArrayList<>();
+    world.host(id).post(() -> source.pin(new int[] {0}, true, answers::addAll));
+    world.await("an answer", PATIENCE, () -> !answers.isEmpty());
+    return answers.getFirst() instanceof RegionSource.Pinned;
+  }
+
+  private AdminReply call(AdminRequest request) {
+    List<AdminReply> replies = new ArrayList<>();
+    world.host("g1").post(() -> gateway("g1").controlLink().call(request, replies::add));
+    world.await("an answer", PATIENCE, () -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+}

@@ -1,0 +1,95 @@
+package io.skerry.systemtests;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.NodeProcess;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node that starts does nothing until it has its cluster's store and settings. */
+class StartingNodesTest {
+  private static LocalCluster cluster;
+  private static NodeProcess gateway;
+  private static Path store;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path dir) throws Exception {
+    cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1 --regions 1");
+    gateway = cluster.nodes("gateway").getFirst();
+    store = cluster.dataDir().resolve("store");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void aGatewayNeitherStoresNorAnswersByDefaults() throws Exception {
+    cluster.client().post("/admin/lookback?period=1h");
+    cluster.client().post("/admin/limits?max_future=1h");
+    assertThat(cluster.write("m v=4711 " + nanosFromNow(Duration.ofMinutes(-10))).statusCode())
+        .isEqualTo(204);
+
+    gateway.kill();
+    // The latest version is listed and cannot be read.
+    Path obstacle = store.resolve("cluster/settings/0fffffffffffffff");
+    Files.createSymbolicLink(obstacle, store.resolve("nowhere"));
+    gateway.start();
+    Await.until("the gateway serves HTTP", () -> gateway.metric("skerry_http_connections") > 0);
+    try (Socket shown = send("GET /admin/lookback", "");
+        Socket write = send("POST /write", "m v=1 " + nanosFromNow(Duration.ofDays(2)));
+        Socket query = send("GET /api/v1/query?query=m_v", "")) {
+      String lookback = answerOf(shown);
+      Files.delete(obstacle);
+      assertThat(answerOf(write)).containsAnyOf("HTTP/1.1 400", "HTTP/1.1 503");
+      assertThat(answerOf(query)).containsAnyOf("\"4711\"", "HTTP/1.1 503");
+      assertThat(lookback).startsWith("HTTP/1.1 503");
+    } finally {
+      gateway.awaitReady();
+    }
+  }
+
+  @Test
+  void aNodeWaitsForAnUnmountedStoreAndPutsNothingInItsMountPoint() throws Exception {
+    gateway.kill();
+    Path volume = Files.move(store, store.resolveSibling("volume"));
+    Files.createDirectory(store);
+    try {
+      gateway.start();
+      Await.until(
+          "the gateway has looked for its store",
+          () -> !gateway.isAlive() || gateway.output().contains("so this node waits"));
+      assertThat(store).isEmptyDirectory();
+    } finally {
+      Files.move(store, store.resolveSibling("mount-point"));
+      Files.move(volume, store);
+    }
+    gateway.awaitReady();
+  }
+
+  private static long nanosFromNow(Duration offset) {
+    return Duration.ofMillis(System.currentTimeMillis()).plus(offset).toNanos();
+  }
+
+  private static Socket send(String request, String body) throws IOException {
+    Socket socket = new Socket(gateway.url().getHost(), gateway.url().getPort());
+    String head = " HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: " + body.length();
+    socket.getOutputStream().write((request + head + "\r\n\r\n" + body).getBytes(US_ASCII));
+    return socket;
+  }
+
+  private static String answerOf(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), US_ASCII);
+  }
+}
