@@ -21,6 +21,32 @@ class RetentionTest {
   private long wall = START;
 
   @Test
+  void onlyWhatALongerPeriodUncoversAfterTheGraceMayHaveGaps() {
+    run(HOUR);
+    assertThat(mayHaveGaps(lengthened(), 100 * DAY)).as("within the grace").isFalse();
+
+    run(2 * DAY);
+    ClusterSettings longer = lengthened();
+    assertThat(mayHaveGaps(longer, 100 * DAY)).isTrue();
+    assertThat(mayHaveGaps(longer, 90 * DAY + HOUR)).as("still recoverable").isFalse();
+    assertThat(mayHaveGaps(longer, 400 * DAY)).as("still hidden").isFalse();
+    assertThat(mayHaveGaps(RetentionGaps.withRetention(longer, retention), 100 * DAY))
+        .as("hidden again")
+        .isFalse();
+  }
+
+  private ClusterSettings lengthened() {
+    return RetentionGaps.withRetention(
+        ClusterSettings.NONE.with(Retention.SETTING, retention),
+        RetentionChange.period(365 * DAY).applyTo(retention, wall));
+  }
+
+  private boolean mayHaveGaps(ClusterSettings settings, long ageMillis) {
+    long nanos = (wall - ageMillis) * 1_000_000;
+    return RetentionGaps.of(settings).warningFor(nanos, nanos).isPresent();
+  }
+
+  @Test
   void aClockThatJumpsAYearExpiresNothingMoreThanTheTimeThatPasses() {
     wall += 365 * DAY;
     run(3 * DAY);

@@ -2,10 +2,12 @@ package io.skerry.api.read;
 
 import io.skerry.promql.Query;
 import io.skerry.promql.model.Notes;
+import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Selection;
 import java.io.IOException;
 import java.util.List;
 
@@ -68,6 +70,10 @@ final class QueryEndpoints {
   private static Evaluated evaluate(Request request, String text, QueryTimes times, long lookback)
       throws IOException {
     Query query = Query.plan(text, times, lookback, request.budget());
+    for (Fragment fragment : query.fragments()) {
+      Selection read = fragment.selection();
+      request.gaps().warningFor(read.minNanos(), read.maxNanos()).ifPresent(query.notes()::warn);
+    }
     ReadTask task = request.parameters().scope().narrow(ReadTask.Evaluate.of(query.fragments()));
     Result result =
         query.finish(

@@ -15,6 +15,7 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
+import io.skerry.series.retention.RetentionGaps;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -63,6 +64,7 @@ public final class ReadApi {
   private final RunningQueries running;
   private final Metrics.Durations inspections;
   private volatile long lookbackMillis;
+  private volatile RetentionGaps gaps;
   private final Semaphore queries = new Semaphore(QUERIES_MAX);
   private final Semaphore exports = new Semaphore(EXPORTS_MAX);
   private final Executor threads =
@@ -92,6 +94,8 @@ public final class ReadApi {
     inspections = durations(context, "removal");
     lookbackMillis = link.settings().get(Lookback.SETTING);
     link.watchSettings(changed -> lookbackMillis = changed.get(Lookback.SETTING));
+    gaps = RetentionGaps.of(link.settings());
+    link.watchSettings(changed -> gaps = RetentionGaps.of(changed));
     memory = new QueryMemory(settings.memoryBytes());
     queryEndpoints = new QueryEndpoints(new MemoryTurns(memory));
     exportEndpoint = new ExportEndpoint(settings.memoryBytes());
@@ -218,7 +222,7 @@ public final class ReadApi {
       fail(exchange, new QueryException(QueryException.Kind.UNAVAILABLE, SettingsLease.NOT_HELD));
       return;
     }
-    var request = new Request(exchange, context, reader, memory.newBudget(), lookbackMillis);
+    var request = new Request(exchange, context, reader, memory.newBudget(), lookbackMillis, gaps);
     try (request;
         var _ = running.add(exchange, request, export)) {
       request.parameters().refuseUnsupported();

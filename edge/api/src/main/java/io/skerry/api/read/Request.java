@@ -10,6 +10,7 @@ import io.skerry.query.fanout.ReadListener;
 import io.skerry.query.fanout.ReadRequest;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.runtime.http.HttpExchange;
+import io.skerry.series.retention.RetentionGaps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,7 @@ final class Request implements AutoCloseable {
   private volatile @Nullable QueryException stopCause;
   private final QueryProgress progress = new QueryProgress();
   private final long defaultLookbackMillis;
+  private final RetentionGaps gaps;
   private volatile Runnable onQueued = () -> {};
   private volatile @Nullable Future<?> deadline;
   private boolean reading;
@@ -65,7 +67,9 @@ final class Request implements AutoCloseable {
       NodeContext context,
       ClusterReader reader,
       QueryBudget budget,
-      long defaultLookbackMillis) {
+      long defaultLookbackMillis,
+      RetentionGaps gaps) {
+    this.gaps = gaps;
     this.defaultLookbackMillis = defaultLookbackMillis;
     parameters = new Parameters(exchange);
     this.context = context;
@@ -89,6 +93,10 @@ final class Request implements AutoCloseable {
   /** The cluster's lookback. */
   long defaultLookbackMillis() {
     return defaultLookbackMillis;
+  }
+
+  RetentionGaps gaps() {
+    return gaps;
   }
 
   /** Has the loop run this each time that a node says the read is queued. */

@@ -6,6 +6,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.runtime.StartupException;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RetentionGaps;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,7 @@ public record RetentionFlag(TimeSpan period) {
 
   private static ClusterSettings withPeriod(ClusterSettings settings, long millis) {
     Retention old = settings.get(Retention.SETTING);
-    return settings.with(Retention.SETTING, old.withPolicy(old.policy().withPeriod(millis)));
+    return RetentionGaps.withRetention(settings, old.withPolicy(old.policy().withPeriod(millis)));
   }
 
   private static String describe(long millis) {

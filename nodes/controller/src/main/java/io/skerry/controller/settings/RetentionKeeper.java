@@ -11,6 +11,7 @@ import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.RetentionGaps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -126,7 +127,7 @@ public final class RetentionKeeper {
     } else if (next.policy().rules().size() > RULES_MAX) {
       throw new SettingsKeeper.Refusal("retention has its limit of " + RULES_MAX + " rules");
     }
-    return stored.with(Retention.SETTING, next);
+    return RetentionGaps.withRetention(stored, next);
   }
 
   private Retention current() {

@@ -1,0 +1,43 @@
+package io.skerry.series.retention;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.Setting;
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * The stretch of time that a longer retention has uncovered after its grace. Compaction drops
+ * expired points file by file, so what is left of that stretch may be any part of it.
+ *
+ * @param fromNanos earlier points are hidden by today's retention
+ * @param untilNanos nothing that shows has been dropped from this time on
+ */
+public record RetentionGaps(long fromNanos, long untilNanos) {
+  private static final Setting<Long> UNTIL =
+      Setting.of("retention-gaps", Long.class, Cutoffs.NEVER);
+
+  public static RetentionGaps of(ClusterSettings settings) {
+    return new RetentionGaps(
+        settings.get(Retention.SETTING).visible().earliestNanos(), settings.get(UNTIL));
+  }
+
+  /** Replaces the retention, and records how far the old one may have dropped what this shows. */
+  public static ClusterSettings withRetention(ClusterSettings settings, Retention next) {
+    Retention old = settings.get(Retention.SETTING);
+    Cutoffs dropped = old.purgeable();
+    boolean sameRules = old.policy().rules().equals(next.policy().rules());
+    long until = sameRules ? dropped.ordinaryNanos() : dropped.latestNanos();
+    boolean uncovers = old.policy().shortens(next.policy()) && until > settings.get(UNTIL);
+    return (uncovers ? settings.with(UNTIL, until) : settings).with(Retention.SETTING, next);
+  }
+
+  /** What to say with an answer that was computed from an inclusive range of time. */
+  public Optional<String> warningFor(long minNanos, long maxNanos) {
+    long first = Math.max(minNanos, fromNanos);
+    return first < untilNanos && first <= maxNanos
+        ? Optional.of(
+            "points before %s may be missing, since retention was lengthened after they expired"
+                .formatted(Instant.EPOCH.plusNanos(untilNanos)))
+        : Optional.empty();
+  }
+}
