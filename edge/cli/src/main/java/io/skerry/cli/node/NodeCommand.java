@@ -99,7 +99,10 @@ public abstract class NodeCommand implements Callable<Integer> {
     checkId(id);
     roleOptions().validate();
     if (printJvmOptions) {
-      common.jvm.forNode(roleOptions(), JvmOptions.Machine.OWN).forEach(System.out::println);
+      common
+          .jvm
+          .forNode(roleOptions(), JvmOptions.Machine.OWN)
+          .forEach(option -> System.out.println("jvm-option " + option));
       return 0;
     }
     if (peerListen == null && listen.port() == HostPort.MAX_PORT) {

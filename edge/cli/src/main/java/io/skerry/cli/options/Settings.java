@@ -1,5 +1,6 @@
 package io.skerry.cli.options;
 
+import io.skerry.runtime.StartupException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.ArgSpec;
@@ -14,7 +16,8 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 
 /** Values for options that no flag gives: from the environment, or else from a file. */
-public record Settings(Map<String, String> environment, Map<String, String> file)
+public record Settings(
+    Map<String, String> environment, Map<String, String> file, List<String> arguments)
     implements CommandLine.IDefaultValueProvider {
   private static final String CONFIG = "--config";
 
@@ -32,6 +35,7 @@ public record Settings(Map<String, String> environment, Map<String, String> file
   public static Settings load(
       CommandLine root, Map<String, String> environment, List<String> arguments)
       throws IOException {
+    arguments.forEach(argument -> checkDecoded("'" + argument + "'", argument));
     String name = environment.get(variable(CONFIG));
     for (int index = 0; index < arguments.size(); index++) {
       if (arguments.get(index).equals(CONFIG) && index + 1 < arguments.size()) {
@@ -45,7 +49,7 @@ public record Settings(Map<String, String> environment, Map<String, String> file
             root.getSubcommands().values().stream()
                 .anyMatch(command -> command.getCommandSpec().optionsMap().containsKey("--" + key));
     return new Settings(
-        environment, name == null ? Map.of() : ConfigFile.read(Path.of(name), isOption));
+        environment, name == null ? Map.of() : ConfigFile.read(Path.of(name), isOption), arguments);
   }
 
   /** The flags that would give another process the values that these groups of options hold. */
@@ -69,9 +73,26 @@ public record Settings(Map<String, String> environment, Map<String, String> file
     if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
       return null;
     }
+    // The parser gives a switch that is named the opposite of its default.
+    if (option.typeInfo().isBoolean() && Stream.of(option.names()).anyMatch(arguments::contains)) {
+      return null;
+    }
     String name = option.longestName();
     String value = environment.getOrDefault(variable(name), file.get(name.substring(2)));
-    return value == null ? null : value.strip();
+    if (value == null) {
+      return null;
+    }
+    checkDecoded(variable(name), environment.getOrDefault(variable(name), ""));
+    // The parser would expand ${NAME} in a default.
+    return value.strip().replace("$", "$$");
+  }
+
+  /** The JVM puts U+FFFD for bytes that the locale cannot decode, which would name other series. */
+  private static void checkDecoded(String what, String text) {
+    if (text.contains("\uFFFD")) {
+      throw new StartupException(
+          what + " is not text in this locale's encoding: give it as UTF-8, with LC_ALL=C.UTF-8");
+    }
   }
 
   private static String variable(String option) {

@@ -1,0 +1,158 @@
+package io.skerry.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command does what was typed or refuses, whatever its settings and its shell's surroundings. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ArgumentsTest {
+  @TempDir private static Path dir;
+
+  private static LocalCluster cluster;
+
+  private record Outcome(int code, String output) {}
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1 --regions 2");
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aSwitchThatIsOnInTheSettingsStaysOnWithItsFlag() throws Exception {
+    write("dry,site=a v=1");
+    Files.writeString(dir.resolve("dry.conf"), "yes = true\ndry-run = true\n");
+    succeeds("skerry delete --config dry.conf --match dry_v --dry-run");
+    succeeds("SKERRY_DRY_RUN=true skerry delete --yes --match dry_v --dry-run");
+    assertThat(sites("dry_v")).containsExactly("a");
+    succeeds(
+        "SKERRY_DRY_RUN=true SKERRY_YES=true skerry delete --yes --match dry_v --dry-run=false");
+    assertThat(sites("dry_v")).isEmpty();
+  }
+
+  @Test
+  void settingsAreTakenAsTheyStand() throws Exception {
+    write("plain,site=a$$b v=1\nplain,site=a$b v=1\nplain,site=${HOME} v=1");
+    Files.writeString(dir.resolve("template.conf"), "start = ${FROM}\n");
+    Outcome unfilled = shell("skerry delete --config template.conf --match plain_v --yes");
+    assertThat(unfilled.code()).isNotZero();
+    assertThat(unfilled.output()).contains("${FROM}");
+    succeeds("SKERRY_MATCH='plain_v{site=\"a$$b\"}' skerry delete --yes");
+    succeeds("SKERRY_MATCH='plain_v{site=\"${HOME}\"}' skerry delete --yes");
+    assertThat(sites("plain_v")).containsExactly("a$b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LANG=zz_ZZ.UTF-8", "LANG=C.UTF-8 LC_TIME=zz_ZZ.UTF-8", "LANG=C"})
+  void selectorsAreUtf8InALocaleThatIsMissing(String locale) throws Exception {
+    write("city,site=Köln v=1\ncity,site=Bonn v=1");
+    succeeds(
+        "unset LC_ALL LC_CTYPE; "
+            + locale
+            + " skerry delete --yes --match $'city_v{site!=\"K\\xc3\\xb6ln\"}'");
+    assertThat(sites("city_v")).containsExactly("Köln");
+  }
+
+  @Test
+  void textThatTheLocaleCannotDecodeIsRefused() throws Exception {
+    String latin1 = "$'latin_v{site!=\"K\\xf6ln\"}'";
+    for (String command :
+        List.of(
+            "skerry delete --yes --match " + latin1,
+            "SKERRY_MATCH=" + latin1 + " skerry delete --yes")) {
+      Outcome outcome = shell("LC_ALL=C.UTF-8 " + command);
+      assertThat(outcome.code()).isEqualTo(2);
+      assertThat(outcome.output()).contains("is not text in this locale's encoding");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "retention 7y --yes --match a --match b",
+        "delete --yes --match a --start 1 --end 2 --match b --start 3 --end 4"
+      })
+  void aRepeatedFlagIsNotDropped(String words) throws Exception {
+    Outcome outcome = shell("skerry " + words);
+    assertThat(outcome.code()).isEqualTo(2);
+    assertThat(outcome.output()).contains("should be specified only once");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "skerry --config node.conf gateway",
+        "skerry --config=node.conf gateway",
+        "JAVA_TOOL_OPTIONS=-verbose:gc skerry gateway --config node.conf"
+      })
+  void aNodeGetsItsHeapHoweverItIsStarted(String command) throws Exception {
+    Path home = Files.createTempDirectory(dir, "node");
+    Files.writeString(
+        dir.resolve("node.conf"),
+        "id = %s\nstore = cluster/store\ndir = %s\nlisten = 127.0.0.1:%d\npeer-listen = 127.0.0.1:%d\nheap = 600MiB\ngateway-buffer = 32MiB\n"
+            .formatted(home.getFileName(), home, Programs.freePort(), Programs.freePort()));
+    try (var node =
+        Programs.start(
+            home.resolve("../" + home.getFileName() + ".log").normalize(),
+            bash(command.replace("skerry ", "exec skerry ")))) {
+      Await.until(
+          "the launcher has become the JVM",
+          () -> {
+            node.checkAlive();
+            return node.process().info().command().orElse("").endsWith("/java");
+          });
+      assertThat(node.process().info().arguments().orElseThrow())
+          .contains("-Xmx600m", "-XX:+ExitOnOutOfMemoryError");
+    }
+  }
+
+  private static void write(String lines) throws Exception {
+    assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
+  }
+
+  private static List<String> sites(String metric) throws IOException {
+    return cluster.client().get("/api/v1/series?match=" + metric).findValuesAsString("site");
+  }
+
+  private static void succeeds(String line) throws Exception {
+    Outcome outcome = shell(line);
+    assertThat(outcome.code()).as(outcome.output()).isZero();
+  }
+
+  private static Outcome shell(String line) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(bash(line)).redirectErrorStream(true).start();
+    process.getOutputStream().close();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Outcome(process.waitFor(), output);
+  }
+
+  private static List<String> bash(String line) {
+    return List.of(
+        "bash",
+        "-c",
+        "cd \"$1\"; PATH=$2:$PATH; export SKERRY_URL=$3; " + line,
+        "-",
+        dir.toString(),
+        Path.of(Programs.skerry()).getParent().toString(),
+        cluster.url().toString());
+  }
+}
