@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -52,9 +53,11 @@ class StartingNodesTest {
         Socket query = send("GET /api/v1/query?query=m_v", "")) {
       String lookback = answerOf(shown);
       Files.delete(obstacle);
-      assertThat(answerOf(write)).containsAnyOf("HTTP/1.1 400", "HTTP/1.1 503");
-      assertThat(answerOf(query)).containsAnyOf("\"4711\"", "HTTP/1.1 503");
-      assertThat(lookback).startsWith("HTTP/1.1 503");
+      SoftAssertions softly = new SoftAssertions();
+      softly.assertThat(answerOf(write)).containsAnyOf("HTTP/1.1 400", "HTTP/1.1 503");
+      softly.assertThat(answerOf(query)).containsAnyOf("\"4711\"", "HTTP/1.1 503");
+      softly.assertThat(lookback).startsWith("HTTP/1.1 503");
+      softly.assertAll();
     } finally {
       gateway.awaitReady();
     }
@@ -84,7 +87,8 @@ class StartingNodesTest {
 
   private static Socket send(String request, String body) throws IOException {
     Socket socket = new Socket(gateway.url().getHost(), gateway.url().getPort());
-    String head = " HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: " + body.length();
+    String head =
+        " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: " + body.length();
     socket.getOutputStream().write((request + head + "\r\n\r\n" + body).getBytes(US_ASCII));
     return socket;
   }

@@ -102,16 +102,43 @@ final class CutOffNodesTest {
     assertThat(servesAsFollower(follower)).isTrue();
 
     cut(follower, from.replace("leader", topics.topics().getFirst().leader()));
-    Selector all = Selector.of(List.of(Matcher.metric("kw")));
-    Deletion deletion = new Deletion(List.of(all), Long.MIN_VALUE, Long.MAX_VALUE);
-    assertThat(call(new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE)))
-        .isEqualTo(new AdminReply.Done());
+    deleteAll();
     assertThat(servesAsFollower(follower)).isFalse();
 
     world.network().heal();
     world.store().cutOff(follower, false);
     world.runFor(Duration.ofSeconds(20));
     assertThat(servesAsFollower(follower)).isTrue();
+  }
+
+  @Test
+  void aFollowerThatLoadsAManifestFromBeforeADeleteDoesNotServeIt() {
+    start(2, 1, 1);
+    write(Duration.ZERO);
+    call(new AdminRequest.FlushAll());
+    var regions = (AdminReply.Regions) call(new AdminRequest.ListRegions());
+    String follower = regions.regions().getFirst().followers().getFirst();
+    world.host(follower).kill();
+    world.runFor(Duration.ofSeconds(2));
+    List<String> loaded = new ArrayList<>();
+    world
+        .store()
+        .delayGets(key -> key.endsWith(".manifest") && loaded.add(key), Duration.ofSeconds(2));
+    cluster.start(world.host(follower));
+    world.await("a load of the manifest", PATIENCE, () -> !loaded.isEmpty());
+
+    deleteAll();
+    world.await("a load of the next", PATIENCE, () -> loaded.stream().distinct().count() > 1);
+    assertThat(servesAsFollower(follower)).isFalse();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(servesAsFollower(follower)).isTrue();
+  }
+
+  private void deleteAll() {
+    Selector all = Selector.of(List.of(Matcher.metric("kw")));
+    Deletion deletion = new Deletion(List.of(all), Long.MIN_VALUE, Long.MAX_VALUE);
+    assertThat(call(new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE)))
+        .isEqualTo(new AdminReply.Done());
   }
 
   private void start(int storage, int gateways, int followers) {
