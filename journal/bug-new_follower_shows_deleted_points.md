@@ -9,6 +9,6 @@ Found by an independent test of files and reads.
 **Fix** (d0fa025f). As for a [follower that is cut off](bug-known_follower_shows_deleted_points.md): it serves nothing while its manifest lacks a delete,
 however it came to be behind. A deposed leader that is told to follow is held to the same rule.
 
-**Test.** `CutOffNodesTest` tests that rule, by cuts. No test stages the restart.
+**Test.** `CutOffNodesTest` restarts a follower over a store with slow manifests. It failed without the fix.
 
 **Cost.** As there.

@@ -9,6 +9,6 @@ Found by an independent test of reads.
 **Fix** (d0fa025f). Every read first waits for the [lease on the settings](bug-cut_storage_drops_backfill.md). That covers the reads behind deletes,
 dry runs and `/admin/locate` too.
 
-**Test.** `StartingNodesTest` sends a query beside the write. Without the fix the test fails at the write, which it checks first.
+**Test.** `StartingNodesTest` keeps a real gateway from reading its settings. Without the fix, a query got 200 and lacked its series.
 
 **Cost.** A read at a gateway that cannot join gets 503 after 5 s, where it waited 15 s for routes.

@@ -15,6 +15,7 @@ without it, where they showed defaults.
 
 **A wrong first step.** The wait was first written into the lease. The architecture test refused it: deciding code may not block a thread.
 
-**Test.** `StartingNodesTest` keeps a real gateway from reading its settings. Without the fix it stored a point beyond `max_future`.
+**Test.** `StartingNodesTest` keeps a real gateway from reading its settings. Without the fix it stored a point beyond `max_future`. Its first version
+let the settings through too soon, and the old code passed that part; it now waits until the write is parsed or answered.
 
 **Cost.** A write to a gateway that cannot join is refused after 2 s, where it waited 4 s.

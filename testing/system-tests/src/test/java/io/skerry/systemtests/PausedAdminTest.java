@@ -44,7 +44,7 @@ class PausedAdminTest {
 
   private static Socket send(NodeProcess gateway, String target) throws IOException {
     Socket socket = new Socket(gateway.url().getHost(), gateway.url().getPort());
-    String request = "POST " + target + " HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n";
+    String request = "POST " + target + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n";
     socket.getOutputStream().write(request.getBytes(US_ASCII));
     return socket;
   }

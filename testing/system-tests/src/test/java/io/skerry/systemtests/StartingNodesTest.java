@@ -3,6 +3,7 @@ package io.skerry.systemtests;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.bench.check.ExportReader;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
@@ -48,18 +49,25 @@ class StartingNodesTest {
     Files.createSymbolicLink(obstacle, store.resolve("nowhere"));
     gateway.start();
     Await.until("the gateway serves HTTP", () -> gateway.metric("skerry_http_connections") > 0);
-    try (Socket shown = send("GET /admin/lookback", "");
-        Socket write = send("POST /write", "m v=1 " + nanosFromNow(Duration.ofDays(2)));
-        Socket query = send("GET /api/v1/query?query=m_v", "")) {
-      String lookback = answerOf(shown);
-      Files.delete(obstacle);
+    String lines = "bad\nahead v=1 " + nanosFromNow(Duration.ofDays(2));
+    try (Socket query = send("GET /api/v1/query?query=m_v", "");
+        Socket shown = send("GET /admin/lookback", "");
+        Socket write = send("POST /write", lines)) {
       SoftAssertions softly = new SoftAssertions();
-      softly.assertThat(answerOf(write)).containsAnyOf("HTTP/1.1 400", "HTTP/1.1 503");
+      softly.assertThat(answerOf(shown)).startsWith("HTTP/1.1 503");
+      Await.until(
+          "the write is parsed or answered",
+          () ->
+              gateway.metric("skerry_gateway_bad_lines_total") > 0
+                  || write.getInputStream().available() > 0);
+      Files.delete(obstacle);
+      softly.assertThat(answerOf(write)).startsWith("HTTP/1.1 503");
       softly.assertThat(answerOf(query)).containsAnyOf("\"4711\"", "HTTP/1.1 503");
-      softly.assertThat(lookback).startsWith("HTTP/1.1 503");
-      softly.assertAll();
-    } finally {
       gateway.awaitReady();
+      try (ExportReader export = cluster.export("ahead_v")) {
+        softly.assertThat(export.next()).as("a point beyond max_future is stored").isFalse();
+      }
+      softly.assertAll();
     }
   }
 
