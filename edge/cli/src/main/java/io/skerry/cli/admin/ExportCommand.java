@@ -1,8 +1,7 @@
 package io.skerry.cli.admin;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import io.skerry.runtime.StartupException;
+import io.skerry.runtime.store.WholeFile;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -10,7 +9,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,19 +95,22 @@ public final class ExportCommand extends AdminCommand {
       // System.out would hide a full disk.
       return copy(in, new FileOutputStream(FileDescriptor.out));
     }
-    // A rename would replace a device, a pipe or a link instead of writing to it.
-    if (Files.exists(output, LinkOption.NOFOLLOW_LINKS)
-        && !Files.isRegularFile(output, LinkOption.NOFOLLOW_LINKS)) {
+    // A rename would replace a device or a pipe instead of writing to it. /dev/stdout is a link.
+    boolean exists = Files.exists(output);
+    if (exists && (!Files.isRegularFile(output) || isDescriptor(output))) {
       return copy(in, Files.newOutputStream(output));
     }
-    Path partial = output.resolveSibling(output.getFileName() + ".part");
-    try {
-      long size = copy(in, Files.newOutputStream(partial));
-      Files.move(partial, output, ATOMIC_MOVE);
-      return size;
-    } finally {
-      Files.deleteIfExists(partial);
-    }
+    WholeFile.write(exists ? output.toRealPath() : linkedTo(output), out -> copy(in, out));
+    return bytes.get();
+  }
+
+  private static boolean isDescriptor(Path file) {
+    return file.toString().matches("/dev/std\\w+|/(dev|proc/\\w+)/fd/\\d+");
+  }
+
+  /** Where a file that is not there will be, if its name is a link. */
+  private static Path linkedTo(Path file) throws IOException {
+    return Files.isSymbolicLink(file) ? file.resolveSibling(Files.readSymbolicLink(file)) : file;
   }
 
   /** Closes the target. */

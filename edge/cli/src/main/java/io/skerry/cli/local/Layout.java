@@ -1,11 +1,13 @@
 package io.skerry.cli.local;
 
+import io.skerry.runtime.StartupException;
+import io.skerry.runtime.store.WholeFile;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Properties;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,6 +38,11 @@ final class Layout {
     try (Reader text = Files.newBufferedReader(directory.resolve(FILE))) {
       saved.load(text);
     }
+    if (saved.isEmpty()) {
+      throw new StartupException(
+          directory.resolve(FILE)
+              + " is empty: delete it, and give the store and the counts of nodes again");
+    }
     CommandSpec spec = CommandSpec.forAnnotatedObject(options);
     for (String name : REMEMBERED) {
       OptionSpec option = spec.findOption(name);
@@ -60,10 +67,7 @@ final class Layout {
     replace(directory.resolve(FILE), text.toString());
   }
 
-  /** Writes a file so that no reader sees half of it. */
   static void replace(Path file, String text) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".new");
-    Files.writeString(draft, text);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    WholeFile.write(file, out -> out.write(text.getBytes(StandardCharsets.UTF_8)));
   }
 }
