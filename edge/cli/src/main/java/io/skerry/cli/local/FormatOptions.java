@@ -61,8 +61,18 @@ final class FormatOptions {
           "Of senders that differ only in this label, store one at a time (at first none).")
   @Nullable String replicaLabel;
 
-  /** Formats the store unless it holds a cluster, which must then agree with these options. */
-  ClusterSpec loadOrFormat(ObjectStore store, Map<String, String> logZones) throws IOException {
+  /** A command's own reasons to refuse a cluster. */
+  @FunctionalInterface
+  interface Check {
+    void run(ClusterSpec cluster) throws IOException;
+  }
+
+  /**
+   * Formats the store unless it holds a cluster, which must then agree with these options. One that
+   * is refused is left as it was.
+   */
+  ClusterSpec loadOrFormat(ObjectStore store, Map<String, String> logZones, Check check)
+      throws IOException {
     Optional<Long> lookbackMillis =
         Optional.ofNullable(lookback).map(FormatOptions::lookbackMillis);
     Optional<ClusterSpec> stored = ClusterSpec.load(store);
@@ -73,8 +83,9 @@ final class FormatOptions {
       StoreCheck.run(store);
       Claims.forCluster(store);
       RetentionFlag.found(store, retention);
+      new LevelStore(store).format(Levels.OF_THIS_RELEASE);
       if (planned.format(store)) {
-        new LevelStore(store).format(Levels.OF_THIS_RELEASE);
+        RetentionFlag.keepAtLeast(store, retention);
       }
       stored = ClusterSpec.load(store);
     }
@@ -82,6 +93,7 @@ final class FormatOptions {
     checkSame("--regions", regions, cluster.regions());
     checkSame("--topics", topics, cluster.topics());
     checkSame("--partition-by", partitionBy == null ? null : labels(), cluster.partitionBy());
+    check.run(cluster);
     if (retention != null) {
       new RetentionFlag(retention).lengthen(store);
     }

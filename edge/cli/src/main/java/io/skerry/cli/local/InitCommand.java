@@ -35,16 +35,19 @@ public final class InitCommand implements Callable<Integer> {
     Map<String, String> zones = LogNodes.zones(logNodes);
     ObjectStore objects = s3.create(store.location);
     boolean existed = ClusterSpec.load(objects).isPresent();
-    ClusterSpec cluster = format.loadOrFormat(objects, zones);
+    ClusterSpec cluster = format.loadOrFormat(objects, zones, found -> checkFounders(found, zones));
+    System.out.printf(
+        "%s cluster %s with %d regions on %d topics%n",
+        existed ? "kept" : "formatted", cluster.id(), cluster.regions(), cluster.topics());
+    return 0;
+  }
+
+  private void checkFounders(ClusterSpec cluster, Map<String, String> zones) {
     for (List<String> founders : cluster.founders()) {
       if (!zones.keySet().containsAll(founders)) {
         throw new StartupException(
             store.location + " already holds a cluster, founded by " + founders);
       }
     }
-    System.out.printf(
-        "%s cluster %s with %d regions on %d topics%n",
-        existed ? "kept" : "formatted", cluster.id(), cluster.regions(), cluster.topics());
-    return 0;
   }
 }

@@ -81,18 +81,21 @@ final class LocalCluster implements Closeable {
       throw new StartupException(
           options.directory + " belongs to a cluster that is not in " + options.storeLocation());
     }
-    ClusterSpec cluster = options.format.loadOrFormat(store, logZones);
+    FormatOptions.Check check = used ? _ -> {} : cluster -> checkFounders(cluster, logZones, store);
+    var _ = options.format.loadOrFormat(store, logZones, check);
+    return !used;
+  }
+
+  private void checkFounders(ClusterSpec cluster, Map<String, String> logZones, ObjectStore store)
+      throws IOException {
     for (List<String> founders : cluster.founders()) {
-      if (!used
-          && !logZones.keySet().containsAll(founders)
-          && ForcedRecovery.voters(store).isEmpty()) {
+      if (!logZones.keySet().containsAll(founders) && ForcedRecovery.voters(store).isEmpty()) {
         throw new StartupException(
             ("the cluster in %s must first start with the log nodes %s; raise --log, or restore it"
                     + " with --log-nodes l1,l2,l3")
                 .formatted(options.storeLocation(), founders));
       }
     }
-    return !used;
   }
 
   /** Starts every node and returns once every region takes writes. */

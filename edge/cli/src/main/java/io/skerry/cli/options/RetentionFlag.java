@@ -1,6 +1,7 @@
 package io.skerry.cli.options;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.runtime.StartupException;
@@ -16,11 +17,35 @@ import org.jspecify.annotations.Nullable;
  * shorten that of an existing one.
  */
 public record RetentionFlag(TimeSpan period) {
-  /** For a store that is about to be formatted. With no flag, it records that all is to be kept. */
+  /**
+   * For a store that is about to be formatted. With no flag, it records that all is to be kept. It
+   * replaces what a command that failed has left.
+   */
   public static void found(ObjectStore store, @Nullable TimeSpan period) throws IOException {
-    long millis = period == null ? Policy.FOREVER : period.duration().toMillis();
+    ClusterSettings seen = SettingsStore.load(store);
     // Another command may have formatted the store first, and then its retention stands.
-    SettingsStore.update(store, old -> old.has(Retention.SETTING) ? old : withPeriod(old, millis));
+    if (ClusterSpec.load(store).isEmpty()) {
+      SettingsStore.update(
+          store, old -> old.version() == seen.version() ? foundedWith(old, period) : old);
+    }
+  }
+
+  /**
+   * For the command that has formatted the store, since one that raced it may have asked for less.
+   */
+  public static void keepAtLeast(ObjectStore store, @Nullable TimeSpan period) throws IOException {
+    SettingsStore.update(
+        store, old -> periodOf(old) < millisOf(period) ? foundedWith(old, period) : old);
+  }
+
+  private static ClusterSettings foundedWith(ClusterSettings settings, @Nullable TimeSpan period) {
+    Retention none = ClusterSettings.NONE.get(Retention.SETTING);
+    return settings.with(
+        Retention.SETTING, none.withPolicy(none.policy().withPeriod(millisOf(period))));
+  }
+
+  private static long millisOf(@Nullable TimeSpan period) {
+    return period == null ? Policy.FOREVER : period.duration().toMillis();
   }
 
   /** For {@code init} and {@code up}, which speak for the whole cluster. */
@@ -61,7 +86,7 @@ public record RetentionFlag(TimeSpan period) {
   }
 
   private long millis() {
-    return period.duration().toMillis();
+    return millisOf(period);
   }
 
   private static long periodOf(ClusterSettings settings) {
