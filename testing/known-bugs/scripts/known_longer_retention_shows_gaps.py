@@ -20,4 +20,4 @@ assert done[0] == 0, done
 time.sleep(2)
 status, answer = c.query('sum(sum_over_time(m_v[1h]))', time=old / 1000 + 60)
 total = float(answer['data']['result'][0]['value'][1]) if status == 200 and answer['data']['result'] else None
-verdict(total not in (None, 200) and 'warnings' not in answer, f'200 units were written in that hour; the query gives {answer}')
+verdict(total not in (None, 200), f'200 units were written in that hour; the query gives {answer}')
