@@ -19,4 +19,6 @@ browsers are specified to send; no browser or DNS was used.
 **Cost.** Reads and admin calls to a cluster without tokens get 403 under another name, as through a proxy that keeps `Host`. Behind a plain HTTP proxy that rewrites `Host`, so do the console's
 actions. Tokens lift both.
 
+**What it broke.** `QueryApiTest` wrote a query to a socket with `Host: test`, which now gets 403. It names `localhost` instead.
+
 **Not chosen.** Refusing only requests that have an `Origin`: a page's GET to its own name has none, so it could still read.

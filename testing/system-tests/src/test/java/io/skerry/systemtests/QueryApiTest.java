@@ -184,7 +184,7 @@ class QueryApiTest {
       socket
           .getOutputStream()
           .write(
-              ("GET /api/v1/" + endless + "&timeout=2m HTTP/1.1\r\nHost: test\r\n\r\n")
+              ("GET /api/v1/" + endless + "&timeout=2m HTTP/1.1\r\nHost: localhost\r\n\r\n")
                   .getBytes(UTF_8));
       Await.until("the scans are running", () -> scans() > 0);
       assertThat(
