@@ -11,10 +11,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Finds which of many numbered conditions on one label accept a value. Those that list their values
@@ -23,7 +22,6 @@ import org.slf4j.LoggerFactory;
 final class LabelFilter {
   static final int[] NONE = {};
 
-  private static final Logger LOG = LoggerFactory.getLogger(LabelFilter.class);
   private static final int REMEMBERED_PER_TEST = 1024;
   private static final int REMEMBERED_VALUE_BYTES_MAX = 64;
 
@@ -43,7 +41,11 @@ final class LabelFilter {
   private final long[] requiredLetters;
   private final @Nullable Outcome[] remembered;
 
-  LabelFilter(String name, Map<Integer, Condition> conditions, int rememberedMax) {
+  LabelFilter(
+      String name,
+      Map<Integer, Condition> conditions,
+      int rememberedMax,
+      Function<Condition, Matcher> compiler) {
     this.name = name;
     nameBytes = name.getBytes(UTF_8);
     List<List<Integer>> numbersOfValue = new ArrayList<>();
@@ -51,7 +53,8 @@ final class LabelFilter {
     List<Integer> numbers = new ArrayList<>();
     conditions.forEach(
         (number, condition) -> {
-          Matcher matcher = condition.type() == Matcher.Type.EQUAL ? null : compile(condition);
+          Matcher matcher =
+              condition.type() == Matcher.Type.EQUAL ? null : compiler.apply(condition);
           List<String> values =
               matcher == null ? List.of(condition.value()) : matcher.requiredValues();
           if (values == null) {
@@ -74,21 +77,6 @@ final class LabelFilter {
     requiredLetters = matchers.stream().mapToLong(Matcher::requiredLetters).toArray();
     long slots = Math.min(rememberedMax, (long) REMEMBERED_PER_TEST * tests.length);
     remembered = new Outcome[(int) Long.highestOneBit(slots)];
-  }
-
-  /**
-   * Compiles a condition of a delete or a rule. The warning has no values, as logs outlive them.
-   */
-  static Matcher compile(Condition condition) {
-    Matcher matcher = condition.compile();
-    if (matcher.isOverLimit()) {
-      LOG.warn(
-          "A delete or retention rule from an earlier release has a regular expression on the label"
-              + " {} that is over the size limit. It is applied as written, which can slow reads"
-              + " until the delete is purged or the rule removed",
-          condition.label());
-    }
-    return matcher;
   }
 
   private static int[] toArray(List<Integer> numbers) {

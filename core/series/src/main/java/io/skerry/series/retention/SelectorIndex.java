@@ -18,6 +18,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds which of many selectors match a series, without trying each. A selector is filed under its
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * only on series that pass the anchor. Selectors go by their positions in the list. Thread-safe.
  */
 public final class SelectorIndex {
+  private static final Logger LOG = LoggerFactory.getLogger(SelectorIndex.class);
   private static final int METRICS_REMEMBERED_MAX = 4096;
 
   /** The anchor of a selector with no conditions. */
@@ -32,6 +35,7 @@ public final class SelectorIndex {
       new Condition(Matcher.Type.REGEX, Labels.METRIC_NAME, ".*");
 
   private final List<Selector> selectors;
+  private final Map<Condition, Matcher> compiled;
   private final Condition[] anchors;
 
   /** What is left of each selector without its anchor, compiled when first needed. */
@@ -45,10 +49,17 @@ public final class SelectorIndex {
   /**
    * Builds the index.
    *
-   * @param rememberedMax for how many values of a label it keeps the outcome of regular expressions
+   * @param rememberedMax for how many label values it keeps the outcome of regular expressions
    */
   public SelectorIndex(List<Selector> selectors, int rememberedMax) {
+    this(selectors, rememberedMax, new ConcurrentHashMap<>());
+  }
+
+  /** Builds one that shares its matchers with other indexes, through a thread-safe map. */
+  public SelectorIndex(
+      List<Selector> selectors, int rememberedMax, Map<Condition, Matcher> compiled) {
     this.selectors = selectors;
+    this.compiled = compiled;
     anchors = new Condition[selectors.size()];
     rests = new Selection[selectors.size()];
     Map<Condition, Integer> sharers = new HashMap<>();
@@ -70,11 +81,43 @@ public final class SelectorIndex {
       byLabel.computeIfAbsent(anchor.label(), _ -> new LinkedHashMap<>()).put(number, anchor);
     }
     Map<Integer, Condition> onMetric = byLabel.remove(Labels.METRIC_NAME);
-    metrics = onMetric == null ? null : new LabelFilter(Labels.METRIC_NAME, onMetric, 1);
+    metrics =
+        onMetric == null ? null : new LabelFilter(Labels.METRIC_NAME, onMetric, 1, this::matcherOf);
     labels =
         byLabel.entrySet().stream()
-            .map(label -> new LabelFilter(label.getKey(), label.getValue(), rememberedMax))
+            .map(
+                label ->
+                    new LabelFilter(
+                        label.getKey(),
+                        label.getValue(),
+                        shareOf(rememberedMax, label.getValue().size()),
+                        this::matcherOf))
             .toArray(LabelFilter[]::new);
+  }
+
+  private int shareOf(int total, int conditions) {
+    return (int) Math.ceilDiv((long) total * conditions, selectors.size());
+  }
+
+  private Matcher matcherOf(Condition condition) {
+    return condition.type() == Matcher.Type.EQUAL
+        ? condition.compile()
+        : compiled.computeIfAbsent(condition, SelectorIndex::compile);
+  }
+
+  /**
+   * Compiles a condition of a delete or a rule. The warning has no values, as logs outlive them.
+   */
+  private static Matcher compile(Condition condition) {
+    Matcher matcher = condition.compile();
+    if (matcher.isOverLimit()) {
+      LOG.warn(
+          "A delete or retention rule from an earlier release has a regular expression on the label"
+              + " {} that is over the size limit. It is applied as written, which can slow reads"
+              + " until the delete is purged or the rule removed",
+          condition.label());
+    }
+    return matcher;
   }
 
   private static boolean isNegated(Condition condition) {
@@ -167,7 +210,7 @@ public final class SelectorIndex {
           Selection.of(
               selectors.get(number).conditions().stream()
                   .filter(condition -> !condition.equals(anchors[number]))
-                  .map(LabelFilter::compile)
+                  .map(this::matcherOf)
                   .toArray(Matcher[]::new));
       rests[number] = rest;
     }

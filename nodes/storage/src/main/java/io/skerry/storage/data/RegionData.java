@@ -44,7 +44,8 @@ public final class RegionData {
   private final List<Frozen> frozen = new ArrayList<>();
   private Checkpoint checkpoint = Checkpoint.NONE;
   private Manifest manifest;
-  private TombstoneIndex tombstones = new TombstoneIndex(Tombstones.NONE);
+  private TombstoneIndex tombstones;
+  private Tombstones held = Tombstones.NONE;
   private Marks marks = new Marks(List.of());
   private @Nullable Definitions definitions;
   private @Nullable Buffer live;
@@ -55,6 +56,7 @@ public final class RegionData {
   private long applied;
   private long lostAt;
   private boolean awaitsLog;
+  private boolean closed;
   private long liveSinceNanos;
   private long definitionBytes;
 
@@ -64,6 +66,7 @@ public final class RegionData {
   public RegionData(int region, Services services) {
     this.services = services;
     manifest = Manifest.empty(region);
+    tombstones = new TombstoneIndex(Tombstones.NONE, services.removals().selectors());
     child = services.lineage().isChild(region);
   }
 
@@ -304,7 +307,8 @@ public final class RegionData {
       }
     }
     checkpoint = next;
-    manifest = nextManifest;
+    manifest = nextManifest.sharing(services.removals().selectors());
+    hold(closed ? Tombstones.NONE : manifest.tombstones());
     tombstones = tombstones.updatedTo(manifest.tombstones());
     fileBytes =
         manifest.files().stream()
@@ -314,6 +318,12 @@ public final class RegionData {
     if (inherits || covered != next.sequence()) {
       dropBuffers();
     }
+  }
+
+  /** Tells the node which deletes its index needs for this region. */
+  private void hold(Tombstones next) {
+    services.removals().selectors().replace(held, next);
+    held = next;
   }
 
   /** Goes back to the checkpoint. */
@@ -335,5 +345,7 @@ public final class RegionData {
   public void close() {
     dropBuffers();
     forgetDefinitions();
+    closed = true;
+    hold(Tombstones.NONE);
   }
 }

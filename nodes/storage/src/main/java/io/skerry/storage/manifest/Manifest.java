@@ -6,6 +6,7 @@ import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.SharedSelectors;
 import io.skerry.lsm.Tombstones;
 import io.skerry.storage.migration.EarlierManifest;
 import java.io.IOException;
@@ -32,6 +33,9 @@ public record Manifest(
     RulePurge.Progress rules) {
   private static final StoredFormat<Manifest> FORMAT =
       StoredFormat.of("skerry-manifest", 3, Manifest.class);
+
+  private static final int LARGE_BYTES = 256 << 10;
+  private static final Object DECODING_LARGE = new Object();
 
   /** A manifest with no deletes, after which the region's numbers start again. */
   public Manifest(int region, long sequence, List<FileInfo> files, List<Mark> marks) {
@@ -72,17 +76,47 @@ public record Manifest(
     return new Manifest(region, 0, List.of(), List.of());
   }
 
+  /** An equal manifest, with the node's copies of its deletes. */
+  public Manifest sharing(SharedSelectors shared) {
+    return new Manifest(
+        region, sequence, files, marks, definitions, shared.share(tombstones), rules);
+  }
+
   /** Blocks. */
   public static Manifest load(ObjectStore store, int region, Checkpoint checkpoint)
       throws IOException {
+    return decode(fetch(store, checkpoint), region, checkpoint);
+  }
+
+  /**
+   * Blocks. Every manifest spells out its pending deletes, which take many times their bytes once
+   * decoded. So a node that opens many regions at once decodes the large ones in turn.
+   */
+  public static Manifest load(
+      ObjectStore store, int region, Checkpoint checkpoint, SharedSelectors shared)
+      throws IOException {
+    Slice bytes = fetch(store, checkpoint);
+    if (bytes.length() < LARGE_BYTES) {
+      return decode(bytes, region, checkpoint).sharing(shared);
+    }
+    synchronized (DECODING_LARGE) {
+      return decode(bytes, region, checkpoint).sharing(shared);
+    }
+  }
+
+  private static Slice fetch(ObjectStore store, Checkpoint checkpoint) throws IOException {
     String key = checkpoint.manifest();
-    Slice bytes = Slice.of(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
+    return Slice.of(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
+  }
+
+  private static Manifest decode(Slice bytes, int region, Checkpoint checkpoint) {
     Manifest manifest =
         EarlierManifest.decode(bytes)
             .map(old -> new Manifest(old.region(), old.sequence(), old.files(), old.marks()))
             .orElseGet(() -> FORMAT.decode(bytes));
     if (manifest.region != region || manifest.sequence != checkpoint.sequence()) {
-      throw new MalformedException(key + " is not the manifest that its checkpoint describes");
+      throw new MalformedException(
+          checkpoint.manifest() + " is not the manifest that its checkpoint describes");
     }
     return manifest;
   }

@@ -62,7 +62,9 @@ final class Inheritance {
         .loop()
         .offload(
             Loop.Pool.IO,
-            () -> Manifest.load(services.context().store(), parent, last),
+            () ->
+                Manifest.load(
+                    services.context().store(), parent, last, services.removals().selectors()),
             manifest -> {
               if (!closed) {
                 onManifest.accept(manifest.inheritedBy(region));

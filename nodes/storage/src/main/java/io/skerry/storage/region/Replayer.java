@@ -107,7 +107,12 @@ final class Replayer {
         .loop()
         .offload(
             Loop.Pool.IO,
-            () -> Manifest.load(services.context().store(), region.id(), checkpoint),
+            () ->
+                Manifest.load(
+                    services.context().store(),
+                    region.id(),
+                    checkpoint,
+                    services.removals().selectors()),
             manifest -> {
               stepEnded();
               backoff.reset();

@@ -2,6 +2,7 @@ package io.skerry.storage.services;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.lsm.LsmSettings;
+import io.skerry.lsm.SharedSelectors;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Policy;
@@ -13,6 +14,7 @@ import java.time.Duration;
  * and until it has the settings it keeps everything.
  */
 public final class Removals {
+  private final SharedSelectors selectors = new SharedSelectors();
   private Policy policy = Policy.KEEP_ALL;
   private Deletes deletes = Deletes.NONE;
   private Cutoffs visible = Cutoffs.NONE;
@@ -28,6 +30,11 @@ public final class Removals {
 
   public Deletes deletes() {
     return deletes;
+  }
+
+  /** Those of the deletes that the node's regions have tombstones of. */
+  public SharedSelectors selectors() {
+    return selectors;
   }
 
   /** For reads. */
