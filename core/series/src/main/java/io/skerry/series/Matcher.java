@@ -6,6 +6,7 @@ import io.skerry.series.regex.Regex;
 import io.skerry.series.regex.RequiredTexts;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +116,13 @@ public final class Matcher {
   /** A value whose {@link RequiredTexts#lettersOf letters} lack any of these does not match. */
   public long requiredLetters() {
     return negated ? 0 : pattern.requiredLetters();
+  }
+
+  /** An equal matcher that tells of its {@linkplain Regex#matches work}, on the matching thread. */
+  public Matcher reporting(IntConsumer onSteps) {
+    return pattern instanceof ValuePattern.General general
+        ? new Matcher(type, name, value, new ValuePattern.General(general.regex(), onSteps))
+        : this;
   }
 
   /** Whether it has an expression that only {@link #accepted} takes. */

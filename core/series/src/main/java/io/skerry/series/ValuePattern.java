@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ sealed interface ValuePattern {
         return new Prefix(prefix.getFirst().getBytes(UTF_8), regex.endsWith("+") ? 1 : 0);
       }
     }
-    return new General(compiler.apply(regex));
+    return new General(compiler.apply(regex), _ -> {});
   }
 
   /** The alternatives of a pattern such as {@code a|b\.c}, or null if it has any other operator. */
@@ -112,7 +113,7 @@ sealed interface ValuePattern {
   }
 
   /** Any other regular expression. */
-  record General(Regex regex) implements ValuePattern {
+  record General(Regex regex, IntConsumer onSteps) implements ValuePattern {
     @Override
     public long requiredLetters() {
       return regex.requiredLetters();
@@ -120,7 +121,7 @@ sealed interface ValuePattern {
 
     @Override
     public boolean matches(byte[] bytes, int from, int to) {
-      return regex.matches(bytes, from, to);
+      return regex.matches(bytes, from, to, onSteps);
     }
   }
 }

@@ -69,6 +69,19 @@ class SharingTest {
   }
 
   @Test
+  void aCostlyExpressionMakesAScanLongThoughItSelectsNothing() {
+    var test = new ReadWorld(1);
+    String costly = "sum(m{id=~\"" + ".*".repeat(500) + "[xy]\"})";
+    List<Asked> storm = Stream.generate(() -> Asked.of(test, costly)).limit(100).toList();
+    test.world.runFor(Duration.ofMillis(1));
+
+    assertThat(Asked.of(test, ONE).await(test)).isEqualTo(40);
+    storm.forEach(asked -> test.await(asked.outcome));
+    assertThat(storm).allMatch(asked -> asked.outcome.complete);
+    assertThat(storm).anyMatch(asked -> asked.outcome.wasQueued);
+  }
+
+  @Test
   void aStormIsQueuedAtItsFirstKeysAndLeavesRoomForASmallQuery() {
     var test = new ReadWorld(1);
     int[] regionsRead = {0};

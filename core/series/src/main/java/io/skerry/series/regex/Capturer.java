@@ -22,10 +22,10 @@ public final class Capturer {
    * Each group's text by its number, or null unless all of the text matches. Group 0 is the whole
    * text. One that took no part, or that there is not, is empty.
    *
-   * @param check is run before each character, and may throw
+   * @param check is run every so often, and may throw
    */
   public @Nullable IntFunction<String> match(String text, Runnable check) {
-    int[] marks = Run.capture(program, text, groupCount, check);
+    int[] marks = Run.capture(program, text, groupCount, _ -> check.run());
     if (marks == null) {
       return null;
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,15 +77,22 @@ public final class Regex {
     return required.letters();
   }
 
-  /** Whether all of this UTF-8 text matches. */
-  public boolean matches(byte[] bytes, int from, int to) {
+  /**
+   * Whether all of this UTF-8 text matches.
+   *
+   * @param onSteps hears of the work as it goes, in steps of a few nanoseconds, and may throw
+   */
+  public boolean matches(byte[] bytes, int from, int to, IntConsumer onSteps) {
     if (!required.areIn(bytes, from, to)) {
       return false;
     }
     String text = new String(bytes, from, to - from, UTF_8);
-    return Run.matches(
-        program != null ? program : Program.forLength(Objects.requireNonNull(tree), text.length()),
-        text);
+    if (program != null) {
+      return Run.matches(program, text, onSteps);
+    }
+    Program fitted = Program.forLength(Objects.requireNonNull(tree), text.length());
+    onSteps.accept(fitted.size());
+    return Run.matches(fitted, text, onSteps);
   }
 
   /** The number of the group with this name, or -1. */

@@ -1,6 +1,7 @@
 package io.skerry.series.regex;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Run {
   private static final int[] NO_MARKS = {};
+  private static final int STEPS_PER_REPORT = 4096;
 
   /** States, each with the places that its path has marked. Paths share marks until they differ. */
   private static final class Paths {
@@ -35,6 +37,7 @@ final class Run {
 
   private final Paths forks = new Paths();
   private int @Nullable [] accepted;
+  private int steps;
 
   private Run(Program program, String text) {
     this.program = program;
@@ -42,31 +45,34 @@ final class Run {
     entered = new int[program.size()];
   }
 
-  static boolean matches(Program program, String text) {
-    return new Run(program, text).run(NO_MARKS, () -> {}) != null;
+  /** {@code onSteps} hears of the states entered, as it goes, and may throw. */
+  static boolean matches(Program program, String text, IntConsumer onSteps) {
+    return new Run(program, text).run(NO_MARKS, onSteps) != null;
   }
 
   /**
    * Where each group starts and ends, or -1 for one that took no part. Null unless the whole text
    * matches.
-   *
-   * @param check is run before each character, and may throw
    */
-  static int @Nullable [] capture(Program program, String text, int groupCount, Runnable check) {
+  static int @Nullable [] capture(
+      Program program, String text, int groupCount, IntConsumer onSteps) {
     int[] marks = new int[2 * (groupCount + 1)];
     Arrays.fill(marks, -1);
     marks[0] = 0;
     marks[1] = text.length();
-    return new Run(program, text).run(marks, check);
+    return new Run(program, text).run(marks, onSteps);
   }
 
-  private int @Nullable [] run(int[] marks, Runnable check) {
+  private int @Nullable [] run(int[] marks, IntConsumer onSteps) {
     var current = new Paths();
     var following = new Paths();
     follow(0, marks, 0, current);
     int at = 0;
     while (at < text.length() && current.count > 0) {
-      check.run();
+      if (steps >= STEPS_PER_REPORT) {
+        onSteps.accept(steps);
+        steps = 0;
+      }
       int c = text.codePointAt(at);
       int folded = CaseFolding.fold(c);
       at += Character.charCount(c);
@@ -87,6 +93,7 @@ final class Run {
       current = following;
       following = spent;
     }
+    onSteps.accept(steps);
     return accepted;
   }
 
@@ -98,6 +105,7 @@ final class Run {
       boolean goesOn = false;
       if (entered[state] != at + 1) {
         entered[state] = at + 1;
+        steps++;
         switch (program.kind(state)) {
           case EXACT, FOLDED, SET -> into.add(state, marks);
           case FORK -> {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -157,8 +158,8 @@ class RegexTest {
       Program whole = Program.of(tree);
       for (int each = 0; each < 10; each++) {
         String value = draw(random, List.of("a", "a", "a", "b", "ab"), 9);
-        if (Run.matches(Program.forLength(tree, value.length()), value)
-            != Run.matches(whole, value)) {
+        if (Run.matches(Program.forLength(tree, value.length()), value, _ -> {})
+            != Run.matches(whole, value, _ -> {})) {
           throw new AssertionError(text + " on " + value);
         }
       }
@@ -176,6 +177,15 @@ class RegexTest {
                       throw new IllegalStateException("stopped");
                     }))
         .hasMessage("stopped");
+  }
+
+  @Test
+  void aLongMatchTellsOfItsWorkAsItGoes() {
+    byte[] value = "a".repeat(10_000).getBytes(UTF_8);
+    List<Integer> reports = new ArrayList<>();
+    Regex.compile(".*".repeat(100)).matches(value, 0, value.length, reports::add);
+    assertThat(reports).allMatch(steps -> steps < 10_000);
+    assertThat(reports.stream().mapToInt(steps -> steps).sum()).isGreaterThan(100 * value.length);
   }
 
   @Test
@@ -204,7 +214,7 @@ class RegexTest {
 
   private static boolean matches(Regex regex, String value) {
     byte[] bytes = value.getBytes(UTF_8);
-    return regex.matches(bytes, 0, bytes.length);
+    return regex.matches(bytes, 0, bytes.length, _ -> {});
   }
 
   private static String pick(Random random, List<String> parts) {

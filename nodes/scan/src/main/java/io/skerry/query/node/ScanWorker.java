@@ -30,6 +30,9 @@ final class ScanWorker implements ScanGuard {
   /** What it costs to match up a key of one file or buffer, counted in points. */
   private static final int KEY_WORK = 8;
 
+  /** How many steps of a regular expression count as a point. */
+  private static final int REGEX_STEPS_PER_POINT = 8;
+
   private static final int WORK_BETWEEN_CLOCK_READS = 16_384;
 
   /** The store's columns and the reader's, for each point of the series at hand. */
@@ -269,7 +272,7 @@ final class ScanWorker implements ScanGuard {
   /** Reads some series for the current filter, moving to the next filter at their end. */
   private long advance(Collector into, SeriesSnapshot snapshot) {
     if (cursor == null) {
-      cursor = into.open(snapshot, selections.get(filter), this);
+      cursor = into.open(snapshot, metered(selections.get(filter)), this);
     }
     SeriesCursor series = cursor;
     long work = SERIES_WORK - into.work();
@@ -285,6 +288,17 @@ final class ScanWorker implements ScanGuard {
     close();
     filter++;
     return work + into.work();
+  }
+
+  /** One test of a key can cost as much as thousands of points, so its real work is counted. */
+  private Selection metered(Selection selection) {
+    return selection.withMatchers(
+        selection.matchers().stream().map(each -> each.reporting(this::admitRegexSteps)).toList());
+  }
+
+  private void admitRegexSteps(int steps) {
+    readWork += steps / REGEX_STEPS_PER_POINT;
+    check();
   }
 
   private Step endChunk(List<Integer> released, boolean done) {
