@@ -234,7 +234,7 @@ public final class ReadApi {
       fail(exchange, QueryException.badRequest(String.valueOf(e.getMessage())));
     } catch (IOException e) {
       LOG.debug("A client left before its answer was complete", e);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       LOG.error("A read of {} failed", exchange.path(), e);
       exchange.fail(500, "internal error: " + e);
     }

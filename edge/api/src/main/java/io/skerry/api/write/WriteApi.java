@@ -182,8 +182,8 @@ public final class WriteApi {
         reject(bad.tooLarge() ? 413 : 400, bad);
       } catch (HttpException bad) {
         reject(bad.status(), bad);
-      } catch (RuntimeException thrown) {
-        if (Parsers.movesRequest(thrown)) {
+      } catch (RuntimeException | Error thrown) {
+        if (thrown instanceof RuntimeException exception && Parsers.movesRequest(exception)) {
           throw thrown;
         }
         LOG.error("{} failed", exchange.path(), thrown);
