@@ -2,6 +2,10 @@ package io.skerry.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.admin.Problem;
 import io.skerry.log.raft.PeerMessage;
 import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Operator;
@@ -10,13 +14,17 @@ import io.skerry.sim.cluster.SimCluster;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A split founds a topic, and one founder dies while another has yet to recover. */
+/** A split founds a topic. */
 class NewTopicTest {
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
+  /** One founder dies while another has yet to recover. */
   @ParameterizedTest
   @ValueSource(strings = {"l1", "l3"})
   void theParentGoesOnTakingWrites(String victim) {
@@ -44,5 +52,33 @@ class NewTopicTest {
     assertThat(world.runUntil(PATIENCE, () -> operator.finishedSplits() == 1)).isTrue();
     clients.writeEveryRegion(PATIENCE);
     clients.readEveryRegion(PATIENCE);
+  }
+
+  @Test
+  void itsFirstElectionIsNoOutage() {
+    for (long seed = 0; seed < 40; seed++) {
+      SimCluster cluster = new SimCluster(seed, new Shape(3, 3, 1, 1, 1, 1, 0, 1 << 20, 1));
+      SimWorld world = cluster.world();
+      world.hosts().forEach(cluster::start);
+      cluster.awaitReady(PATIENCE);
+      new Clients(cluster).writeEveryRegion(PATIENCE);
+      world.runFor(Duration.ofMillis(world.random().nextInt(1000, 2000)));
+
+      // A leader whose own disk is slow has its followers in step before it serves.
+      world
+          .hosts(Role.LOG)
+          .forEach(host -> host.disk().setWriteCost(Duration.ofMillis(world.random().nextInt(60))));
+      Operator operator = new Operator(cluster);
+      List<Problem> problems = new ArrayList<>();
+      operator.splitAnyRegion();
+      for (int look = 0; look < 300; look++) {
+        operator.call(
+            new AdminRequest.ListProblems(),
+            reply -> problems.addAll(((AdminReply.Problems) reply).problems()));
+        world.runFor(Duration.ofMillis(10));
+      }
+      assertThat(operator.finishedSplits()).isOne();
+      assertThat(problems).as("seed %d", seed).noneMatch(Problem::blocking);
+    }
   }
 }

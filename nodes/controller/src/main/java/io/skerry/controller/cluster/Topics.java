@@ -87,8 +87,7 @@ public final class Topics {
       // A new controller may know of a region before the settings that add its topic.
       return false;
     }
-    TopicStatus status = newest[topic];
-    return (status == null || !status.serving())
+    return !serves(topic)
         && voters(topic).stream().anyMatch(joined::contains)
         && inUse.test(topic)
         && (wasBlocked.test(topic) || voters(topic).stream().noneMatch(unheard::contains));
@@ -96,12 +95,21 @@ public final class Topics {
 
   /**
    * Whether regions of the topic may be opened. A new topic serves before its last founder has
-   * recovered, and until then would not survive the death of another.
+   * recovered, and until then would not survive the death of another. Its founders can also all be
+   * in step before it serves.
    */
   public boolean takesRegions(int topic) {
     return topic < count()
         && (inUse.test(topic)
-            || voters(topic).stream().filter(joined::contains).allMatch(inSync(topic)::contains));
+            || (serves(topic)
+                && voters(topic).stream()
+                    .filter(joined::contains)
+                    .allMatch(inSync(topic)::contains)));
+  }
+
+  private boolean serves(int topic) {
+    TopicStatus status = newest[topic];
+    return status != null && status.serving();
   }
 
   public boolean anyBlocked() {
