@@ -1,6 +1,7 @@
 package io.skerry.log;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.raft.StoredMembership;
 import io.skerry.logclient.Baseline;
@@ -27,6 +28,55 @@ public final class ForcedRecovery {
     StoredMembership.latest(store, Map.of())
         .forEach((topic, stored) -> voters.put(topic, stored.membership().voters()));
     return voters;
+  }
+
+  /**
+   * The members of each topic that has started and still has regions: its voters, and then any
+   * learner, which may be a demoted voter with the only copy that is left. Blocks.
+   */
+  public static Map<Integer, List<String>> members(ObjectStore store, ClusterSpec cluster)
+      throws IOException {
+    RegionLayout layout = RegionLayout.load(cluster, store);
+    Map<Integer, List<String>> members = new TreeMap<>();
+    StoredMembership.latest(store, Map.of())
+        .forEach((topic, stored) -> members.put(topic, stored.membership().members()));
+    members.keySet().removeIf(topic -> topic < layout.topics() && !layout.hasTopic(topic));
+    return members;
+  }
+
+  /**
+   * Each topic's survivors: its members that are named, or all of them if no node is.
+   *
+   * @throws IllegalArgumentException if that would pass over a named node, or a topic cannot go on
+   *     with them
+   */
+  public static Map<Integer, List<String>> plan(
+      Map<Integer, List<String>> members, List<String> named) {
+    List<String> known = members.values().stream().flatMap(List::stream).distinct().toList();
+    for (String node : named) {
+      if (!known.contains(node)) {
+        throw new IllegalArgumentException(
+            "%s holds no replica. The members are %s".formatted(node, String.join(", ", known)));
+      }
+    }
+    Map<Integer, List<String>> plan = new TreeMap<>();
+    members.forEach(
+        (topic, all) -> {
+          List<String> left =
+              all.stream().filter(node -> named.isEmpty() || named.contains(node)).toList();
+          if (left.isEmpty()) {
+            throw new IllegalArgumentException(
+                "name a survivor for topic %d, if only on an empty directory: one of %s"
+                    .formatted(topic, String.join(", ", all)));
+          } else if (left.size() > ClusterSpec.REPLICAS) {
+            throw new IllegalArgumentException(
+                ("topic %d can go on with three of %s. Force it first, with --topic and"
+                        + " --survivors. Leave out a node whose disk is lost, or if none is, %s")
+                    .formatted(topic, String.join(", ", left), left.getLast()));
+          }
+          plan.put(topic, left);
+        });
+    return plan;
   }
 
   /**

@@ -118,7 +118,7 @@ public final class LogNode implements Node {
         && directory.known()
         && directory.knowsEveryTopic()
         && host.store().scrubbed()
-        && replicas.all().stream().allMatch(Replica::ready);
+        && replicas.ready();
   }
 
   /** How each of this node's replicas sees its topic. */
@@ -159,7 +159,7 @@ public final class LogNode implements Node {
     clients.tick();
     host.store().tick(clients.appenders());
     replays.tick(host.store());
-    replicas.all().forEach(Replica::tick);
+    replicas.tick(host);
     link.setReady(ready());
     if (++ticks % TICKS_PER_GAUGE_UPDATE == 0) {
       updateGauges();

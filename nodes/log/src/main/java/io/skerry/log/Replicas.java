@@ -21,6 +21,9 @@ final class Replicas implements LogStore.Listener {
 
   private final Map<Integer, Replica> byTopic = new TreeMap<>();
 
+  /** The logs of another history. Their topics have no replica here until they are set aside. */
+  private final Map<Integer, TopicLog> foreign = new TreeMap<>();
+
   Collection<Replica> all() {
     return byTopic.values();
   }
@@ -29,45 +32,86 @@ final class Replicas implements LogStore.Listener {
     return byTopic.get(topic);
   }
 
+  boolean ready() {
+    return foreign.isEmpty() && all().stream().allMatch(Replica::ready);
+  }
+
+  void tick(Host host) {
+    all().forEach(Replica::tick);
+    for (TopicLog log : foreign.values()) {
+      if (host.store().aside().keep(log)) {
+        host.directory().refresh();
+      }
+    }
+  }
+
   /** Starts and ends replicas to match a fresh reading of the directory. */
   void reconcile(Host host) {
     String self = host.context().self().id();
     RegionLayout layout = host.directory().layout();
     for (TopicLog log : List.copyOf(host.store().topics())) {
-      StoredMembership stored = host.directory().stored(log.topic());
-      boolean retired = log.topic() < layout.topics() && !layout.hasTopic(log.topic());
-      if (retired || (stored != null && obsolete(log, stored, self))) {
-        LOG.info(
-            "dropping topic {}, which now has {}",
-            log.topic(),
-            retired ? "no regions" : host.directory().membership(log.topic()));
-        Optional.ofNullable(byTopic.remove(log.topic())).ifPresent(Replica::close);
-        host.store().drop(log.topic());
-        host.onChange().run();
+      int topic = log.topic();
+      StoredMembership stored = host.directory().stored(topic);
+      if (foreign.containsKey(topic)) {
+        if (host.store().aside().keep(log)) {
+          foreign.remove(topic);
+          drop(host, topic);
+        }
+      } else if (topic < layout.topics() && !layout.hasTopic(topic)) {
+        LOG.info("dropping topic {}, which now has no regions", topic);
+        drop(host, topic);
+      } else if (stored != null && isForeign(log, stored, self)) {
+        LOG.warn("the log of topic {} here is of another history, and is set aside", topic);
+        close(host, topic);
+        foreign.put(topic, log);
+      } else if (stored != null && removed(log, stored, self)) {
+        LOG.info("dropping topic {}, which now has {}", topic, stored.membership());
+        drop(host, topic);
       }
     }
     for (int topic : layout.liveTopics().toArray()) {
       Replica replica = byTopic.get(topic);
       if (replica != null) {
         replica.onDirectoryRead();
-      } else if (host.directory().membership(topic).members().contains(self)) {
+      } else if (!foreign.containsKey(topic)
+          && host.directory().membership(topic).members().contains(self)) {
         byTopic.put(topic, new Replica(host, host.store().open(topic)));
       }
     }
   }
 
+  private void close(Host host, int topic) {
+    Optional.ofNullable(byTopic.remove(topic)).ifPresent(Replica::close);
+    host.onChange().run();
+  }
+
+  private void drop(Host host, int topic) {
+    close(host, topic);
+    host.store().drop(topic);
+  }
+
   /**
-   * Whether this node was removed, or holds entries from before a forced recovery that it took no
-   * part in. A reading that is older than the log proves neither.
+   * Whether the log is from before a forced recovery that went on without it, or its replica has
+   * found that its peers have another. One that has run since that recovery may still be copying
+   * the entries from before it.
    */
-  private static boolean obsolete(TopicLog log, StoredMembership stored, String self) {
-    long logged = log.membership().version();
-    if (!stored.membership().members().contains(self)) {
-      return stored.version() >= logged || !log.membership().members().contains(self);
+  private boolean isForeign(TopicLog log, StoredMembership stored, String self) {
+    Replica replica = byTopic.get(log.topic());
+    if (replica != null && replica.forked()) {
+      return true;
+    } else if (replica != null && replica.storedVersion() >= stored.forcedVersion()) {
+      return false;
     }
-    return !stored.survivors().contains(self)
-        && log.lastIndex() > 0
-        && log.term() < stored.forcedTerm();
+    boolean member = stored.membership().members().contains(self);
+    long term = log.lastIndex() > 0 ? log.last().term() : log.term();
+    return term < (member ? stored.historyTerm() : stored.forcedTerm());
+  }
+
+  /** A reading that is older than the log does not prove it. */
+  private static boolean removed(TopicLog log, StoredMembership stored, String self) {
+    return !stored.membership().members().contains(self)
+        && (stored.version() >= log.membership().version()
+            || !log.membership().members().contains(self));
   }
 
   @Override

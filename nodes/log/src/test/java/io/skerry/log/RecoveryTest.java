@@ -124,8 +124,8 @@ class RecoveryTest {
         .hasMessageContaining("its members: l1, l2, l3");
 
     ForcedRecovery.force(world.store(), 0, List.of("l3"), () -> Baseline.NONE);
-    client.write(client.takeOver(0), 10, 100);
     cluster.add("l4");
+    client.write(client.takeOver(0), 10, 100);
     cluster.start("l1");
     cluster.reconfigure(0, List.of("l1", "l3", "l4"));
     cluster.awaitReady();

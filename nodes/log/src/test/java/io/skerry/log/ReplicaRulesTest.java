@@ -63,7 +63,10 @@ class ReplicaRulesTest {
     private void hear(Address from, PeerMessage.Envelope envelope) {
       heard.add(envelope.body());
       if (envelope.body() instanceof PeerMessage.RecoveryRequest(long nonce)) {
-        send(from, new PeerMessage.RecoveryResponse(nonce, 1, PEERS_TERM, Position.START, true, 0));
+        send(
+            from,
+            new PeerMessage.RecoveryResponse(
+                nonce, 1, PEERS_TERM, Position.START, true, 0, Optional.empty()));
       } else if (following && envelope.body() instanceof PeerMessage.AppendEntries asked) {
         hasGaps |=
             leapsAtRemoval

@@ -146,6 +146,8 @@ public final class Run {
         case VOTER_CHURN -> voterChurn();
         case ROLLED_BACK_LOG -> disasters().rollBackTheLog();
         case BRIEF_ROLLBACK -> disasters().rollBackBriefly();
+        case DISK_FROM_BEFORE_FORCE -> disasters().findADiskAfterAForcedRecovery();
+        case UNDONE_ROLLBACK -> disasters().undoARollback();
         case RESTORE -> disasters().restoreFromTheStore();
       }
       converge();

@@ -60,6 +60,10 @@ public enum Scenario {
   LENGTHENED_RETENTION,
   /** Every log disk goes back too little for the store to show it, so the writers must. */
   BRIEF_ROLLBACK,
+  /** A log node returns on its disk from before a forced recovery: no later write is lost. */
+  DISK_FROM_BEFORE_FORCE,
+  /** The log is started on old disks, and then on the latest but for one: nothing is lost. */
+  UNDONE_ROLLBACK,
   /** Many regions fail over at once with a deep log on slow disks: no refusal, and 3 s at most. */
   DEEP_LOG;
 

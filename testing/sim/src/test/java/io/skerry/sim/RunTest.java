@@ -126,6 +126,16 @@ final class RunTest {
   }
 
   @Test
+  void aDiskFromBeforeAForcedRecoveryDisplacesNoLaterWrite() {
+    assertThat(run(Scenario.DISK_FROM_BEFORE_FORCE, 12).acknowledged()).isPositive();
+  }
+
+  @Test
+  void aRollbackIsUndoneWithAllButOneOfTheLatestDisks() {
+    assertThat(run(Scenario.UNDONE_ROLLBACK, 8).acknowledged()).isPositive();
+  }
+
+  @Test
   void whatWasFlushedOrBackedUpSurvivesARestore() {
     assertThat(run(Scenario.RESTORE, 20).reads()).isGreaterThan(40);
   }

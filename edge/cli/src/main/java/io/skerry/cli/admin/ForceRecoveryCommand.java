@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,29 +34,27 @@ public final class ForceRecoveryCommand implements Callable<Integer> {
 
   @Option(
       names = "--all-topics",
-      description = "Every topic instead, each with all its voters unless --survivors is given.")
+      description = "Every topic instead, each with all its members unless --survivors is given.")
   boolean allTopics;
 
   @Option(
       names = "--survivors",
       split = ",",
       paramLabel = "NODE",
-      description = "Its replicas that are left. The others must never start on their old disks.")
+      description = "Its members whose disks are left, demoted ones too. Each must start again.")
   List<String> survivors = new ArrayList<>();
 
   @Option(
       names = "--accept-data-loss",
-      description = "Confirm that unflushed writes which only the lost disks held are given up.")
+      description =
+          "Confirm that unflushed writes which only the lost disks held are given up. Without it,"
+              + " the plan is only shown.")
   boolean accepted;
 
   @Mixin S3Options s3 = new S3Options();
 
   @Override
   public Integer call() throws IOException {
-    if (!accepted) {
-      throw new StartupException(
-          "this can lose acknowledged writes; confirm with --accept-data-loss");
-    }
     if (allTopics == (topic != null)) {
       throw new ParameterException(command.commandLine(), "give either --topic or --all-topics");
     }
@@ -68,37 +65,45 @@ public final class ForceRecoveryCommand implements Callable<Integer> {
     ClusterSpec cluster =
         ClusterSpec.load(objects)
             .orElseThrow(() -> new StartupException(store.location + " holds no cluster"));
-    Map<Integer, List<String>> plan = topic == null ? planAll(objects) : Map.of(topic, survivors);
-    for (Map.Entry<Integer, List<String>> step : plan.entrySet()) {
-      int id = step.getKey();
-      try {
-        ForcedRecovery.force(
-            objects, id, step.getValue(), () -> RecoveryBaseline.prepare(objects, cluster, id));
-      } catch (IllegalArgumentException mistake) {
-        throw new StartupException(String.valueOf(mistake.getMessage()), mistake);
-      }
-      System.out.println("topic " + id + " will go on with " + String.join(", ", step.getValue()));
+    try {
+      force(objects, cluster);
+    } catch (IllegalArgumentException mistake) {
+      throw new StartupException(String.valueOf(mistake.getMessage()), mistake);
     }
     return 0;
   }
 
-  /** Each topic's voters that are among the survivors, checked before any topic is forced. */
-  private Map<Integer, List<String>> planAll(ObjectStore objects) throws IOException {
-    Map<Integer, List<String>> plan = new TreeMap<>();
-    ForcedRecovery.voters(objects)
-        .forEach(
-            (id, voters) -> {
-              List<String> left =
-                  voters.stream()
-                      .filter(v -> survivors.isEmpty() || survivors.contains(v))
-                      .toList();
-              if (left.isEmpty()) {
-                throw new StartupException(
-                    "name a survivor for topic %d, if only on an empty directory: one of %s"
-                        .formatted(id, String.join(", ", voters)));
-              }
-              plan.put(id, left);
-            });
-    return plan;
+  /** The whole plan is checked and shown before any topic is forced. */
+  private void force(ObjectStore objects, ClusterSpec cluster) throws IOException {
+    Map<Integer, List<String>> members = ForcedRecovery.members(objects, cluster);
+    if (topic != null) {
+      members.keySet().retainAll(List.of(topic));
+      if (members.isEmpty()) {
+        throw new StartupException("topic " + topic + " does not exist or has never started");
+      }
+    }
+    Map<Integer, List<String>> plan = ForcedRecovery.plan(members, survivors);
+    members.forEach((id, all) -> describe(id, all, plan.getOrDefault(id, List.of())));
+    if (!accepted) {
+      throw new StartupException(
+          "this can lose acknowledged writes; confirm with --accept-data-loss");
+    }
+    for (Map.Entry<Integer, List<String>> step : plan.entrySet()) {
+      int id = step.getKey();
+      ForcedRecovery.force(
+          objects, id, step.getValue(), () -> RecoveryBaseline.prepare(objects, cluster, id));
+      System.out.println("topic " + id + " will go on with " + String.join(", ", step.getValue()));
+    }
+  }
+
+  private static void describe(int topic, List<String> members, List<String> kept) {
+    List<String> leftOut = members.stream().filter(node -> !kept.contains(node)).toList();
+    System.out.printf(
+        "topic %d keeps what was flushed, and what is on the disk of %s at the next start. It loses"
+            + " every other write%s%s%n",
+        topic,
+        String.join(" or ", kept),
+        leftOut.isEmpty() ? "" : ", even if " + String.join(" or ", leftOut) + " has it",
+        kept.size() > 1 ? "" : ". It serves once a second log node runs");
   }
 }

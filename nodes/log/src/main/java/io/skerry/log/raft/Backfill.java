@@ -243,7 +243,7 @@ final class Backfill {
   void serve(String peer, PeerMessage.FetchRegion fetch) {
     RegionIndex region = log.region(fetch.region());
     Asker asker = new Asker(peer, fetch.region());
-    if (region == null || !serving.add(asker)) {
+    if (region == null || !replica.vouchedFor() || !serving.add(asker)) {
       return;
     }
     Consumer<Slice> answer =

@@ -40,7 +40,7 @@ final class Candidate implements Phase {
     votes.clear();
     asked = false;
     if (!preVote) {
-      log.raiseTerm(log.term() + 1);
+      log.raiseTerm(replica.nextTerm());
       replica.abstain();
       ticksLeft = replica.electionTicks();
     }

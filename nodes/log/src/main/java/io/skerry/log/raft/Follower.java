@@ -136,6 +136,11 @@ final class Follower implements Phase {
     round = Math.max(round, message.round());
     leaderCommitted = Math.max(leaderCommitted, message.committed());
     Position previous = message.previous();
+    if (contradictsWhatIsCommitted(message)) {
+      caughtUp = false;
+      replica.snapshotRequests().send(List.of(from));
+      return;
+    }
     if (previous.index() > log.committed() && !log.contains(previous)) {
       caughtUp &= !message.oldest();
       long hint = previous.index() > log.lastIndex() ? log.lastIndex() : log.committed();
@@ -152,9 +157,24 @@ final class Follower implements Phase {
     log.commit(Math.min(message.committed(), matched), TopicLog.Listener.NONE);
     log.forget(message.settled(), replica.host().store().tailShare());
     caughtUp |= matched >= message.committed();
+    if (matched >= log.committed()) {
+      replica.onSameHistory();
+    }
     if (entries.isEmpty() || outOfRoom() || durable() > acknowledged) {
       answer(from, session, true, matched);
     }
+  }
+
+  /** A learner's recovery asks nobody, so this is where it meets another history. */
+  private boolean contradictsWhatIsCommitted(PeerMessage.AppendEntries message) {
+    Position at = message.previous();
+    for (Entry entry : message.entries()) {
+      if (at.index() >= log.committed()) {
+        break;
+      }
+      at = new Position(entry.term(), at.index() + 1);
+    }
+    return log.state().contradicts(at);
   }
 
   /** The entries before the first append that does not fit. Other kinds may use the reserve. */

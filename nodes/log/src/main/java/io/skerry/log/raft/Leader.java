@@ -40,6 +40,9 @@ final class Leader implements Phase {
   private final Set<Address> greeted = new HashSet<>();
   private long round;
 
+  /** The index of this term's first entry; 0 until the log is found fit to be added to. */
+  private long firstIndex;
+
   /** The voters as of the last change of members. */
   private List<String> voters;
 
@@ -63,9 +66,27 @@ final class Leader implements Phase {
     replica.host().elections().increment();
     replica.onLeaderKnown();
     trackMembers();
-    propose(new Command.Noop());
     replica.rollbackGuard().review(this);
+    begin();
     announce();
+  }
+
+  /** An entry of a later term would make a log that is behind look better than the right one. */
+  private void begin() {
+    if (!begun() && replica.rollbackGuard().mayLog()) {
+      firstIndex = propose(new Command.Noop());
+    }
+  }
+
+  boolean begun() {
+    return firstIndex > 0;
+  }
+
+  /** The voters that have yet to sync an entry of this term. */
+  List<String> votersNotInTerm() {
+    return replica.othersAmong(voters).stream()
+        .filter(voter -> progressOf(voter).durable() < firstIndex)
+        .toList();
   }
 
   /** Owners that were turned away while the state was unverified may come back at once. */
@@ -74,6 +95,7 @@ final class Leader implements Phase {
       greeted.clear();
       announce();
     }
+    begin();
   }
 
   /** Tells the regions' owners who leads. Runs again once every earlier claim has been applied. */
@@ -133,6 +155,7 @@ final class Leader implements Phase {
   public void onMembershipChanged() {
     if (replica.membership().voters().contains(replica.id())) {
       trackMembers();
+      reconfiguration.onMembershipChanged();
     } else {
       replica.become(Follower.expectant(replica));
     }
@@ -294,6 +317,8 @@ final class Leader implements Phase {
         && answer.term() == log.term()) {
       follower.onAnswer(this, answer);
       advance();
+    } else if (message instanceof PeerMessage.SpareResponse) {
+      reconfiguration.onSpareResponse(from);
     }
   }
 
@@ -354,9 +379,17 @@ final class Leader implements Phase {
 
   @Override
   public String waiting() {
-    if (!established()) {
+    if (begun() && !established()) {
       return "elected, and waiting for a quorum to sync";
+    } else if (!replica.rollbackGuard().reached()) {
+      return replica.rollbackGuard().waiting();
+    } else if (replica.fitToServe()) {
+      return "";
+    } else if (voters.size() == 1) {
+      return "it has one replica, and needs a second log node";
     }
-    return replica.rollbackGuard().reached() ? "" : replica.rollbackGuard().waiting();
+    List<String> late = votersNotInTerm();
+    return "ending its forced recovery"
+        + (late.isEmpty() ? "" : ": no answer from " + String.join(" and ", late));
   }
 }

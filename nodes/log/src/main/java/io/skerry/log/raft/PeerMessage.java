@@ -8,6 +8,7 @@ import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.DiskReport;
 import java.util.List;
+import java.util.Optional;
 
 /** What the replicas of a topic say to each other. */
 public sealed interface PeerMessage {
@@ -99,10 +100,17 @@ public sealed interface PeerMessage {
    *
    * @param whole false if its disk is new or known to have lost entries
    * @param storedVersion the latest membership that it has seen in the object store
+   * @param outline absent until 0.5.0
    */
   @Tag(11)
   record RecoveryResponse(
-      long nonce, long incarnation, long term, Position last, boolean whole, long storedVersion)
+      long nonce,
+      long incarnation,
+      long term,
+      Position last,
+      boolean whole,
+      long storedVersion,
+      Optional<Outline> outline)
       implements PeerMessage {}
 
   /** From a recovering replica to the peer with the best log: send what follows this position. */

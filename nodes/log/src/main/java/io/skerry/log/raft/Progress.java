@@ -101,10 +101,14 @@ final class Progress {
   }
 
   boolean inSync() {
+    return keepsUp() && durableAndComplete == durable;
+  }
+
+  /** Whether it takes new entries as they come, though it may have gaps before them. */
+  boolean keepsUp() {
     return present()
         && !probing
         && durable > 0
-        && durableAndComplete == durable
         && durable >= log.base().index()
         && log.weightBetween(durable, log.committed()) <= replica.host().settings().pageBytes();
   }

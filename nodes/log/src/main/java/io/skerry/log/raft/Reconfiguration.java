@@ -27,6 +27,7 @@ final class Reconfiguration {
   private final Leader leader;
   private final TopicLog log;
   private final Directory directory;
+  private final Reinforcement reinforcement;
   private List<String> wanted = List.of();
   private int wishTicks;
   private int unstoredTicks;
@@ -36,6 +37,15 @@ final class Reconfiguration {
     this.leader = leader;
     log = replica.log();
     directory = replica.host().directory();
+    reinforcement = new Reinforcement(replica);
+  }
+
+  void onSpareResponse(String from) {
+    reinforcement.onSpareResponse(from);
+  }
+
+  void onMembershipChanged() {
+    reinforcement.onMembershipChanged();
   }
 
   void want(List<String> voters) {
@@ -83,13 +93,29 @@ final class Reconfiguration {
   private void step(StoredMembership stored, Membership current) {
     if (stored.forced()) {
       // Logging the forced voters as an ordinary change ends the waiver on blank disks.
-      leader.configure(current.withLearner(Optional.empty()));
+      // From then on a log with no entry since the forced version counts as left out of it.
+      if (leader.votersNotInTerm().isEmpty()) {
+        leader.configure(current.withLearner(Optional.empty()));
+      }
     } else if (!log.membership().equals(current)) {
       leader.configure(current);
     } else if (current.hasVacancy() && learnerInSync(current)) {
       leader.configure(current.promotingLearner());
+    } else if (current.voters().size() == 1) {
+      findPartner(stored, current);
     } else if (!removeSilentVoter(current) && !wanted.isEmpty()) {
       stepTowardWanted(stored, current);
+    }
+  }
+
+  /** A lone voter serves nobody, not even the controller that would choose its partners. */
+  private void findPartner(StoredMembership stored, Membership current) {
+    Optional<Progress> learner = current.learner().map(leader::progressOf);
+    if (learner.filter(Progress::present).isEmpty()) {
+      reinforcement.seekLearner(stored, current);
+    } else if (learner.get().keepsUp() && !replica.backfill().complete()) {
+      // It can never fill the gaps that this replica has too.
+      leader.configure(current.promotingLearner());
     }
   }
 

@@ -6,6 +6,7 @@ import io.skerry.log.store.TopicLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -129,6 +130,7 @@ final class Recovery implements Phase {
         best = peer.getValue().last();
       }
     }
+    Optional<Fork> fork = fork();
     if (stored == null) {
       giveBirth(blank);
     } else if (blank.size() > 1 && !stored.forced()) {
@@ -137,12 +139,32 @@ final class Recovery implements Phase {
               + String.join(" and ", blank)
               + " are empty or damaged"
               + RollbackGuard.wayOut(replica);
+    } else if (fork.isPresent()) {
+      resolve(fork.get(), stored.forced());
     } else if (!witnesses.isEmpty() && best.isBefore(stored.committed())) {
       obstacle =
           "every replica's disk is older than the last change of members"
               + RollbackGuard.wayOut(replica);
     } else {
       adopt(source);
+    }
+  }
+
+  private Optional<Fork> fork() {
+    Map<String, Outline> logs = new TreeMap<>(Map.of(replica.id(), Outline.of(log)));
+    responses.forEach((id, response) -> response.outline().ifPresent(it -> logs.put(id, it)));
+    return logs.size() > responses.size() ? Fork.among(logs) : Optional.empty();
+  }
+
+  /** Each loser sees the same fork and gives way by itself. Nobody goes on until all have. */
+  private void resolve(Fork fork, boolean forced) {
+    obstacle = "another history is on the disk of " + String.join(" and ", fork.losers());
+    if (fork.contested() && !forced) {
+      obstacle += ", and each has writes that the other lacks" + RollbackGuard.wayOut(replica);
+    } else if (fork.losers().contains(replica.id())) {
+      replica.giveWay();
+    } else {
+      obstacle += ". If this lasts, restart the log nodes together";
     }
   }
 
@@ -156,6 +178,9 @@ final class Recovery implements Phase {
   }
 
   private void adopt(String source) {
+    if (replica.host().directory().membership(log.topic()).voters().contains(replica.id())) {
+      replica.onSameHistory();
+    }
     responses.values().forEach(response -> log.raiseTerm(response.term()));
     PeerMessage.RecoveryResponse best = responses.get(source);
     if (best == null) {
@@ -180,7 +205,9 @@ final class Recovery implements Phase {
 
   private void proceed() {
     if (adoption != null && adoption.failed()) {
-      replica.become(new Recovery(replica));
+      Recovery next = new Recovery(replica);
+      next.ticks = ticks;
+      replica.become(next);
       return;
     }
     if (adoption != null && adoption.done()) {

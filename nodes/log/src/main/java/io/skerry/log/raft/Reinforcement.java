@@ -75,6 +75,15 @@ final class Reinforcement {
     }
   }
 
+  /** Runs each tick of a lone voter whose learner is silent, or that has none. */
+  void seekLearner(StoredMembership stored, Membership current) {
+    if (current.learner().isEmpty() || ++ticks >= spareDueAtTick) {
+      // The node may be new.
+      replica.host().directory().refresh();
+      recruit(stored, current);
+    }
+  }
+
   private void recruit(StoredMembership stored, Membership current) {
     List<NodeInfo> outsiders = new ArrayList<>(replica.host().directory().logNodes());
     outsiders.removeIf(node -> current.members().contains(node.id()));
@@ -88,7 +97,7 @@ final class Reinforcement {
             .map(NodeInfo::id);
     spares.clear();
     if (best.isPresent()) {
-      LOG.info("topic {} has no quorum, and takes in {}", replica.log().topic(), best.get());
+      LOG.info("topic {} lacks a second voter, and takes in {}", replica.log().topic(), best.get());
       replica.store(stored.changedTo(current.withLearner(best)));
     } else {
       outsiders.forEach(node -> replica.send(node.id(), new PeerMessage.SpareRequest()));

@@ -25,6 +25,7 @@ public final class Replica {
   public static final int TICK_MILLIS = 100;
 
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final int FIRST_TERM_STEPS = 1 << 12;
 
   private final Host host;
   private final TopicLog log;
@@ -38,6 +39,13 @@ public final class Replica {
   private Phase phase;
   private int failedElections;
   private boolean stopping;
+  private boolean termDrawn;
+
+  /** Whether its log has been found to be of its peers' history. Until then it serves no entry. */
+  private boolean vouchedFor;
+
+  /** Whether its log has been found to be of another. It then only waits to be closed. */
+  private boolean forked;
 
   /** The version of the log's membership as the last reading of the store ended, and began. */
   private long versionAtReading;
@@ -61,6 +69,9 @@ public final class Replica {
   }
 
   public void tick() {
+    if (forked) {
+      return;
+    }
     if (!knowsTheVoters()) {
       host.directory().refresh();
     }
@@ -96,11 +107,17 @@ public final class Replica {
 
   /** Null unless this replica serves clients. */
   @Nullable Requests requests() {
-    return phase instanceof Leader leader && rollbackGuard.reached() ? leader.requests() : null;
+    return phase instanceof Leader leader && rollbackGuard.reached() && fitToServe()
+        ? leader.requests()
+        : null;
+  }
+
+  boolean fitToServe() {
+    return stored != null && stored.fitToServe();
   }
 
   public void onPeerMessage(String from, PeerMessage message) {
-    if (stored != null && stored.forced() && !stored.survivors().contains(from)) {
+    if (forked || (stored != null && stored.forced() && !stored.survivors().contains(from))) {
       return;
     }
     if (message instanceof PeerMessage.Termed termed && termed.term() > log.term()) {
@@ -113,6 +130,7 @@ public final class Replica {
       case PeerMessage.RecoveryRequest(long nonce) -> answerRecovery(from, nonce);
       case PeerMessage.PullEntries pull -> answerPull(from, pull);
       case PeerMessage.RequestSnapshot _ -> sendSnapshot(from);
+      case PeerMessage.InstallSnapshot install -> onSnapshot(from, install);
       case PeerMessage.FetchRegion fetch -> backfill.serve(from, fetch);
       case PeerMessage.FetchRegionResponse fetched -> backfill.onFetched(from, fetched);
       case PeerMessage.FetchQueued(int region) -> backfill.onQueued(region);
@@ -127,6 +145,40 @@ public final class Replica {
     }
   }
 
+  /** Only a history that is in service, and so commits in this term, displaces another. */
+  private void onSnapshot(String from, PeerMessage.InstallSnapshot install) {
+    Snapshot snapshot = install.snapshot();
+    if (!snapshot.lineage().divergesFrom(log.state().lineage())) {
+      vouchedFor |= phase instanceof Follower && snapshot.position().index() >= log.committed();
+      phase.onMessage(from, install);
+    } else if (snapshot.position().term() == log.term() && !phase.sources().isEmpty()) {
+      giveWay();
+    }
+  }
+
+  void onSameHistory() {
+    vouchedFor = true;
+  }
+
+  boolean vouchedFor() {
+    return vouchedFor;
+  }
+
+  /** Ends its part in the topic. The next reading of the directory has its log set aside. */
+  void giveWay() {
+    forked = true;
+    host.directory().refresh();
+  }
+
+  public boolean forked() {
+    return forked;
+  }
+
+  /** The latest membership that it has taken in from the object store; 0 if none. */
+  public long storedVersion() {
+    return stored == null ? 0 : stored.version();
+  }
+
   private void answerRecovery(String from, long nonce) {
     if (phase instanceof Leader leader) {
       leader.onRestarted(from);
@@ -134,11 +186,16 @@ public final class Replica {
     if (!(phase instanceof Recovery)) {
       rollbackGuard.onPeerRestarted(from);
     }
-    long version = stored == null ? 0 : stored.version();
     send(
         from,
         new PeerMessage.RecoveryResponse(
-            nonce, incarnation, log.term(), log.last(), log.whole(), version));
+            nonce,
+            incarnation,
+            log.term(),
+            log.last(),
+            log.whole(),
+            storedVersion(),
+            Optional.of(Outline.of(log))));
     phase.onPeerLost(from);
   }
 
@@ -272,12 +329,12 @@ public final class Replica {
   }
 
   public boolean ready() {
-    return new ReplicaReport(this, phase).waiting().isEmpty();
+    return !forked && new ReplicaReport(this, phase).waiting().isEmpty();
   }
 
   /** Whether its state is the topic's latest, as far as it knows. */
   boolean upToDate() {
-    return phase.waiting().isEmpty();
+    return vouchedFor && !forked && phase.waiting().isEmpty();
   }
 
   public TopicStatus status() {
@@ -365,6 +422,7 @@ public final class Replica {
 
   boolean mayStand() {
     return !stopping
+        && !forked
         && rollbackGuard.informed()
         && membership().voters().contains(id())
         && knowsTheVoters();
@@ -387,7 +445,18 @@ public final class Replica {
     return least + random().nextInt(least + 1);
   }
 
+  /**
+   * The term to stand in. Disks that have all gone back would use their terms again, for other
+   * entries. They restart to do so, so the first term after a start with no leader is drawn by lot.
+   */
+  long nextTerm() {
+    long step = termDrawn ? 1 : 1 + random().nextInt(FIRST_TERM_STEPS);
+    termDrawn = true;
+    return log.term() + step;
+  }
+
   void onLeaderKnown() {
+    termDrawn = true;
     failedElections = 0;
     rollbackGuard.onLeaderKnown();
   }

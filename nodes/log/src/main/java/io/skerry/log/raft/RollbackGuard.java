@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Peers cannot tell that they were all rolled back together, but a rollback restarts them all.
  * So the mark is read once at each start and forced recovery, and neither elections nor flushes
- * wait for the store. A topic that is behind logs nothing for clients and keeps its members, so the
- * right disks can still be put back.
+ * wait for the store. A topic that is behind logs nothing and keeps its members, so the right disks
+ * can still be put back.
  */
 public final class RollbackGuard {
   /** How a replica's {@code waiting} starts while its topic is blocked. */
@@ -57,6 +57,9 @@ public final class RollbackGuard {
 
   /** Whether the state has reached both the mark and the witnesses' sightings. */
   private boolean reached;
+
+  /** What the witnesses have seen beyond the whole log of a leader that has logged nothing. */
+  private List<Sighting> beyondTheLog = List.of();
 
   private int ticksContradicted;
 
@@ -131,7 +134,7 @@ public final class RollbackGuard {
       return;
     }
     List<Sighting> proof =
-        markReached && leader.established() ? witnesses.against(baselineEpoch) : List.of();
+        markReached && leader.established() ? witnesses.against(baselineEpoch) : beyondTheLog;
     ticksContradicted = proof.isEmpty() ? 0 : ticksContradicted + 1;
     if (!proof.isEmpty()) {
       notes.tick(() -> Witnesses.noteOf(proof));
@@ -156,6 +159,28 @@ public final class RollbackGuard {
 
   boolean reached() {
     return reached;
+  }
+
+  /** Judges a new leader's log by the state that it leads to, before anything is added to it. */
+  boolean mayLog() {
+    beyondTheLog = List.of();
+    if (reached || !informed()) {
+      return reached;
+    }
+    TopicState state = replica.log().projected();
+    if (mark != null) {
+      baselineEpoch = mark.baselineEpoch();
+      Optional<String> proof = mark.proofAgainst(state);
+      if (proof.isPresent()) {
+        hold(proof.get());
+        return false;
+      }
+    }
+    beyondTheLog =
+        witnesses.against(baselineEpoch).stream()
+            .filter(seen -> seen.isAheadOf(state.region(seen.region())))
+            .toList();
+    return witnesses.allHeard() && beyondTheLog.isEmpty();
   }
 
   /** Judges a leader's state. Says whether it has just been found fit to serve. */
@@ -215,7 +240,7 @@ public final class RollbackGuard {
             + " controllers and gateways and run: skerry force-recovery --store STORE --topic %d"
             + " --survivors %s --accept-data-loss")
         .formatted(
-            PUT_BACK, replica.log().topic(), String.join(",", replica.membership().voters()));
+            PUT_BACK, replica.log().topic(), String.join(",", replica.membership().members()));
   }
 
   private void read() {

@@ -83,8 +83,9 @@ public record StoredMembership(
   /** Skips a version, which the lost replicas may have logged without storing it. */
   public StoredMembership forcedTo(List<String> voters) {
     Membership next = Membership.of(version() + 2, voters);
-    return new StoredMembership(
-        next, forcedTerm() + FORCED_TERM_JUMP, Position.START, next.version(), voters);
+    long start = forcedTerm() + FORCED_TERM_JUMP;
+    long jumps = (start - historyTerm()) / FORCED_TERM_JUMP;
+    return new StoredMembership(next, start + jumps, Position.START, next.version(), voters);
   }
 
   public long version() {
@@ -94,6 +95,26 @@ public record StoredMembership(
   /** The term at which the latest forced recovery began. No lost replica has reached it. */
   public long forcedTerm() {
     return term - term % FORCED_TERM_JUMP;
+  }
+
+  /**
+   * The term at which the latest forced recovery that has finished began. It finishes once every
+   * survivor has an entry of that term or a later one, so a log that ends earlier was left out.
+   *
+   * <p>The term of a forced version lies above its {@link #forcedTerm} by the number of jumps since
+   * that one. Until 0.5.0 it did not, and then no log is ruled out.
+   */
+  public long historyTerm() {
+    if (!forced()) {
+      return forcedTerm();
+    }
+    long jumps = term - forcedTerm();
+    return jumps == 0 ? 0 : forcedTerm() - jumps * FORCED_TERM_JUMP;
+  }
+
+  /** Whether a commit means two copies, and a recovery would miss no disk that had one. */
+  boolean fitToServe() {
+    return !forced() && membership.voters().size() > 1;
   }
 
   /** Whether its topic may have versions to {@link #prune}. */

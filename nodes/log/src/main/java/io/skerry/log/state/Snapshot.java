@@ -23,9 +23,13 @@ public record Snapshot(
         Collections.nCopies(TopicRegions.of(cluster, topic).count(), RegionState.INITIAL));
   }
 
+  public Lineage lineage() {
+    return new Lineage(Stream.concat(termEnds.stream(), Stream.of(position)).toList());
+  }
+
   /** Whether this shows that the entry at a position, and so all before it, is committed. */
   public boolean commits(Position entry) {
-    return Stream.concat(termEnds.stream(), Stream.of(position))
+    return lineage().termEnds().stream()
         .anyMatch(end -> end.term() == entry.term() && end.index() >= entry.index());
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The replicated state machine. Every replica judges the same committed entries in the same order,
@@ -33,6 +34,15 @@ public final class TopicState {
 
   /** What judging an entry does to the stored records. */
   public interface Effects {
+    Effects NONE =
+        new Effects() {
+          @Override
+          public void onStored(int place, AppendRecords record) {}
+
+          @Override
+          public void onFlushed(int place, long sequence) {}
+        };
+
     /** The record under the cursor is its region's next. */
     void onStored(int place, AppendRecords record);
 
@@ -65,6 +75,18 @@ public final class TopicState {
 
   public Position applied() {
     return applied;
+  }
+
+  public Lineage lineage() {
+    return new Lineage(Stream.concat(termEnds.stream(), Stream.of(applied)).toList());
+  }
+
+  /** Whether a log that has the position cannot also have all that was applied here. */
+  public boolean contradicts(Position position) {
+    return position.term() != applied.term()
+        && (position.index() > applied.index()
+            ? position.term() < applied.term()
+            : !lineage().holds(position));
   }
 
   /** The latest committed membership. */

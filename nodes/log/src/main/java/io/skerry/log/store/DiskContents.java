@@ -29,6 +29,7 @@ public final class DiskContents implements TopicLog.Recorder {
   final FloorFiles floorFiles;
   final RunMemory memory;
   long freeBytes;
+  boolean anyAside;
 
   /** The generation of the image that was loaded; 0 if none was. */
   long imageGeneration;
@@ -84,6 +85,7 @@ public final class DiskContents implements TopicLog.Recorder {
         }
       }
       StoredFile.parse(name).ifPresent(files::add);
+      anyAside |= name.startsWith(Aside.PREFIX);
     }
     disk.syncDirectory();
     files.sort(StoredFile.OLDEST_FIRST);

@@ -40,6 +40,7 @@ public final class LogStore {
   private final CopyWriter copies;
   private final Trimmer trimmer;
   private final Scrubber scrubber;
+  private final Aside aside;
   private final Wiper wiper;
   private final DamageCount damage;
   private final GroupCommitTimer releases;
@@ -78,7 +79,8 @@ public final class LogStore {
     trimmer = new Trimmer(this, catalog, copies, settings, context.metrics());
     images = new ImageWriter(context, settings, memory, catalog, journal, this::onImageWritten);
     scrubber = new Scrubber(context, catalog, damage, this::holdsUnapplied, () -> roll(false));
-    wiper = new Wiper(catalog, trimmer, () -> roll(false));
+    aside = new Aside(context, this, catalog, contents.anyAside);
+    wiper = new Wiper(catalog, trimmer, aside, () -> roll(false));
     journal.roll(segment, true);
     images.capture(topics.values());
     space.measure();
@@ -92,6 +94,10 @@ public final class LogStore {
   public TopicLog open(int topic) {
     return topics.computeIfAbsent(
         topic, _ -> TopicLog.empty(context.cluster(), topic, catalog.generation(), recorder));
+  }
+
+  public Aside aside() {
+    return aside;
   }
 
   public Wiper wiper() {

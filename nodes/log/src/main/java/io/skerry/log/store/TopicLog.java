@@ -46,6 +46,7 @@ public final class TopicLog {
   private final TopicIndex index;
   private Recorder recorder;
   private TopicState state;
+  private @Nullable TopicState projected;
   private Tail tail;
   private Membership membership;
   private long term;
@@ -82,6 +83,19 @@ public final class TopicLog {
 
   public TopicState state() {
     return state;
+  }
+
+  /** The state once the whole log is committed, as a leader's will be. Not to be changed. */
+  public TopicState projected() {
+    TopicState whole = projected;
+    if (whole == null || !whole.applied().equals(last())) {
+      whole = new TopicState(regions, state.snapshot());
+      for (Entry entry : entriesAfter(committed(), Long.MAX_VALUE)) {
+        whole.apply(entry, TopicState.Effects.NONE);
+      }
+      projected = whole;
+    }
+    return whole;
   }
 
   /** The latest membership in the log, committed or not. */

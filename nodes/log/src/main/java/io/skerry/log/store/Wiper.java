@@ -8,6 +8,7 @@ package io.skerry.log.store;
 public final class Wiper {
   private final Catalog catalog;
   private final Trimmer trimmer;
+  private final Aside aside;
   private final Runnable roll;
   private long wipedThrough;
   private long wipingThrough;
@@ -15,7 +16,8 @@ public final class Wiper {
   /** The newest generation that the wipe under way must see gone. */
   private long generation;
 
-  Wiper(Catalog catalog, Trimmer trimmer, Runnable roll) {
+  Wiper(Catalog catalog, Trimmer trimmer, Aside aside, Runnable roll) {
+    this.aside = aside;
     this.catalog = catalog;
     this.trimmer = trimmer;
     this.roll = roll;
@@ -28,7 +30,7 @@ public final class Wiper {
    * @param hasten whether to ask regions to flush, which they otherwise do in their own time
    */
   public long proceed(long throughId, boolean hasten) {
-    if (wipingThrough > wipedThrough && !catalog.holdsAnyThrough(generation)) {
+    if (wipingThrough > wipedThrough && !catalog.holdsAnyThrough(generation) && aside.discard()) {
       wipedThrough = wipingThrough;
     }
     if (wipingThrough == wipedThrough && throughId > wipedThrough) {

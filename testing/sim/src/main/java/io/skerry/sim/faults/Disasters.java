@@ -1,6 +1,7 @@
 package io.skerry.sim.faults;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
@@ -115,6 +116,54 @@ public final class Disasters {
     }
   }
 
+  /**
+   * Every log disk is missing, and the topics are forced on. Then one turns up again, with entries
+   * that were given up under the sequences of writes that are not flushed yet.
+   */
+  public void findADiskAfterAForcedRecovery() throws IOException {
+    long flushedNanos = flushEveryRegion();
+    world.store().failPuts(key -> key.startsWith("regions/"));
+    clients.writeEveryRegion(PATIENCE);
+    runUpTo(1);
+    stopEverything();
+    onLoss.accept(flushedNanos);
+    Map<SimHost, SimDisk.Image> old = logDisks();
+    old.keySet().forEach(host -> host.disk().wipe());
+    forceEveryTopic();
+    cluster.awaitReady(PATIENCE);
+    clients.writeEveryRegion(PATIENCE);
+    runUpTo(3);
+
+    SimHost found = world.pick(world.hosts(Role.LOG));
+    replaceLogDisks(Map.of(found, old.get(found)));
+    for (int round = 0; round < 3; round++) {
+      world.runFor(Duration.ofSeconds(2));
+      // Each restart may pass a topic's lead to the old disk, and so the replays.
+      List<SimHost> restarted = new ArrayList<>(world.hosts(Role.STORAGE));
+      restarted.add(world.pick(world.hosts(Role.LOG)));
+      restarted.forEach(SimHost::losePower);
+      restarted.forEach(cluster::start);
+    }
+    world.runFor(Duration.ofSeconds(2));
+    world.store().failPuts(_ -> false);
+  }
+
+  /** The log is started on old disks, and then all but one of the latest are put back. */
+  public void undoARollback() {
+    runUpTo(3);
+    Map<SimHost, SimDisk.Image> old = logDisks();
+    flushEveryRegion();
+    runUpTo(3);
+    old.keySet().forEach(SimHost::losePower);
+    Map<SimHost, SimDisk.Image> latest = logDisks();
+    replaceLogDisks(old);
+    world.runFor(QUIET);
+    old.keySet().forEach(SimHost::losePower);
+    SimHost unlucky = world.pick(world.hosts(Role.LOG));
+    latest.put(unlucky, unlucky.disk().image());
+    replaceLogDisks(latest);
+  }
+
   /** A put that fails may land all the same, but one that times out leaves no trace. */
   private void stallUploads(List<SimHost> hosts, boolean stalled) {
     hosts.forEach(host -> world.store().limitUploads(host.id(), stalled ? 1 : 0));
@@ -148,13 +197,13 @@ public final class Disasters {
   }
 
   private void forceEveryTopic() throws IOException {
-    force(ForcedRecovery.voters(world.store()));
+    force(ForcedRecovery.members(world.store(), world.cluster()));
   }
 
-  private void force(Map<Integer, List<String>> votersByTopic) throws IOException {
-    LOG.info("FORCE topics {}", votersByTopic.keySet());
-    for (Map.Entry<Integer, List<String>> topic : votersByTopic.entrySet()) {
-      List<String> voters = topic.getValue();
+  private void force(Map<Integer, List<String>> membersByTopic) throws IOException {
+    LOG.info("FORCE topics {}", membersByTopic.keySet());
+    for (Map.Entry<Integer, List<String>> topic : membersByTopic.entrySet()) {
+      List<String> voters = topic.getValue().stream().limit(ClusterSpec.REPLICAS).toList();
       ForcedRecovery.force(
           world.store(),
           topic.getKey(),
@@ -187,7 +236,7 @@ public final class Disasters {
   }
 
   private void replaceLogDisks(Map<SimHost, SimDisk.Image> disks) {
-    LOG.info("REPLACE every log disk");
+    LOG.info("REPLACE the log disks of {}", disks.keySet().stream().map(SimHost::id).toList());
     disks.keySet().forEach(SimHost::losePower);
     disks.forEach((host, image) -> host.disk().restore(image));
     disks.keySet().forEach(cluster::start);

@@ -39,7 +39,7 @@ final class NewTopics implements SimNetwork.Filter {
     return true;
   }
 
-  /** Stops watching. Gives the voters of those that have answered a client or changed members. */
+  /** Stops watching. Gives the members of those that have answered a client or changed members. */
   Map<Integer, List<String>> thatWentOn() throws IOException {
     world.network().removeFilter(this);
     StoredMembership.latest(world.store(), Map.of())
@@ -49,14 +49,13 @@ final class NewTopics implements SimNetwork.Filter {
                 wentOn.add(topic);
               }
             });
-    Map<Integer, List<String>> voters = ForcedRecovery.voters(world.store());
-    voters
-        .keySet()
+    Map<Integer, List<String>> all = ForcedRecovery.members(world.store(), world.cluster());
+    all.keySet()
         .removeIf(
             topic ->
                 topic < world.cluster().topics()
                     || flushed.contains(topic)
                     || !wentOn.contains(topic));
-    return voters;
+    return all;
   }
 }
