@@ -3,6 +3,7 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.raft.RollbackGuard;
 import io.skerry.log.state.ProgressNote;
 import io.skerry.logclient.Baseline;
@@ -12,8 +13,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,17 +81,22 @@ class HistoriesTest {
             FOUNDERS.forEach(any -> cluster.transferLeader(any, 0, id));
             return cluster.leader(0).equals(id);
           });
-      List<Slice> entries =
-          client.<List<Slice>>call(
-              "a page",
-              done -> client.log.read(region, 1, 1 << 20, page -> done.accept(page.entries())));
-      assertThat(entries).isNotEmpty().allMatch(entry -> entry.length() / 100 == padding / 100);
+      assertThat(page(region, 1))
+          .isNotEmpty()
+          .allMatch(entry -> entry.length() / 100 == padding / 100);
       assertThat(client.readAll(region, 4096)).isEqualTo(count);
     }
   }
 
-  private boolean keepsAside(String id, long epoch, int padding) {
-    Slice first = History.entry(0, epoch, 1, padding);
+  private List<Slice> page(int region, long from) {
+    return client.call(
+        "a page",
+        done -> client.log.read(region, from, 1 << 20, page -> done.accept(page.entries())));
+  }
+
+  /** Whether the files that were set aside hold the first entry of region 0. */
+  private boolean keepsAside(String id, int padding) {
+    Slice first = History.entry(0, 1, 1, padding);
     String wanted = latin(first.array(), first.length());
     return cluster.host(id).disk().image().files().entrySet().stream()
         .filter(file -> file.getKey().startsWith("aside-"))
@@ -110,7 +118,7 @@ class HistoriesTest {
 
     startOn("l1", old.get("l1"));
     assertEachNodeServes(0, newEntries, 200);
-    assertThat(keepsAside("l1", 1, 100)).isTrue();
+    assertThat(keepsAside("l1", 100)).isTrue();
   }
 
   @Test
@@ -146,7 +154,7 @@ class HistoriesTest {
     startOn(EMPTY, EMPTY, old.get("l3"));
     write(0, 3, 200);
     assertEachNodeServes(0, 3, 200);
-    assertThat(keepsAside("l3", 1, 100)).isTrue();
+    assertThat(keepsAside("l3", 100)).isTrue();
   }
 
   @Test
@@ -168,6 +176,45 @@ class HistoriesTest {
     assertThat(client.readAll(0, 4096)).isEqualTo(15);
   }
 
+  @Test
+  void whatASurvivorFetchedAheadOfItsLogIsNotTakenForLaterWrites() throws IOException {
+    String survivor = cluster.followers(0).getFirst();
+    Set<Integer> refused = new HashSet<>(Set.of(0, 1));
+    world.network().addFilter((_, _, message) -> !isFetchOf(refused, message));
+    // The first snapshot leaves gaps, so the entries of the second are fetched before it is taken.
+    for (int round = 0; round < 2; round++) {
+      world.network().isolate(survivor);
+      write(1, 10, 1000);
+      write(0, 11, 900);
+      world.network().heal();
+      world.runFor(Duration.ofSeconds(3));
+    }
+    refused.remove(0);
+    world.runFor(Duration.ofSeconds(3));
+    FOUNDERS.forEach(id -> cluster.host(id).losePower());
+    world.store().delete(ProgressNote.key(0));
+    stop();
+
+    force(List.of(survivor));
+    cluster.start(survivor);
+    cluster.add("l4");
+    write(0, 3, 200);
+    assertThat(cluster.leader(0)).isEqualTo(survivor);
+    assertThat(page(0, 12)).hasSize(3).allMatch(entry -> entry.length() < 300);
+
+    // Now the survivor's files are read anew, and are the only source.
+    cluster.restart(survivor);
+    startOn("l4", EMPTY);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(page(0, 12)).hasSize(3).allMatch(entry -> entry.length() < 300);
+  }
+
+  private static boolean isFetchOf(Set<Integer> regions, Object message) {
+    return message instanceof PeerMessage.Envelope envelope
+        && envelope.body() instanceof PeerMessage.FetchRegionResponse fetched
+        && regions.contains(fetched.region());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aStartOnOldDisksLeavesNothingThatOutranksTheLatest(int putBack) {
@@ -184,7 +231,7 @@ class HistoriesTest {
     var held = stop();
     startOn(held.get("l1"), (putBack == 2 ? latest : held).get("l2"), latest.get("l3"));
     assertEachNodeServes(0, 10, 100);
-    assertThat(FOUNDERS).noneMatch(id -> keepsAside(id, 1, 100));
+    assertThat(FOUNDERS).noneMatch(id -> keepsAside(id, 100));
   }
 
   private record Branches(Map<String, SimDisk.Image> first, Map<String, SimDisk.Image> second) {}
@@ -212,7 +259,7 @@ class HistoriesTest {
     }
     startOn("l1", disks.second.get("l1"));
     assertEachNodeServes(0, 10, 100);
-    assertThat(keepsAside("l1", 1, 200)).isTrue();
+    assertThat(keepsAside("l1", 200)).isTrue();
   }
 
   @Test
@@ -224,7 +271,7 @@ class HistoriesTest {
     cluster.await("l1's demotion", () -> !cluster.storedAsVoter("l1"));
     startOn("l1", disks.second.get("l1"));
     assertEachNodeServes(0, 4, 100);
-    assertThat(keepsAside("l1", 1, 200)).isTrue();
+    assertThat(keepsAside("l1", 200)).isTrue();
   }
 
   @Test
@@ -238,6 +285,6 @@ class HistoriesTest {
 
     force(FOUNDERS);
     assertEachNodeServes(1, 10, 100);
-    assertThat(keepsAside("l1", 1, 200)).isTrue();
+    assertThat(keepsAside("l1", 200)).isTrue();
   }
 }

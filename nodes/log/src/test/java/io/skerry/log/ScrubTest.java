@@ -90,6 +90,23 @@ class ScrubTest {
   }
 
   @Test
+  void theStoreNamesAnEntryForAsLongAsEveryReplicaLacksIt() {
+    restartAll();
+    SimDisk.Image sound = cluster.host("l3").disk().image();
+    cluster.ids().forEach(id -> damage(id, 7));
+    cluster.await("a note", () -> !cluster.world.store().list("log/lost/").isEmpty());
+    assertThat(cluster.world.store().list("log/lost/"))
+        .hasSize(1)
+        .allMatch(key -> key.startsWith("log/lost/0/0-"));
+
+    cluster.host("l3").losePower();
+    cluster.host("l3").disk().restore(sound);
+    cluster.start("l3");
+    cluster.await("no note", () -> cluster.world.store().list("log/lost/").isEmpty());
+    assertThat(client.readAll(0, 4096)).isEqualTo(ENTRIES);
+  }
+
+  @Test
   void aSoundLogIsLeftAlone() {
     restartAll();
     client.write(lease, ENTRIES, PADDING);

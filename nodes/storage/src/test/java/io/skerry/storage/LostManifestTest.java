@@ -7,6 +7,7 @@ import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.LostEntry;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.Tombstones;
 import io.skerry.series.Matcher;
@@ -108,6 +109,26 @@ class LostManifestTest {
                 old.get(Deletes.SETTING).with(2, 8, SENDER, elsewhere).reached(8, 0)));
     assertThat(RecoveryBaseline.prepare(store, rig.world.cluster(), 0))
         .isEqualTo(StoredRegion.baseline(store, rig.world.cluster(), 0));
+  }
+
+  @Test
+  void aForcedRecoveryPassesOverAnUnflushedEntryThatTheLogHasLost() throws IOException {
+    rig.world.cluster().format(store);
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    Checkpoint flushed = rig.log.state(0).checkpoint();
+    rig.write(0, 2, 0);
+    LostEntry.replace(store, 0, List.of(new LostEntry(0, flushed.sequence())));
+    assertThat(RecoveryBaseline.prepare(store, rig.world.cluster(), 0))
+        .isEqualTo(StoredRegion.baseline(store, rig.world.cluster(), 0));
+
+    LostEntry.replace(store, 0, List.of(new LostEntry(0, flushed.sequence() + 1)));
+    ManifestKey key =
+        RecoveryBaseline.prepare(store, rig.world.cluster(), 0).manifests().getFirst();
+    assertThat(key.supersedes(flushed)).isTrue();
+    assertThat(key.sequence()).isGreaterThanOrEqualTo(rig.log.state(0).nextSequence());
+    assertThat(Manifest.load(store, 0, key.checkpoint()).files())
+        .isEqualTo(rig.manifest(0).files());
   }
 
   private void writeAndDelete(int laterDeletes) throws IOException {

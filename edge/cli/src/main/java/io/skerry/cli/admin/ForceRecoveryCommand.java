@@ -83,7 +83,14 @@ public final class ForceRecoveryCommand implements Callable<Integer> {
       }
     }
     Map<Integer, List<String>> plan = ForcedRecovery.plan(members, survivors);
-    members.forEach((id, all) -> describe(id, all, plan.getOrDefault(id, List.of())));
+    for (Map.Entry<Integer, List<String>> step : plan.entrySet()) {
+      int id = step.getKey();
+      describe(id, members.getOrDefault(id, List.of()), step.getValue());
+      for (int region : RecoveryBaseline.regionsWithLostEntry(objects, cluster, id)) {
+        System.out.printf(
+            "region %d loses all its unflushed writes, since every replica lacks one%n", region);
+      }
+    }
     if (!accepted) {
       throw new StartupException(
           "this can lose acknowledged writes; confirm with --accept-data-loss");

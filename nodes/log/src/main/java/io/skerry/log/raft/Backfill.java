@@ -8,6 +8,7 @@ import io.skerry.log.store.LogStore;
 import io.skerry.log.store.ReadPriority;
 import io.skerry.log.store.RegionIndex;
 import io.skerry.log.store.TopicLog;
+import io.skerry.logclient.LostEntry;
 import io.skerry.logclient.RegionState;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -39,21 +40,29 @@ final class Backfill {
 
   private record Gap(int region, long from, long until) {}
 
+  /** The peers that have said that they lack an entry too. */
+  private record Lack(long sequence, Set<String> peers) {}
+
   private record Asker(String peer, int region) {}
 
   private static final class Fetch {
     final long from;
+    final long until;
     int ticks;
     boolean storing;
 
-    Fetch(long from) {
-      this.from = from;
+    Fetch(Gap gap) {
+      from = gap.from;
+      until = gap.until;
     }
   }
 
   private final Replica replica;
   private final TopicLog log;
   private final Map<Integer, Fetch> fetches = new TreeMap<>();
+
+  /** By region. */
+  private final Map<Integer, Lack> lacks = new TreeMap<>();
 
   /** Regions that a peer could not supply in this tick. */
   private final Set<Integer> resting = new HashSet<>();
@@ -78,6 +87,31 @@ final class Backfill {
   /** Whether the replica holds every unflushed entry, as far as it knows. */
   boolean complete() {
     return complete;
+  }
+
+  /** Each region's first entry that neither this replica nor any peer has. */
+  List<LostEntry> lost() {
+    List<LostEntry> lost = new ArrayList<>();
+    for (RegionIndex region : complete ? List.<RegionIndex>of() : log.regions()) {
+      long missing = region.firstMissing();
+      if (missing < log.state().region(region.region()).nextSequence()
+          && peersThatLack(region.region(), missing).containsAll(replica.peers())) {
+        lost.add(new LostEntry(region.region(), missing));
+      }
+    }
+    return lost;
+  }
+
+  private Set<String> peersThatLack(int region, long sequence) {
+    Lack fresh = new Lack(sequence, new HashSet<>());
+    return lacks.merge(region, fresh, (known, _) -> known.sequence == sequence ? known : fresh)
+        .peers;
+  }
+
+  /** Whether entries may yet arrive that are beyond what the log has applied. */
+  boolean fetchesAhead() {
+    return fetches.entrySet().stream()
+        .anyMatch(it -> it.getValue().until >= log.state().region(it.getKey()).nextSequence());
   }
 
   /**
@@ -175,7 +209,7 @@ final class Backfill {
         && fetches.size() < MAX_FETCHES
         && fetches.values().stream().filter(fetch -> !fetch.storing).count() < MAX_UNANSWERED) {
       int maxBytes = Math.min(MAX_FETCH_BYTES, replica.host().settings().pageBytes());
-      fetches.put(region, new Fetch(gap.from));
+      fetches.put(region, new Fetch(gap));
       replica.send(source, new PeerMessage.FetchRegion(region, gap.from, gap.until, maxBytes));
     }
   }
@@ -200,6 +234,7 @@ final class Backfill {
     }
     region.raiseFloor(fetched.floor());
     if (fetched.entries().length() > 0) {
+      lacks.remove(fetched.region());
       fetch.storing = true;
       fetchedBytes.add(fetched.entries().length());
       LogStore store = replica.host().store();
@@ -208,6 +243,9 @@ final class Backfill {
       return;
     }
     boolean flushed = region.floor() >= fetch.from;
+    if (!flushed) {
+      peersThatLack(fetched.region(), fetch.from).add(from);
+    }
     if (!flushed && from.equals(source)) {
       turnToNextPeer();
     }

@@ -37,6 +37,7 @@ final class Leader implements Phase {
   private final Map<String, Progress> followers = new TreeMap<>();
   private final Requests requests;
   private final Reconfiguration reconfiguration;
+  private final LossNotes losses;
   private final Set<Address> greeted = new HashSet<>();
   private long round;
 
@@ -57,6 +58,7 @@ final class Leader implements Phase {
     log = replica.log();
     requests = new Requests(replica, this);
     reconfiguration = new Reconfiguration(replica, this);
+    losses = new LossNotes(replica);
     voters = replica.membership().voters();
   }
 
@@ -286,6 +288,9 @@ final class Leader implements Phase {
       reconfiguration.proceed();
     }
     replica.rollbackGuard().noteProgress(this);
+    if (established() && replica.rollbackGuard().reached()) {
+      losses.tick();
+    }
     sendTimeoutNow();
   }
 
@@ -333,6 +338,7 @@ final class Leader implements Phase {
       boolean first = !established();
       log.commit(reached, requests);
       if (first) {
+        replica.onSameHistory();
         reviewHighWaterMark();
         announce();
       }

@@ -145,6 +145,9 @@ final class Recovery implements Phase {
       obstacle =
           "every replica's disk is older than the last change of members"
               + RollbackGuard.wayOut(replica);
+    } else if (stored.forced()
+        && (replica.backfill().fetchesAhead() || !replica.host().store().cuts().proceed(log))) {
+      obstacle = "giving up entries that it fetched ahead of its log";
     } else {
       adopt(source);
     }

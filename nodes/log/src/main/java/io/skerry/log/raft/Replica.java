@@ -256,6 +256,7 @@ public final class Replica {
     Invariant.check(before == null || before.version() < now.version(), "stored versions rise");
     stored = now;
     if (before != null && now.forcedVersion() > before.version()) {
+      vouchedFor = false;
       rollbackGuard.restart();
     }
     if (before == null || phase instanceof Recovery || now.forcedVersion() > before.version()) {

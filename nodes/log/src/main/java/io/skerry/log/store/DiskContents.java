@@ -41,6 +41,7 @@ public final class DiskContents implements TopicLog.Recorder {
   private final LogSettings settings;
   private final Map<Long, StoredFile> segments = new TreeMap<>();
 
+  private final List<Cuts.Cut> cuts = new ArrayList<>();
   private long nextBatch;
 
   /** Whether entries that may have been acknowledged are known to be gone. */
@@ -77,7 +78,14 @@ public final class DiskContents implements TopicLog.Recorder {
   }
 
   private void listFiles() throws IOException {
-    for (String name : disk.list()) {
+    List<String> names = disk.list();
+    for (String name : names) {
+      Optional<Cuts.Cut> cut = Cuts.Cut.parse(name);
+      if (cut.isPresent() && names.contains(cut.get().file())) {
+        cuts.add(cut.get());
+      } else if (cut.isPresent()) {
+        disk.delete(name);
+      }
       if (name.endsWith(Framed.UNFINISHED)) {
         String finished = name.substring(0, name.length() - Framed.UNFINISHED.length());
         if (StoredFile.parse(finished).isPresent()) {
@@ -228,6 +236,9 @@ public final class DiskContents implements TopicLog.Recorder {
         continue;
       }
       layout.get().runs().forEach(placed -> loadExtent(placed, file));
+      cuts.stream()
+          .filter(cut -> cut.file().equals(file.name()))
+          .forEach(cut -> topics.values().forEach(cut::applyTo));
     }
     topics.values().forEach(log -> log.regions().forEach(RegionIndex::dropMovedExtents));
   }

@@ -41,6 +41,7 @@ public final class LogStore {
   private final Trimmer trimmer;
   private final Scrubber scrubber;
   private final Aside aside;
+  private final Cuts cuts;
   private final Wiper wiper;
   private final DamageCount damage;
   private final GroupCommitTimer releases;
@@ -79,6 +80,7 @@ public final class LogStore {
     trimmer = new Trimmer(this, catalog, copies, settings, context.metrics());
     images = new ImageWriter(context, settings, memory, catalog, journal, this::onImageWritten);
     scrubber = new Scrubber(context, catalog, damage, this::holdsUnapplied, () -> roll(false));
+    cuts = new Cuts(context);
     aside = new Aside(context, this, catalog, contents.anyAside);
     wiper = new Wiper(catalog, trimmer, aside, () -> roll(false));
     journal.roll(segment, true);
@@ -94,6 +96,10 @@ public final class LogStore {
   public TopicLog open(int topic) {
     return topics.computeIfAbsent(
         topic, _ -> TopicLog.empty(context.cluster(), topic, catalog.generation(), recorder));
+  }
+
+  public Cuts cuts() {
+    return cuts;
   }
 
   public Aside aside() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only committed entries are indexed, and a committed sequence never changes its bytes. So
  * extents may overlap, may come from any peer, and stay right whatever happens to the Raft log.
+ * That holds within one history: see {@link Cuts} and {@link Aside}.
  */
 public final class RegionIndex {
   static final long NONE = Long.MAX_VALUE;
@@ -83,7 +84,7 @@ public final class RegionIndex {
     long earliest = NONE;
     for (Extent extent : extents) {
       int entry = extent.damaged.nextSetBit((int) (extent.firstLive() - extent.first));
-      while (entry >= 0) {
+      while (entry >= 0 && entry < extent.count) {
         Extent newest = Objects.requireNonNull(find(extent.first + entry));
         if (newest == extent) {
           earliest = Math.min(earliest, extent.first + entry);
@@ -178,6 +179,26 @@ public final class RegionIndex {
     }
     if (extent.data.kind == StoredFile.Kind.SIDE) {
       dropMovedExtents();
+    }
+  }
+
+  /** The side files and copies that hold the sequence or a later one. */
+  List<String> filesReaching(long sequence) {
+    return extents.stream()
+        .filter(extent -> extent.data.standalone() && extent.last() >= sequence)
+        .map(extent -> extent.data.name())
+        .toList();
+  }
+
+  /** Forgets what one of those files holds from a sequence on. */
+  void cut(String file, long sequence) {
+    Predicate<Extent> reaches =
+        extent -> extent.data.name().equals(file) && extent.last() >= sequence;
+    drop(reaches.and(extent -> extent.firstLive() >= sequence));
+    for (Extent extent : extents.stream().filter(reaches).toList()) {
+      int kept = (int) (sequence - extent.first);
+      extent.bytes = extent.bytes * kept / extent.count;
+      extent.count = kept;
     }
   }
 

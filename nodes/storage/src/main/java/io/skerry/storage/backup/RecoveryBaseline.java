@@ -7,6 +7,7 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Baseline;
+import io.skerry.logclient.LostEntry;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
@@ -16,6 +17,7 @@ import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * Where a forced recovery has a topic go on from. A delete finishes only once each region that it
  * reaches has committed a manifest with it. If the best that is left of a region lacks a finished
  * delete, the store has lost that manifest, and the region gets a new one that applies the delete.
+ * It also gets one if the log has {@linkplain LostEntry lost} an entry, which no replay could pass.
  */
 public final class RecoveryBaseline {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryBaseline.class);
@@ -59,20 +62,35 @@ public final class RecoveryBaseline {
     Baseline found = StoredRegion.baseline(store, cluster, topic);
     Map<Integer, ManifestKey> byRegion = new TreeMap<>();
     found.manifests().forEach(key -> byRegion.put(key.region(), key));
+    List<Integer> stuck = regionsWithLostEntry(store, cluster, topic);
     for (int region : recovery.layout.leaves().toArray()) {
       if (cluster.topicOf(region) == topic) {
         recovery
-            .mend(region, byRegion.get(region), found.epoch())
+            .mend(region, byRegion.get(region), found.epoch(), stuck.contains(region))
             .ifPresent(mended -> byRegion.put(region, mended));
       }
     }
     return new Baseline(found.epoch(), List.copyOf(byRegion.values()));
   }
 
+  /** Blocks. The regions whose unflushed entries {@link #prepare} gives up, as one is lost. */
+  public static List<Integer> regionsWithLostEntry(
+      ObjectStore store, ClusterSpec cluster, int topic) throws IOException {
+    List<Integer> regions = new ArrayList<>();
+    for (LostEntry lost : LostEntry.list(store, topic)) {
+      Optional<ManifestKey> best = StoredRegion.of(cluster, lost.region()).best(store);
+      if (lost.region() != cluster.controlRegion()
+          && best.map(ManifestKey::sequence).orElse(0L) < lost.sequence()) {
+        regions.add(lost.region());
+      }
+    }
+    return regions;
+  }
+
   /** Empty if the region's best manifest, which may be none, is right to go on from. */
-  private Optional<ManifestKey> mend(int region, @Nullable ManifestKey best, long epoch)
-      throws IOException {
-    if (listed.appliedThrough() == listed.purgedThrough()) {
+  private Optional<ManifestKey> mend(
+      int region, @Nullable ManifestKey best, long epoch, boolean entryLost) throws IOException {
+    if (!entryLost && listed.appliedThrough() == listed.purgedThrough()) {
       return Optional.empty();
     }
     StoredManifest manifest;
@@ -83,12 +101,15 @@ public final class RecoveryBaseline {
       return Optional.empty();
     }
     Collection<Delete> lacking = lacking(region, manifest);
-    if (lacking.isEmpty()) {
+    if (!entryLost && lacking.isEmpty()) {
       return Optional.empty();
     }
     LOG.warn(
-        "region {} loses its latest points: the store has lost the manifest of a finished delete",
-        region);
+        "region {} loses its latest points: {}",
+        region,
+        entryLost
+            ? "every replica of the log lacks one of its entries"
+            : "the store has lost the manifest of a finished delete");
     // Nothing tells any more which of the entries that a log still has came before the delete.
     long sequence = (best == null ? 0 : best.sequence()) + JUMP;
     long version = (best == null ? 0 : best.version()) + JUMP;
