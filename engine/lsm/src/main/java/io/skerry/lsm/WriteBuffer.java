@@ -56,6 +56,11 @@ public final class WriteBuffer {
     return memoryBytes;
   }
 
+  /** The part of the {@link #memoryBytes} that is set aside for rows to come. */
+  public long spareBytes() {
+    return inbox == null ? 0 : inbox.spareBytes();
+  }
+
   /** Every batch appended so far, and none of those to come. Takes constant time. */
   public BufferSnapshot snapshot() {
     if (inbox == null) {

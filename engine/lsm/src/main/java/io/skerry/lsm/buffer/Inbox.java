@@ -40,6 +40,7 @@ public final class Inbox {
   private int size;
   private int loaded;
   private volatile long tableBytes = table.heapBytes();
+  private volatile int spareBytes;
 
   /** A point between two parts, and the table as it is there. */
   public final class Mark {
@@ -94,6 +95,10 @@ public final class Inbox {
     return tableBytes + labels.heapBytes() + array.length;
   }
 
+  public int spareBytes() {
+    return spareBytes;
+  }
+
   /** Loads what is left and frees the array. */
   public synchronized void close() {
     renumber(null);
@@ -109,6 +114,7 @@ public final class Inbox {
 
   private synchronized void measure() {
     tableBytes = table.heapBytes() + (numbers == null ? 0 : numbers.heapBytes());
+    spareBytes = table.spareBytes();
   }
 
   /** Grows or empties the array, and says whether the bytes now fit. */

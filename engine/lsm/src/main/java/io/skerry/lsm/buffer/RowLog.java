@@ -82,6 +82,11 @@ final class RowLog {
     return allocatedBytes;
   }
 
+  /** The part of that which the next rows will fill. */
+  int spareBytes() {
+    return current.length - used;
+  }
+
   /** The pages of every row whose address the calling thread has seen. */
   byte[][] pages() {
     return pages;

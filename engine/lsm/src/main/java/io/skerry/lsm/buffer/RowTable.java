@@ -45,6 +45,10 @@ final class RowTable {
         + BufferFlush.HEAP_PER_FIELD * fieldCount;
   }
 
+  int spareBytes() {
+    return rows.spareBytes();
+  }
+
   /** What the table holds now, for any thread to read while rows keep coming. */
   BufferContents contents() {
     return new BufferContents(

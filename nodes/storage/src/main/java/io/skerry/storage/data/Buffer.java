@@ -26,6 +26,10 @@ public final class Buffer {
     return bytes;
   }
 
+  long spareBytes() {
+    return writable == null ? 0 : writable.spareBytes();
+  }
+
   /** Returns whether there is room for more. */
   boolean append(Definitions definitions, Slice rows) {
     WriteBuffer buffer = Objects.requireNonNull(writable);

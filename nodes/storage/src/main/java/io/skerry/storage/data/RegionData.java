@@ -135,6 +135,11 @@ public final class RegionData {
     return liveBytes() + frozenBytes;
   }
 
+  /** The part of the {@link #bytes} that further writes fill before they take more. */
+  public long spareBytes() {
+    return live == null ? 0 : live.spareBytes();
+  }
+
   /** Of the files that it shares with no other region. */
   public long fileBytes() {
     return fileBytes;

@@ -160,7 +160,9 @@ final class HotRegions {
           intake.behind() ? leader.data().bytes() : Math.min(region.leastBytes, bytes);
     }
     measure(region, intake, bytes, now);
-    region.closed = bytes > closeAboveBytes && keepsGrowing(region, bytes);
+    // A page that has just been begun is no growth yet, and closing would not give it back.
+    region.closed =
+        bytes > closeAboveBytes && keepsGrowing(region, bytes - leader.data().spareBytes());
   }
 
   private boolean keepsGrowing(Hot region, long bytes) {
