@@ -64,7 +64,7 @@ class NewTopicTest {
       new Clients(cluster).writeEveryRegion(PATIENCE);
       world.runFor(Duration.ofMillis(world.random().nextInt(1000, 2000)));
 
-      // A leader whose own disk is slow has its followers in step before it serves.
+      // Slow disks let the controller hear of the leader before it serves.
       world
           .hosts(Role.LOG)
           .forEach(host -> host.disk().setWriteCost(Duration.ofMillis(world.random().nextInt(60))));

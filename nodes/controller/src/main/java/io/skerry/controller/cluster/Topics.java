@@ -95,16 +95,18 @@ public final class Topics {
 
   /**
    * Whether regions of the topic may be opened. A new topic serves before its last founder has
-   * recovered, and until then would not survive the death of another. Its founders can also all be
-   * in step before it serves.
+   * recovered, and until then would not survive the death of another.
    */
   public boolean takesRegions(int topic) {
-    return topic < count()
-        && (inUse.test(topic)
-            || (serves(topic)
-                && voters(topic).stream()
-                    .filter(joined::contains)
-                    .allMatch(inSync(topic)::contains)));
+    if (topic >= count()) {
+      return false;
+    }
+    // Replicas name no voters until the first leader has committed them.
+    List<String> members = voters(topic).isEmpty() ? layout.founders(topic) : voters(topic);
+    return inUse.test(topic)
+        || members.stream()
+            .filter(joined::contains)
+            .allMatch(id -> serves(topic) && inSync(topic).contains(id));
   }
 
   private boolean serves(int topic) {
