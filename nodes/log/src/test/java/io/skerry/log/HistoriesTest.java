@@ -227,6 +227,9 @@ class HistoriesTest {
 
     startOn(old.get("l1"), old.get("l2"), old.get("l3"));
     world.runFor(Duration.ofSeconds(5));
+    // A second election, so that their term is above that of the latest disks.
+    FOUNDERS.forEach(cluster::restart);
+    world.runFor(Duration.ofSeconds(5));
     assertThat(cluster.leaderStatus(0).waiting()).startsWith(RollbackGuard.BEHIND);
     var held = stop();
     startOn(held.get("l1"), (putBack == 2 ? latest : held).get("l2"), latest.get("l3"));
