@@ -6,6 +6,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.opentelemetry.proto.collector.metrics.v1.ExportMetricsServiceRequest;
+import io.opentelemetry.proto.common.v1.AnyValue;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.PointWriter.Flaw;
@@ -30,6 +31,12 @@ final class OtlpJson {
 
   private static final Fields REQUEST =
       fieldsOf(ExportMetricsServiceRequest.getDescriptor(), new HashMap<>());
+
+  private static final FieldDescriptor INT_VALUE =
+      AnyValue.getDescriptor().findFieldByNumber(AnyValue.INT_VALUE_FIELD_NUMBER);
+  private static final FieldDescriptor DOUBLE_VALUE =
+      AnyValue.getDescriptor().findFieldByNumber(AnyValue.DOUBLE_VALUE_FIELD_NUMBER);
+  private static final Slice NOT_UTF8 = Slice.of(new byte[] {(byte) 0xFF});
 
   /** A message's length is written after it, so it always takes this many bytes. */
   private static final int LENGTH_BYTES = 4;
@@ -115,7 +122,7 @@ final class OtlpJson {
   }
 
   private void value(Field field) throws Flaw {
-    FieldDescriptor descriptor = field.descriptor;
+    FieldDescriptor descriptor = isHugeAttribute(field) ? DOUBLE_VALUE : field.descriptor;
     out.writeVarInt(descriptor.getNumber() << 3 | descriptor.getLiteType().getWireType());
     if (descriptor.getType() == FieldDescriptor.Type.MESSAGE) {
       nested(field.fields);
@@ -124,7 +131,7 @@ final class OtlpJson {
     expect(json.currentToken().isScalarValue(), "a single value");
     try {
       switch (descriptor.getType()) {
-        case STRING -> out.writeSized(Slice.of(PointWriter.utf8(json.getString())));
+        case STRING -> out.writeSized(text());
         case BYTES -> out.writeSized(Slice.of(bytes()));
         case DOUBLE -> out.writeLong(Double.doubleToRawLongBits(number()));
         case FIXED64, SFIXED64 -> out.writeLong(integer(descriptor));
@@ -134,6 +141,24 @@ final class OtlpJson {
       }
     } catch (IllegalArgumentException | ArithmeticException unreadable) {
       expect(false, "a value of the type " + descriptor.getType());
+    }
+  }
+
+  /** JavaScript sends every whole number as an integer, however large. */
+  private boolean isHugeAttribute(Field field) {
+    return field.descriptor.equals(INT_VALUE)
+        && json.currentToken().isNumeric()
+        && (json.currentToken() == JsonToken.VALUE_NUMBER_INT
+            ? json.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+            : Math.abs(Double.parseDouble(json.getString())) > 0x1p63);
+  }
+
+  /** Half a surrogate pair becomes bytes that are not UTF-8, which cost only what uses them. */
+  private Slice text() {
+    try {
+      return Slice.of(PointWriter.utf8(json.getString()));
+    } catch (Flaw halfAPair) {
+      return NOT_UTF8;
     }
   }
 

@@ -97,7 +97,8 @@ final class OtlpSeries {
 
   void addHistogram(Names names, OtlpPoint point) throws Flaw {
     int count = point.bounds.count();
-    if (!point.stale && point.amounts.count() != count + 1 && point.amounts.count() + count > 0) {
+    // Micrometer's long task timers leave out the last bucket, which the point's count implies.
+    if (!point.stale && point.amounts.count() != count + 1 && point.amounts.count() != count) {
       throw new Flaw("a histogram must have one bucket more than it has bounds");
     }
     int plain = begin(point, OtlpPoint.HISTOGRAM_ATTRIBUTES);

@@ -115,6 +115,36 @@ class OtlpTest {
   }
 
   @Test
+  void aHistogramMayLeaveOutItsLastBucket() {
+    String metric =
+        """
+        {'name':'h','histogram':{'aggregationTemporality':2,'dataPoints':[{'timeUnixNano':1,
+          'count':6,'explicitBounds':[1,10],'bucketCounts':[1,2]}]}}
+        """;
+    assertThat(Point.all(parse("", metric)))
+        .extracting(point -> point.metric() + point.labels() + point.value())
+        .containsExactlyInAnyOrder(
+            "h_count{}6", "h_bucket{le=1}1", "h_bucket{le=10}3", "h_bucket{le=+Inf}6");
+  }
+
+  @Test
+  void anOddAttributeInJsonCostsAtMostItsOwnPoint() {
+    String point = "{'timeUnixNano':1,'asInt':1,'attributes':[%s]}";
+    Parsed parsed =
+        parse(
+            "",
+            String.join(
+                ",",
+                gauge("cut", point.formatted(attribute("v", "a\\ud83d"))),
+                gauge("large", point.formatted("{'key':'v','value':{'intValue':1e21}}")),
+                gauge("good", point.formatted(attribute("v", "x")))));
+    assertThat(parsed.rejected()).isEqualTo(1);
+    assertThat(Point.all(parsed))
+        .extracting(each -> each.metric() + each.labels())
+        .containsExactlyInAnyOrder("large{v=1000000000000000000000}", "good{v=x}");
+  }
+
+  @Test
   void pointsThatWouldBeMisreadAreCountedAndNamed() {
     Parsed parsed =
         parse(
