@@ -117,6 +117,27 @@ class LateChangesTest {
   }
 
   @Test
+  void aDeleteThatWaitedOutALongPauseIsRefused() throws IOException {
+    cluster.run(10_000);
+    second.pause();
+    ModelCluster.Pending late = sendThroughSecond(DELETE, Requester.PATIENT);
+    cluster.run(35_000);
+    wake(second);
+    assertThat(late.reply).asString().contains("out of date");
+    assertThat(stored().get(Deletes.SETTING).list()).isEmpty();
+  }
+
+  @Test
+  void aChangeThatWaitedLongOnItsConnectionIsRefused() throws IOException {
+    cluster.run(40_000);
+    var held = new Requester("held", Duration.ofSeconds(35), onResult -> onResult.accept(true));
+    ModelCluster.Pending late = sendThroughSecond(size(7), held);
+    cluster.run(2_000);
+    assertThat(late.reply).asString().contains("out of date");
+    assertThat(stored().get(SIZE)).isEqualTo(5);
+  }
+
+  @Test
   void aPauseAloneRefusesNothing() throws IOException {
     second.pause();
     ModelCluster.Pending late = sendThroughSecond(size(7), Requester.PATIENT);

@@ -13,20 +13,37 @@ public final class Pauses {
   /** A shorter pause fits in what a write's deadlines leave of its 30 s. */
   private static final long NOTICED_NANOS = 3_000_000_000L;
 
-  /** Every socket that had bytes waiting is read within this time after a pause. */
+  /** A longer gap between pulses is a pause. Those with no time to read between them add up. */
+  private static final long PAUSE_NANOS = 1_000_000_000;
+
+  /** The process may not have run at all in a longer gap between pulses. */
+  private static final long LATE_NANOS = 600_000_000;
+
+  /** Every socket that had bytes waiting is read within this much running time after a pause. */
   private static final long BACKLOG_NANOS = 1_000_000_000;
 
   /**
    * What the latest pulse knew.
    *
-   * @param pausedNanos the pulse before the last pause
-   * @param resumedNanos the pulse after it
+   * @param pausedNanos the pulse before the last run of pauses
+   * @param resumedNanos the pulse after it, put off by each late pulse while the backlog was read
+   * @param stillNanos the sum of those pauses
    */
-  private record Pulse(long nanos, long pausedNanos, long resumedNanos) {
+  private record Pulse(long nanos, long pausedNanos, long resumedNanos, long stillNanos) {
     Pulse at(long nowNanos) {
-      return nowNanos - nanos > NOTICED_NANOS
-          ? new Pulse(nowNanos, nanos, nowNanos)
-          : new Pulse(nowNanos, pausedNanos, resumedNanos);
+      long gapNanos = nowNanos - nanos;
+      boolean backlog = inBacklog(nanos);
+      if (gapNanos > PAUSE_NANOS) {
+        return backlog
+            ? new Pulse(nowNanos, pausedNanos, nowNanos, stillNanos + gapNanos)
+            : new Pulse(nowNanos, nanos, nowNanos, gapNanos);
+      }
+      long lostNanos = backlog && gapNanos > LATE_NANOS ? gapNanos : 0;
+      return new Pulse(nowNanos, pausedNanos, resumedNanos + lostNanos, stillNanos);
+    }
+
+    boolean inBacklog(long readNanos) {
+      return readNanos - resumedNanos < BACKLOG_NANOS;
     }
   }
 
@@ -36,7 +53,7 @@ public final class Pauses {
   Pauses(Loop loop) {
     this.loop = loop;
     long longAgo = loop.nowNanos() - Duration.ofDays(1).toNanos();
-    latest = new Pulse(loop.nowNanos(), longAgo, longAgo);
+    latest = new Pulse(loop.nowNanos(), longAgo, longAgo, 0);
     loop.every(PULSE, this::pulse);
   }
 
@@ -49,7 +66,9 @@ public final class Pauses {
     Pulse known = latest;
     long nowNanos = loop.nowNanos();
     Pulse pulse = known.at(nowNanos);
-    return beganNanos - pulse.resumedNanos < BACKLOG_NANOS ? pulse.pausedNanos : nowNanos;
+    return pulse.stillNanos > NOTICED_NANOS && pulse.inBacklog(beganNanos)
+        ? pulse.pausedNanos
+        : nowNanos;
   }
 
   /** Whether a request that began now would be taken for one that waited out a pause. */

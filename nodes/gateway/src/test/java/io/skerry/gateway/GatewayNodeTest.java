@@ -12,6 +12,7 @@ import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -335,6 +336,35 @@ class GatewayNodeTest {
     assertThat(rig.rowsStored(stale, 0)).isZero();
     rig.world.runFor(ofSeconds(1));
     assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
+  }
+
+  @Test
+  void aSecondPauseDoesNotMakeAWaitingWriteNew() {
+    pauseFor(ofSeconds(31));
+    rig.world.runFor(ofMillis(5));
+    rig.host.pause();
+    Sent unread = rig.write(0);
+    rig.world.runFor(ofMillis(1500));
+    rig.host.resume();
+
+    assertThat(rig.await(unread)).isInstanceOf(Refused.class);
+    rig.world.runFor(ofSeconds(2));
+    assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
+  }
+
+  @Test
+  void shortPausesWithNoTimeToReadBetweenThemAddUp() {
+    for (int pause = 0; pause < 15; pause++) {
+      rig.world.runFor(ofMillis(5));
+      pauseFor(ofSeconds(2));
+    }
+    assertThat(rig.await(rig.write(0))).isInstanceOf(Refused.class);
+  }
+
+  private void pauseFor(Duration time) {
+    rig.host.pause();
+    rig.world.runFor(time);
+    rig.host.resume();
   }
 
   @Test

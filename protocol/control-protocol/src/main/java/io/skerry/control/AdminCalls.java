@@ -32,13 +32,16 @@ final class AdminCalls {
   /** Requests that came during a pause have been read this many beats after it. */
   private static final int BEATS_TO_READ_BACKLOG = 4;
 
+  /** A change that was held up for longer may have been given up, and followed by writes. */
+  private static final long STALE_MILLIS = 5_000;
+
   private static final class Pending {
     final ControlMessage.Call message;
     final Requester requester;
     final Consumer<AdminReply> onReply;
 
-    /** The start of a pause through which the request may have lain unread. */
-    final OptionalLong unreadSinceNanos;
+    /** Since when a pause, or the requests before it, may have held the request up. */
+    OptionalLong unreadSinceNanos;
 
     int silentBeats;
 
@@ -78,6 +81,10 @@ final class AdminCalls {
         new ControlMessage.Call(loop.random().nextLong(), request, true, requester.name());
     OptionalLong unreadSince =
         backlogBeatsLeft > 0 ? OptionalLong.of(pausedNanos) : OptionalLong.empty();
+    long heldNanos = requester.held().toNanos();
+    if (heldNanos > PAUSE_NANOS) {
+      unreadSince = OptionalLong.of(unreadSince.orElse(loop.nowNanos()) - heldNanos);
+    }
     calls.put(message.id(), new Pending(message, requester, onReply, unreadSince));
     link.sendToActive(message);
   }
@@ -87,13 +94,14 @@ final class AdminCalls {
         wanted ->
             link.send(
                 controller, new ControlMessage.Confirmed(question.id(), question.place(), wanted));
+    noticePause();
     Pending call = calls.get(question.id());
-    if (call != null && mayBeOvertaken(call, question.quietMillis())) {
+    if (call != null && mayBeOvertaken(call, Math.min(question.quietMillis(), STALE_MILLIS))) {
       end(
           question.id(),
           unavailable(
-              "this gateway was paused while another change was made, so the request may be out of"
-                  + " date; send it again if it is still wanted"));
+              "this gateway was paused, or the request waited behind others on its connection, so"
+                  + " it may be out of date; send it again if it is still wanted"));
       answer.accept(false);
     } else if (call != null) {
       call.requester
@@ -162,6 +170,9 @@ final class AdminCalls {
     if (now - awakeNanos > PAUSE_NANOS) {
       pausedNanos = backlogBeatsLeft > 0 ? pausedNanos : awakeNanos;
       backlogBeatsLeft = BEATS_TO_READ_BACKLOG;
+      for (Pending call : calls.values()) {
+        call.unreadSinceNanos = OptionalLong.of(call.unreadSinceNanos.orElse(awakeNanos));
+      }
     }
     awakeNanos = now;
   }

@@ -1,16 +1,23 @@
 package io.skerry.control;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
  * Whoever sent a gateway an operator's request.
  *
  * @param name for the audit
+ * @param held for how long the request may have lain behind others on its connection
  */
-public record Requester(String name, Presence presence) {
+public record Requester(String name, Duration held, Presence presence) {
   /** One in the gateway's own process, who never gives up. */
   public static final Requester PATIENT =
       new Requester("gateway", onResult -> onResult.accept(true));
+
+  /** One whose request waited behind no other. */
+  public Requester(String name, Presence presence) {
+    this(name, Duration.ZERO, presence);
+  }
 
   /** A way to look at the requester. */
   public interface Presence {

@@ -170,7 +170,9 @@ public final class AdminApi {
 
   static Requester requesterOf(HttpExchange exchange) {
     return new Requester(
-        exchange.caller().name() + " at " + exchange.remoteHost(), exchange::checkClientWaits);
+        exchange.caller().name() + " at " + exchange.remoteHost(),
+        exchange.held(),
+        exchange::checkClientWaits);
   }
 
   /** A listing can be megabytes of JSON, and writes must not wait for it. */

@@ -171,7 +171,7 @@ public final class WriteApi {
       this.exchange = exchange;
       this.decoder = decoder;
       this.style = style;
-      arrivedNanos = pauses.arrivalOf(exchange.beganNanos());
+      arrivedNanos = pauses.arrivalOf(exchange.beganNanos()) - exchange.held().toNanos();
     }
 
     @Override

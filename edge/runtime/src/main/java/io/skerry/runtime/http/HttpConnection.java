@@ -68,10 +68,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** A part of a pipelined request, and the earliest that it can have arrived. */
+  private record Parked(HttpObject part, long arrivedNanos) {}
+
   private final HttpServer server;
   private final SocketChannel channel;
   private final LoopChoice loops;
-  private final ArrayDeque<HttpObject> pipelined = new ArrayDeque<>(0);
+  private final SocketBacklog backlog;
+  private final ArrayDeque<Parked> pipelined = new ArrayDeque<>(0);
   private @Nullable Call call;
   private @Nullable Future<?> deadlineCheck;
   private long deadlineNanos;
@@ -82,6 +86,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   HttpConnection(HttpServer server, SocketChannel channel) {
     this.server = server;
     this.channel = channel;
+    backlog = new SocketBacklog(channel);
     loops = new LoopChoice(channel.eventLoop(), server.batchingLoops());
   }
 
@@ -105,15 +110,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       loop.noteRead();
     }
     if ((call != null && call.received) || !pipelined.isEmpty() || moving) {
-      pipelined.add((HttpObject) message);
-      channel.config().setAutoRead(false);
+      pipelined.add(new Parked((HttpObject) message, System.nanoTime() - backlog.ageNanos()));
+      backlog.stopReading();
     } else {
-      accept((HttpObject) message);
+      accept((HttpObject) message, backlog.ageNanos());
     }
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    backlog.onReadComplete();
     if (call != null && !call.received && channel.eventLoop() instanceof BatchingLoop loop) {
       loop.notePartialBody();
     }
@@ -122,7 +128,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     stopWatching();
-    pipelined.forEach(ReferenceCountUtil::release);
+    pipelined.forEach(parked -> ReferenceCountUtil.release(parked.part));
     pipelined.clear();
     Call last = call;
     if (last != null) {
@@ -139,7 +145,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     close();
   }
 
-  private void accept(HttpObject part) {
+  private void accept(HttpObject part, long heldNanos) {
     if (!channel.isActive()) {
       ReferenceCountUtil.release(part);
       return;
@@ -152,6 +158,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Call current = call;
     try {
       if (current != null) {
+        current.exchange.setHeld(Duration.ofNanos(heldNanos));
         advance(current, part);
       }
     } catch (HttpException refusal) {
@@ -341,7 +348,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else if (!pipelined.isEmpty() && !resuming) {
       resuming = true;
       channel.eventLoop().execute(this::resume);
-    } else if (!resuming) {
+    } else if (!resuming && !backlog.exists()) {
       moveTo(loops.next());
     }
   }
@@ -380,10 +387,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void resume() {
     while (!pipelined.isEmpty() && (call == null || !call.received)) {
-      accept(pipelined.remove());
+      Parked next = pipelined.remove();
+      accept(next.part, System.nanoTime() - next.arrivedNanos);
     }
     resuming = false;
-    channel.config().setAutoRead(pipelined.isEmpty());
+    if (pipelined.isEmpty()) {
+      backlog.resumeReading();
+    }
   }
 
   private void allow(Duration time) {

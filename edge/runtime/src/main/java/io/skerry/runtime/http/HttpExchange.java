@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.skerry.runtime.security.Caller;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -51,6 +52,7 @@ public final class HttpExchange {
   private final AtomicBoolean answered = new AtomicBoolean();
   private final CompletableFuture<Boolean> left = new CompletableFuture<>();
   private final long beganNanos = System.nanoTime();
+  private volatile Duration held = Duration.ZERO;
   private String path = "";
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
@@ -68,6 +70,15 @@ public final class HttpExchange {
   /** When the request's head was read, by {@link System#nanoTime}. */
   public long beganNanos() {
     return beganNanos;
+  }
+
+  /** For how long it may have lain whole behind earlier requests on its connection. */
+  public Duration held() {
+    return held;
+  }
+
+  void setHeld(Duration time) {
+    held = time;
   }
 
   /** Who sent it, as far as can be told: the same for one program on one host with one token. */

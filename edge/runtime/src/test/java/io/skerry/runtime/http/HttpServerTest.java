@@ -18,8 +18,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,9 @@ class HttpServerTest {
   private static final String CLOSE = "Connection: close\r\n\r\n";
 
   private final CompletableFuture<String> event = new CompletableFuture<>();
+
+  private final CompletableFuture<HttpExchange> slow = new CompletableFuture<>();
+  private final BlockingQueue<Duration> held = new LinkedBlockingQueue<>();
 
   /** Its patience outlasts a test, so that no wait is ended by its giving up on a silent client. */
   private final HttpServer server = start(Tokens.NONE, Duration.ofHours(1));
@@ -52,6 +57,14 @@ class HttpServerTest {
                 "/later",
                 Access.OPEN,
                 exchange -> Thread.startVirtualThread(() -> exchange.respond(204))),
+            Route.get("/slow", Access.OPEN, slow::complete),
+            Route.get(
+                "/held",
+                Access.OPEN,
+                exchange -> {
+                  held.add(exchange.held());
+                  exchange.respond(204);
+                }),
             Route.get(
                 "/never",
                 Access.OPEN,
@@ -131,6 +144,29 @@ class HttpServerTest {
     assertThat(answer).containsSubsequence(" 204 ", " 200 ", "abc", " 204 ", " 200 ", "xyz");
     // A body is freed when its handler returns, which is after the answer. A leak times out.
     await(() -> server.bodyBytes() == 0);
+  }
+
+  @Test
+  void aPipelinedRequestIsAsOldAsItsWaitWhetherReadOrNot() throws Exception {
+    String request = "GET /held HTTP/1.1\r\n\r\n";
+    try (Socket socket = send(server, "GET /slow HTTP/1.1\r\n\r\n" + request)) {
+      HttpExchange first = slow.get();
+      CompletableFuture<Boolean> polled = new CompletableFuture<>();
+      first.checkClientWaits(polled::complete);
+      polled.get();
+      long sentNanos = System.nanoTime();
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      Duration waited = Duration.ofNanos(System.nanoTime() - sentNanos);
+      first.respond(204);
+      assertThat(held.take()).isGreaterThan(waited);
+      assertThat(held.take()).isGreaterThan(waited);
+
+      // The connection is as new once its backlog is gone.
+      do {
+        Thread.sleep(1);
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+      } while (!held.take().isZero());
+    }
   }
 
   @Test
