@@ -230,9 +230,17 @@ class QueryApiTest {
     try {
       assertThat(data(late).at("/result/0/value/1").asInt()).isEqualTo(METERS);
       assertThat(data(late + "&lookback_delta=5m").get("result")).isEmpty();
+      assertThat(data(late + "&lookback_delta=0").at("/result/0/value/1").asInt())
+          .isEqualTo(METERS);
     } finally {
       send("POST", "/admin/lookback?period=5m");
     }
+  }
+
+  @Test
+  void aStepIsCutToMilliseconds() throws IOException {
+    JsonNode values = data("query_range?query=1&start=0&end=1&step=0.3339").at("/result/0/values");
+    assertThat(values.at("/1/0").asDouble()).isEqualTo(0.333);
   }
 
   @Test

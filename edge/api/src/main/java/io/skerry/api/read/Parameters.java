@@ -124,12 +124,22 @@ final class Parameters {
               long millis =
                   seconds == null
                       ? Durations.parseMillis(value)
-                      : toMillis(seconds, RoundingMode.HALF_UP);
+                      : toMillis(seconds, RoundingMode.DOWN);
               if (millis <= 0) {
                 throw invalid(name, Labels.quote(value) + " is not a duration of at least 1 ms");
               }
               return millis;
             });
+  }
+
+  /** A duration of which zero asks for the default, as if it were missing. */
+  Optional<Long> durationMillisUnlessZero(String name) {
+    return text(name).filter(value -> !isZero(value)).flatMap(_ -> durationMillis(name));
+  }
+
+  private static boolean isZero(String duration) {
+    BigDecimal seconds = decimal(duration);
+    return seconds == null ? Durations.parseMillis(duration) == 0 : seconds.signum() == 0;
   }
 
   /**

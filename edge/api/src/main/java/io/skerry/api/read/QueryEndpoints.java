@@ -39,8 +39,8 @@ final class QueryEndpoints {
     String text = parameters.text("query").orElseThrow(() -> Parameters.missing("query"));
     long lookback =
         parameters
-            .durationMillis("lookback_delta")
-            .or(() -> parameters.durationMillis("max_lookback"))
+            .durationMillisUnlessZero("lookback_delta")
+            .or(() -> parameters.durationMillisUnlessZero("max_lookback"))
             .orElse(request.defaultLookbackMillis());
     int limit = parameters.limit();
     long startNanos = request.nowNanos();

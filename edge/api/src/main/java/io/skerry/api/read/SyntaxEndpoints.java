@@ -59,6 +59,8 @@ final class SyntaxEndpoints {
       case Expr.Parentheses(Expr inner) -> writeChild("expr", inner, out.string("parenExpr"));
       case Expr.Negation(Expr operand) ->
           writeChild("expr", operand, out.raw("\"unaryExpr\",\"op\":\"-\""));
+      case Expr.Plus(Expr operand) ->
+          writeChild("expr", operand, out.raw("\"unaryExpr\",\"op\":\"+\""));
       case Expr.Binary binary -> writeBinary(binary, out);
     }
     out.raw('}');

@@ -63,7 +63,8 @@ final class Trends {
       constant &= window.values[i] == window.first();
     }
     if (constant) {
-      return Double.isInfinite(window.first()) ? Double.NaN : predict ? window.first() : 0;
+      double slope = Double.isInfinite(window.first()) ? Double.NaN : 0;
+      return predict ? window.first() + slope * window.firstArgument : slope;
     }
     meanTime /= count;
     double covariance = 0;

@@ -1,5 +1,6 @@
 package io.skerry.promql.function;
 
+import io.skerry.promql.model.Numbers;
 import io.skerry.promql.model.Row;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -90,9 +91,9 @@ public enum ValueFunction {
       case LN -> Math.log(value);
       case LOG2 -> log2(value);
       case LOG10 -> Math.log10(value);
-      case CLAMP -> second < first ? Row.ABSENT : Math.max(first, Math.min(second, value));
-      case CLAMP_MIN -> Math.max(first, value);
-      case CLAMP_MAX -> Math.min(first, value);
+      case CLAMP -> second < first ? Row.ABSENT : Numbers.max(first, Numbers.min(second, value));
+      case CLAMP_MIN -> Numbers.max(first, value);
+      case CLAMP_MAX -> Numbers.min(first, value);
       case SIN -> Math.sin(value);
       case COS -> Math.cos(value);
       case TAN -> Math.tan(value);

@@ -36,4 +36,14 @@ public final class Numbers {
       default -> DECIMAL.matcher(text).matches() ? Double.valueOf(text) : null;
     };
   }
+
+  /** As in Go, where negative infinity wins over NaN. */
+  public static double min(double a, double b) {
+    return a == Double.NEGATIVE_INFINITY ? a : b == Double.NEGATIVE_INFINITY ? b : Math.min(a, b);
+  }
+
+  /** As in Go, where infinity wins over NaN. */
+  public static double max(double a, double b) {
+    return a == Double.POSITIVE_INFINITY ? a : b == Double.POSITIVE_INFINITY ? b : Math.max(a, b);
+  }
 }

@@ -14,6 +14,11 @@ public record Row(Labels labels, boolean dropName, double[] values) {
   /** No value at this step. It is the stale marker, which arithmetic never produces. */
   public static final double ABSENT = Double.longBitsToDouble(Points.STALE_BITS);
 
+  /** A row without a name has none to lose, so rows with equal labels are then the same series. */
+  public Row {
+    dropName = dropName && !labels.metric().isEmpty();
+  }
+
   public static boolean present(double value) {
     return Double.doubleToRawLongBits(value) != Points.STALE_BITS;
   }

@@ -21,6 +21,7 @@ import io.skerry.promql.pipeline.Stage;
 import io.skerry.promql.syntax.Expr;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.promql.vector.Join;
+import io.skerry.promql.vector.RowSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -88,6 +89,7 @@ public final class Planner {
       case Expr.Call call -> calls.plan(call, times);
       case Expr.Aggregate aggregate -> aggregate(aggregate, times);
       case Expr.Binary binary -> binary(binary, times);
+      case Expr.Plus(Expr operand) -> vector(operand, times);
       case Expr.Negation(Expr operand) ->
           transform(
               vector(operand, times), ValueFunction.NEGATE, ScalarPlan.UNUSED, ScalarPlan.UNUSED);
@@ -271,7 +273,7 @@ public final class Planner {
     UnaryOperator<double[]> function =
         stage.start(run.budget(), run.budget(), new Window(), _ -> null);
     List<Row> rows = new ArrayList<>();
-    for (Row row : input) {
+    for (Row row : stage.dropsName() ? losingNames(input, run.budget()) : input) {
       run.budget().check();
       double[] values = function.apply(row.values());
       if (Row.anyPresent(values)) {
@@ -279,9 +281,14 @@ public final class Planner {
           run.budget().reserve(8L * values.length);
           values = values.clone();
         }
-        rows.add(new Row(row.labels(), row.dropName() || stage.dropsName(), values));
+        rows.add(new Row(row.labels(), row.dropName(), values));
       }
     }
     return rows;
+  }
+
+  /** Marks the rows, which joins those that only the mark kept apart. */
+  private static List<Row> losingNames(List<Row> rows, QueryBudget budget) {
+    return RowSet.relabel(rows, row -> row.withLabels(row.labels(), true), budget);
   }
 }

@@ -1,6 +1,7 @@
 package io.skerry.promql.plan;
 
 import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.Numbers;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.Row;
@@ -29,6 +30,7 @@ final class ScalarPlanner {
     }
     return switch (expr) {
       case Expr.NumberLiteral(double value) -> ScalarPlan.of(value);
+      case Expr.Plus(Expr operand) -> plan(operand, times);
       case Expr.Negation(Expr operand) ->
           combine(plan(operand, times), ScalarPlan.UNUSED, (value, _) -> -value);
       case Expr.Binary binary -> {
@@ -75,7 +77,7 @@ final class ScalarPlanner {
           combine(
               plan(arguments.get(0), times),
               plan(arguments.get(1), times),
-              name.equals("min_of") ? Math::min : Math::max);
+              name.equals("min_of") ? Numbers::min : Numbers::max);
       case "scalar" -> {
         var rows = planner.planVector(arguments.getFirst(), times);
         yield new ScalarPlan(

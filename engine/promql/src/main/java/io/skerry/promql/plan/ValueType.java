@@ -28,6 +28,7 @@ public enum ValueType {
       case Expr.RangeSelector _, Expr.Subquery _ -> RANGE_VECTOR;
       case Expr.Call call -> SCALAR_FUNCTIONS.contains(call.function()) ? SCALAR : INSTANT_VECTOR;
       case Expr.Parentheses(Expr inner) -> of(inner);
+      case Expr.Plus plus -> of(plus.operand()) == SCALAR ? SCALAR : INSTANT_VECTOR;
       case Expr.Negation negation -> of(negation.operand()) == SCALAR ? SCALAR : INSTANT_VECTOR;
       case Expr.Binary binary ->
           of(binary.left()) == SCALAR && of(binary.right()) == SCALAR ? SCALAR : INSTANT_VECTOR;

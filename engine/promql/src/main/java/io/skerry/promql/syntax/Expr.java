@@ -45,6 +45,9 @@ public sealed interface Expr {
 
   record Negation(Expr operand) implements Expr {}
 
+  /** It changes no value, but a function no longer sees a selector through it. */
+  record Plus(Expr operand) implements Expr {}
+
   record Binary(Operator operator, boolean returnBool, Matching matching, Expr left, Expr right)
       implements Expr {}
 

@@ -144,7 +144,7 @@ final class Lexer {
     boolean inComment = false;
     for (; position < source.length(); position++) {
       char c = charAt(position);
-      inComment = c == '#' || (inComment && c != '\n');
+      inComment = c == '#' || (inComment && c != '\n' && c != '\r');
       if (!inComment && " \t\r\n".indexOf(c) < 0) {
         return;
       }

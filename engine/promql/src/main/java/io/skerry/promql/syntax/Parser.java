@@ -181,7 +181,8 @@ public final class Parser {
       return new Expr.Negation(expression(Operator.POWER.precedence()));
     }
     if (lexer.accept("+")) {
-      return expression(Operator.POWER.precedence());
+      Expr operand = expression(Operator.POWER.precedence());
+      return operand instanceof Expr.NumberLiteral ? operand : new Expr.Plus(operand);
     }
     boolean parenthesized = lexer.at("(");
     Expr expr = primary();

@@ -43,6 +43,7 @@ public final class Printer {
       case Expr.Parentheses(Expr inner) -> block("", List.of(inner), indent);
       case Expr.Subquery subquery -> format(subquery.inner(), indent) + window(subquery);
       case Expr.Negation(Expr operand) -> indent + "-" + format(operand, indent).strip();
+      case Expr.Plus(Expr operand) -> indent + "+" + format(operand, indent).strip();
       default -> indent + line;
     };
   }
@@ -65,6 +66,7 @@ public final class Printer {
       case Expr.Aggregate aggregate -> head(aggregate) + inParentheses(arguments(aggregate));
       case Expr.Parentheses(Expr inner) -> inParentheses(List.of(inner));
       case Expr.Negation(Expr operand) -> "-" + line(operand);
+      case Expr.Plus(Expr operand) -> "+" + line(operand);
       case Expr.Binary binary ->
           line(binary.left()) + " " + operator(binary) + " " + line(binary.right());
     };

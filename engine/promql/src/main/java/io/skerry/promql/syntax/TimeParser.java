@@ -2,6 +2,8 @@ package io.skerry.promql.syntax;
 
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Operator;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 
 /** Parses and evaluates what stands in brackets and after {@code offset} and {@code @}. */
 final class TimeParser {
@@ -55,7 +57,11 @@ final class TimeParser {
     if (Double.isNaN(seconds) || Math.abs(seconds * 1e3) > (double) Grid.STORABLE_MILLIS_MAX) {
       throw lexer.error("duration is out of range");
     }
-    return Math.round(seconds * 1e3);
+    // As in Prometheus, a duration is rounded to nanoseconds, and then cut to milliseconds.
+    return BigDecimal.valueOf(seconds)
+        .setScale(9, RoundingMode.HALF_UP)
+        .movePointRight(3)
+        .longValue();
   }
 
   private double sign() {

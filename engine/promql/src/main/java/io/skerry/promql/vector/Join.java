@@ -135,7 +135,7 @@ public final class Join {
       labels = labels.with(name, partner.labels().get(name));
       dropName = name.equals(Labels.METRIC_NAME) ? partner.dropName() : dropName;
     }
-    return new Row(labels, dropName && !labels.metric().isEmpty(), out);
+    return new Row(labels, dropName, out);
   }
 
   private boolean survivesPairing(String name) {

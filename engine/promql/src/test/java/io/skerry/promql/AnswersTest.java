@@ -1,0 +1,104 @@
+package io.skerry.promql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.promql.plan.Result;
+import io.skerry.promql.syntax.Parser;
+import io.skerry.promql.syntax.Printer;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.series.Labels;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Cases that Prometheus' own test scripts lack. */
+class AnswersTest {
+  private static final QueryTimes LAST_MINUTE = QueryTimes.instant(180_000);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          avg_over_time((sum(abs(g > 0)) or vector(0))[4m:1m]);       {} [0.75]
+          min_over_time((sum(abs(g > 0)) or vector(0))[4m:1m]) > 0;   ''
+          last_over_time((sum(abs(g > 0)) or vector(0))[4m:1m]);      {} [2.0]
+          changes((absent(g > 0) or sum(abs(g)))[4m:1m]);             {} [1.0]
+          count_over_time(((g > 0) * five or abs(g * five))[4m:1m]);  {} [4.0]
+          sum(avg_over_time((g > 0 or -g > 0)[4m:1m]));               {} [1.5]
+          """)
+  void aSubquerySeesBothSidesOfOrAsOneSeries(String query, String expected) {
+    assertAnswer(query, LAST_MINUTE, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          (sum(abs(g > 0)) or vector(0)) * 100;  {} [0.0, 0.0, 100.0, 200.0]
+          round(sum(abs(g > 0)) or vector(0));   {} [0.0, 0.0, 1.0, 2.0]
+          (g > 0 or -g) * 2;                     {} [4.0, 2.0, 2.0, 4.0]
+          g > 0 or -g;                           {} [2.0, 1.0] g{} [1.0, 2.0]
+          """)
+  void aRangeQueryListsEachSeriesOnce(String query, String expected) {
+    assertAnswer(query, new QueryTimes(0, 180_000, 60_000), expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          predict_linear(five[5m], scalar(missing));  {} [NaN]
+          predict_linear(five[5m], Inf);              {} [NaN]
+          predict_linear(five[5m], 60);               {} [5.0]
+          timestamp(+five offset 10s);                {} [180.0]
+          absent(+missing{a="1"});                    {} [1.0]
+          +five;                                      five{} [5.0]
+          clamp_max(five * NaN, -Inf);                {} [-Infinity]
+          clamp_min(five * NaN, Inf);                 {} [Infinity]
+          clamp(five * NaN, Inf, Inf);                {} [Infinity]
+          count_over_time(five[120.0009]);            {} [2.0]
+          count_over_time(five[120s1ms]);             {} [3.0]
+          """)
+  void cornersAreAsInPrometheus(String query, String expected) {
+    assertAnswer(query, LAST_MINUTE, expected);
+  }
+
+  @Test
+  void aCarriageReturnEndsAComment() {
+    assertAnswer("five # twice\r* 2", LAST_MINUTE, "{} [10.0]");
+  }
+
+  @Test
+  void formattingKeepsAPlus() {
+    assertThat(Printer.format(Parser.parseAsWritten("timestamp(+g)"))).isEqualTo("timestamp(+g)");
+  }
+
+  private static void assertAnswer(String query, QueryTimes times, String expected) {
+    var store = new TestStore();
+    double[] values = {-2, -1, 1, 2};
+    for (int minute = 0; minute < values.length; minute++) {
+      store.add(Labels.of("__name__", "g"), minute * 60_000L, values[minute]);
+      store.add(Labels.of("__name__", "five"), minute * 60_000L, 5);
+    }
+    var shards = store.shards(2, new Random(1));
+    for (boolean pushDown : List.of(true, false)) {
+      Result result = TestStore.run(query, times, pushDown, shards, TestStore.budget()).result();
+      List<String> series = Results.series(result).stream().map(AnswersTest::describe).toList();
+      assertThat(String.join(" ", series)).as(query).isEqualTo(expected);
+    }
+  }
+
+  private static String describe(Result.Series series) {
+    Labels labels = series.labels();
+    return labels.metric()
+        + labels.without(Labels.METRIC_NAME)
+        + " "
+        + Arrays.toString(series.values());
+  }
+}
