@@ -32,6 +32,11 @@ public final class Keys {
     return Slice.of(out.toArray());
   }
 
+  /** Whether a name or value is short enough to be in a key, whose lengths take up to two bytes. */
+  public static boolean canHold(String text) {
+    return text.getBytes(UTF_8).length < 1 << 14;
+  }
+
   /** The labels, in the key's order. */
   public static Map<String, String> decode(Slice key) {
     Map<String, String> labels = new LinkedHashMap<>();

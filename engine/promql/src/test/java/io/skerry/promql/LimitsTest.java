@@ -3,16 +3,22 @@ package io.skerry.promql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.base.codec.Codec;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.Parser;
 import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.series.Labels;
 import io.skerry.series.SeriesSnapshot;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LimitsTest {
   private static final QueryTimes NOW = QueryTimes.instant(900_000);
@@ -72,6 +78,66 @@ class LimitsTest {
   void aValueThatDoublesWithEachCallRunsOutOfBudget() {
     String text = "label_join(".repeat(60) + "a" + ",'id','','id','id')".repeat(60);
     refused(text, "MiB of memory");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "m * on () group_left (note) info",
+        "info * on () group_right (note) m",
+        "label_replace(m, 'LONG', '1', '', '')",
+        "label_join(m, 'LONG', '', 'id')"
+      })
+  void labelsThatAreCopiedToEachSeriesAreCharged(String query) {
+    assertThat(countOverManySeries(query, "x")).isEqualTo(1000);
+    assertThatThrownBy(() -> countOverManySeries(query, "x".repeat(16_000)))
+        .hasMessageContaining("MiB of memory");
+  }
+
+  @Test
+  void theSignaturesOfAJoinAreCharged() {
+    String wide = "label_replace(m, 'LONG', '1', '', '')";
+    String name = "x".repeat(2400);
+    assertThat(countOverManySeries("m and on (id) " + wide, name)).isEqualTo(1000);
+    assertThatThrownBy(() -> countOverManySeries("m unless ignoring (le) " + wide, name))
+        .hasMessageContaining("MiB of memory");
+  }
+
+  @Test
+  void labelsThatAreReplacedAgainAndAgainAreChargedOnce() {
+    String query = "label_replace(".repeat(10) + "m" + ", 'LONG', '1', '', '')".repeat(10);
+    assertThat(countOverManySeries(query, "x".repeat(1000))).isEqualTo(1000);
+  }
+
+  @Test
+  void scalarsThatAreTooLargeToSendAreAppliedOnTheGateway() {
+    String text = "count_over_time((a" + " < time() + 1e9".repeat(5) + ")[3d:1s])";
+    Query query = TestStore.plan(text, NOW, true, TestStore.budget());
+    assertThat(Codec.of(Pipeline.class).encode(query.fragments().getFirst().pipeline()).length)
+        .isBetween(1 << 20, 5 << 20);
+    var store = new TestStore();
+    store.add(Labels.of("__name__", "a"), 0, 1);
+    Result result =
+        TestStore.run(text, NOW, true, store.shards(1, new Random(1)), TestStore.budget()).result();
+    assertThat(Results.series(result).getFirst().values()).containsExactly(300);
+  }
+
+  /** Counts the result, with 4 MiB of memory and the text in place of LONG. */
+  private static double countOverManySeries(String query, String text) {
+    var store = new TestStore();
+    store.add(Labels.of("__name__", "info", "note", text), 900_000, 1);
+    for (int id = 0; id < 1000; id++) {
+      store.add(Labels.of("__name__", "m", "id", "" + id, "le", "+Inf"), 900_000, 1);
+    }
+    Result result =
+        TestStore.run(
+                "count(" + query.replace("LONG", text) + ")",
+                NOW,
+                true,
+                store.shards(1, new Random(1)),
+                new QueryMemory(8 << 20).newBudget())
+            .result();
+    return Results.series(result).getFirst().values()[0];
   }
 
   @Test

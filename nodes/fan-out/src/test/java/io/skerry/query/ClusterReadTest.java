@@ -1,6 +1,7 @@
 package io.skerry.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
@@ -177,6 +178,80 @@ class ClusterReadTest {
         ReadTask.StreamPoints.of(Selection.of(new Matcher(Matcher.Type.NOT_EQUAL, "site", "s1")));
     assertThat(ReadRequest.of(negated, test.world.cluster(), false).regions())
         .hasSize(ReadWorld.REGIONS);
+  }
+
+  @Test
+  void aPartitionValueThatNoKeyCanHoldSelectsNothing() {
+    var test = new ReadWorld(1);
+    var site = new Matcher(Matcher.Type.REGEX, "site", "s7|" + "é".repeat(10_000));
+    ReadWorld.Outcome listed =
+        test.read(new ReadTask.ListSeries(List.of(ReadTask.Filter.of(Selection.of(site)))));
+    test.await(listed);
+    assertThat(listed.chunks.stream().flatMap(chunk -> Chunks.readLabels(chunk).stream()))
+        .hasSize(3);
+  }
+
+  @Test
+  void aTaskOverTheLimitIsRefusedBeforeItIsSent() {
+    var test = new ReadWorld(1);
+    assertThatThrownBy(() -> test.read(taskOf(8 << 20))).hasMessageContaining("limit of 8 MiB");
+  }
+
+  @Test
+  void aLargeTaskIsSentOnceToANodeThatIsSlowToAnswer() {
+    var test = new ReadWorld(1);
+    SimHost node = test.world.addHost(Role.STORAGE, "scripted");
+    var channel = new AtomicReference<Network.Channel<ReadMessage>>();
+    List<Integer> taskSizes = new ArrayList<>();
+    Network.Receiver<ReadMessage> script =
+        (from, message) -> {
+          if (message instanceof ReadMessage.Open open) {
+            taskSizes.add(open.task().length());
+            var working = new ReadMessage.Working(open.scan(), false, 0);
+            test.world.after(
+                Duration.ofSeconds(5), () -> node.post(() -> channel.get().send(from, working)));
+          }
+        };
+    channel.set(node.start(context -> context.network().open(ReadMessage.PROTOCOL, script)));
+    test.move(test.regionOf(Labels.of("site", "s7")), node, Duration.ZERO);
+    test.world.runFor(Duration.ofMillis(1));
+    ReadWorld.Outcome outcome = test.read(taskOf(2 << 20));
+    test.world.runFor(Duration.ofSeconds(30));
+    assertThat(outcome.over()).isFalse();
+    assertThat(taskSizes).filteredOn(size -> size > 0).hasSize(1);
+  }
+
+  @Test
+  void aLargeTaskThatIsLostIsSentAgain() {
+    for (long seed = 0; seed < 50; seed++) {
+      var test = new ReadWorld(seed);
+      test.world.network().setFaults(new SimNetwork.Faults(0.2, 0.1, 0.2, 400));
+      ReadWorld.Outcome listed = test.read(taskOf(2000));
+      test.await(listed);
+      assertThat(listed.failure).as("seed %d", seed).isNull();
+      assertThat(listed.chunks.stream().flatMap(chunk -> Chunks.readLabels(chunk).stream()))
+          .hasSize(3);
+    }
+  }
+
+  @Test
+  void largeTasksLeaveRoomOnANodeForSmallOnes() {
+    var test = new ReadWorld(1);
+    for (int i = 0; i < 5; i++) {
+      var filters = List.of(taskOf(7 << 20).filters().getFirst(), EXPORT_ALL.filters().getLast());
+      test.read(new ReadTask.StreamPoints(filters, false)).keepUp = false;
+    }
+    test.world.runFor(Duration.ofSeconds(1));
+    ReadWorld.Outcome small = test.read(taskOf(1));
+    test.world.runFor(Duration.ofSeconds(2));
+    assertThat(small.complete).isTrue();
+  }
+
+  /** Lists the three series of one site, with a request of just over this size. */
+  private static ReadTask taskOf(int bytes) {
+    var padding = new Matcher(Matcher.Type.NOT_EQUAL, "id", "x".repeat(bytes));
+    return new ReadTask.ListSeries(
+        List.of(ReadTask.Filter.of(Selection.of(Matcher.equal("site", "s7"), padding))));
   }
 
   @Test

@@ -46,6 +46,10 @@ final class LocateEndpoint {
         Parser.parseSelector(
             request.parameters().text(SERIES).orElseThrow(() -> Parameters.missing(SERIES)));
     Map<String, String> labels = labelsOf(matchers);
+    if (!labels.entrySet().stream()
+        .allMatch(label -> Keys.canHold(label.getKey()) && Keys.canHold(label.getValue()))) {
+      throw Parameters.invalid(SERIES, "a label is longer than any that can be stored");
+    }
     RegionLayout layout = layouts.get();
     int region = layout.regionOf(partitioner.partitionOf(Keys.encode(labels)));
     String doubt = null;

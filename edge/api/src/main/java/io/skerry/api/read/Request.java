@@ -172,6 +172,7 @@ final class Request implements AutoCloseable {
    */
   void stream(ReadTask task, ChunkHandler handler) throws IOException {
     ReadRequest request = ReadRequest.of(task, context.cluster(), parameters.fromFollowers());
+    budget.reserve(request.task().length());
     reading = true;
     context.loop().post(() -> read = reader.start(request, budget, listener()));
     while (true) {

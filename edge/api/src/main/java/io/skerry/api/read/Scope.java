@@ -21,11 +21,12 @@ record Scope(List<List<Condition>> alternatives) {
   /** A query runs once for each disjoint part. */
   private static final int PARTS_MAX = 32;
 
-  /** Of a task with several parts. It is half of what a storage node holds of all its scans. */
-  private static final int TASK_BYTES_MAX = 16 << 20;
+  /** What a coded condition takes besides its texts. */
+  private static final int CONDITION_BYTES_MIN = 8;
 
   /** Filters that a series passes one of exactly if it is in scope and passes one of these. */
   List<ReadTask.Filter> narrow(List<ReadTask.Filter> filters) {
+    checkSize(new ReadTask.ListSeries(filters), alternatives);
     return alternatives.stream().flatMap(conditions -> with(filters, conditions).stream()).toList();
   }
 
@@ -35,22 +36,32 @@ record Scope(List<List<Condition>> alternatives) {
    */
   ReadTask.Evaluate narrow(ReadTask.Evaluate task) {
     List<List<Condition>> parts = disjointParts();
+    checkSize(task, parts);
     List<ReadTask.Filter> filters = new ArrayList<>();
     List<Pipeline> pipelines = new ArrayList<>();
-    long bytes = 0;
     for (List<Condition> part : parts) {
       var copy =
           new ReadTask.Evaluate(
               with(task.filters(), part),
               task.pipelines().stream().map(each -> each.after(pipelines.size())).toList());
-      bytes += parts.size() == 1 ? 0 : ReadTask.CODEC.encode(copy).length;
-      if (bytes > TASK_BYTES_MAX) {
-        throw tooMany();
-      }
       filters.addAll(copy.filters());
       pipelines.addAll(copy.pipelines());
     }
     return new ReadTask.Evaluate(filters, pipelines);
+  }
+
+  /** Refuses before anything is copied, since each of a task's filters repeats every part. */
+  private static void checkSize(ReadTask task, List<List<Condition>> parts) {
+    long partsBytes =
+        parts.stream()
+            .flatMap(List::stream)
+            .mapToLong(each -> CONDITION_BYTES_MIN + each.label().length() + each.value().length())
+            .sum();
+    if (partsBytes > 0) {
+      ReadTask.checkSize(
+          partsBytes * task.filters().size()
+              + (long) parts.size() * ReadTask.CODEC.encode(task).length);
+    }
   }
 
   private static QueryException tooMany() {

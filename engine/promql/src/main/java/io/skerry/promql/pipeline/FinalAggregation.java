@@ -87,7 +87,7 @@ public final class FinalAggregation {
                 key -> Row.empty(key, dropName, steps, budget));
     for (int step = 0; step < steps; step++) {
       for (double value : ((Groups.Members) groups).presentAt(group, step)) {
-        double[] counts = byValue.computeIfAbsent(value, rowOf).values();
+        double[] counts = byValue.computeIfAbsent(written ? value : 0, rowOf).values();
         counts[step] = Row.present(counts[step]) ? counts[step] + 1 : 1;
       }
     }

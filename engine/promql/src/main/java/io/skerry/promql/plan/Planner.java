@@ -39,6 +39,12 @@ public final class Planner {
   /** How far back an instant selector looks for a point, unless the query says otherwise. */
   public static final long LOOKBACK_DEFAULT_MILLIS = 300_000;
 
+  /**
+   * A scalar that changes with time is sent to each node as a value for each step. This many are
+   * enough for a year of minutes, and leave room in a request for all else.
+   */
+  private static final int SENT_VALUES_MAX = 600_000;
+
   private final long lookbackMillis;
   private final boolean pushDown;
   private final QueryBudget budget;
@@ -47,6 +53,7 @@ public final class Planner {
   private final RangePlanner ranges = new RangePlanner(this);
   private final ScalarPlanner scalars;
   private final CallPlanner calls;
+  private int sentValues;
 
   /**
    * Starts planning.
@@ -114,7 +121,7 @@ public final class Planner {
     return addStage(input, first, second, (a, b) -> new Stage.Transform(function, a, b));
   }
 
-  /** Adds a per-series step: to the fragment if its scalars are known, else on the gateway. */
+  /** Adds a per-series step: to the fragment if its scalars can be sent, else on the gateway. */
   VectorPlan addStage(
       VectorPlan input,
       ScalarPlan first,
@@ -122,15 +129,27 @@ public final class Planner {
       BiFunction<Scalars, Scalars, Stage> bind) {
     if (pushDown
         && input instanceof VectorPlan.Pushed(Fragment fragment)
-        && first.known() != null
-        && second.known() != null) {
-      Stage stage = bind.apply(first.known(), second.known());
+        && takeForSending(first, second)) {
+      Stage stage = bind.apply(first.requireKnown(), second.requireKnown());
       return new VectorPlan.Pushed(fragment.then(stage));
     }
     var rows = rows(input);
     return new VectorPlan.Local(
         run ->
             runStage(bind.apply(first.evaluate(run), second.evaluate(run)), rows.apply(run), run));
+  }
+
+  /** Counts two scalars as part of the fragments, unless they need data or there is no room. */
+  boolean takeForSending(ScalarPlan first, ScalarPlan second) {
+    if (first.known() == null || second.known() == null) {
+      return false;
+    }
+    int values = first.known().values().length - 1 + second.known().values().length - 1;
+    if (sentValues + values > SENT_VALUES_MAX) {
+      return false;
+    }
+    sentValues += values;
+    return true;
   }
 
   /** Ends push-down for this plan. */
@@ -192,8 +211,8 @@ public final class Planner {
     BiConsumer<Run, FinalAggregation> feed;
     if (pushDown
         && input instanceof VectorPlan.Pushed(Fragment fragment)
-        && parameter.known() != null) {
-      var aggregation = new Pipeline.Aggregation(aggregator, grouping, parameter.known());
+        && takeForSending(parameter, ScalarPlan.UNUSED)) {
+      var aggregation = new Pipeline.Aggregation(aggregator, grouping, parameter.requireKnown());
       int output = fetch(fragment.yielding(aggregation));
       boolean dropName = fragment.pipeline().dropsName();
       feed =

@@ -50,8 +50,8 @@ final class RangePlanner {
     Grid ends = selector.selector().shift().apply(times);
     BiFunction<Scalars, Scalars, RangeCall> bind =
         (a, b) -> new RangeCall(function, times, ends, selector.rangeMillis(), a, b);
-    if (first.known() != null && second.known() != null) {
-      var pipeline = Pipeline.of(bind.apply(first.known(), second.known()));
+    if (planner.takeForSending(first, second)) {
+      var pipeline = Pipeline.of(bind.apply(first.requireKnown(), second.requireKnown()));
       return new VectorPlan.Pushed(new Fragment(selector.selector().matchers(), pipeline));
     }
     int output = fetchPoints(selector, times);
@@ -85,11 +85,11 @@ final class RangePlanner {
     return run ->
         run.outputs().get(output).stream()
             .map(
-                series ->
-                    new Result.Series(
-                        series.labels(),
-                        Arrays.stream(series.nanos()).map(Grid::toMillis).toArray(),
-                        series.values()))
+                series -> {
+                  long[] times = series.nanos();
+                  Arrays.setAll(times, index -> Grid.toMillis(times[index]));
+                  return new Result.Series(series.labels(), times, series.values());
+                })
             .toList();
   }
 

@@ -1,6 +1,7 @@
 package io.skerry.promql.plan;
 
 import io.skerry.promql.model.Scalars;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,10 @@ public record ScalarPlan(@Nullable Scalars known, Function<Run, Scalars> compute
 
   static ScalarPlan of(double value) {
     return of(Scalars.of(value));
+  }
+
+  Scalars requireKnown() {
+    return Objects.requireNonNull(known);
   }
 
   public Scalars evaluate(Run run) {

@@ -29,8 +29,16 @@ public final class Histograms {
 
   public static List<Row> evaluate(
       List<Row> input, Estimate estimate, Notes notes, QueryBudget budget) {
+    try (QueryBudget table = budget.newPart()) {
+      return estimate(gather(input, notes, table), estimate, notes, budget);
+    }
+  }
+
+  private static Map<Labels, List<Bucket>> gather(
+      List<Row> input, Notes notes, QueryBudget budget) {
     Map<Labels, List<Bucket>> histograms = new LinkedHashMap<>();
     for (Row row : input) {
+      budget.reserve(48);
       String text = row.labels().get(BOUND_LABEL);
       Double bound = Numbers.parse(text);
       if (bound == null) {
@@ -40,10 +48,20 @@ public final class Histograms {
                 + forMetric(row.labels()));
       } else {
         histograms
-            .computeIfAbsent(row.labels().without(BOUND_LABEL), _ -> new ArrayList<>())
+            .computeIfAbsent(
+                row.labels().without(BOUND_LABEL),
+                labels -> {
+                  budget.reserve(128 + labels.heapBytes());
+                  return new ArrayList<>();
+                })
             .add(new Bucket(bound, row.values()));
       }
     }
+    return histograms;
+  }
+
+  private static List<Row> estimate(
+      Map<Labels, List<Bucket>> histograms, Estimate estimate, Notes notes, QueryBudget budget) {
     List<Row> rows = new ArrayList<>();
     histograms.forEach(
         (labels, members) -> {

@@ -21,7 +21,11 @@ public final class Join {
   private final Cardinality cardinality;
   private final QueryBudget budget;
 
-  private Join(Expr.Binary binary, QueryBudget budget) {
+  /** Pays for the tables of signatures, which end with the operator. */
+  private final QueryBudget tables;
+
+  private Join(Expr.Binary binary, QueryBudget budget, QueryBudget tables) {
+    this.tables = tables;
     this.binary = binary;
     this.budget = budget;
     grouping = binary.matching().grouping();
@@ -30,27 +34,29 @@ public final class Join {
 
   public static List<Row> evaluate(
       Expr.Binary binary, List<Row> left, List<Row> right, QueryBudget budget) {
-    var join = new Join(binary, budget);
-    return switch (binary.operator()) {
-      case AND -> join.mask(left, right, true);
-      case UNLESS -> join.mask(left, right, false);
-      case OR -> {
-        List<Row> both = new ArrayList<>(left);
-        both.addAll(join.mask(right, left, false));
-        yield RowSet.relabel(both, row -> row, budget);
-      }
-      default ->
-          join.cardinality == Cardinality.ONE_TO_MANY
-              ? join.pair(right, left)
-              : join.pair(left, right);
-    };
+    try (QueryBudget tables = budget.newPart()) {
+      var join = new Join(binary, budget, tables);
+      return switch (binary.operator()) {
+        case AND -> join.mask(left, right, true);
+        case UNLESS -> join.mask(left, right, false);
+        case OR -> {
+          List<Row> both = new ArrayList<>(left);
+          both.addAll(join.mask(right, left, false));
+          yield RowSet.relabel(both, row -> row, budget);
+        }
+        default ->
+            join.cardinality == Cardinality.ONE_TO_MANY
+                ? join.pair(right, left)
+                : join.pair(left, right);
+      };
+    }
   }
 
   /** Keeps each value of {@code rows} only where {@code others} has a match, or has none. */
   private List<Row> mask(List<Row> rows, List<Row> others, boolean keepMatched) {
     Map<Labels, BitSet> matchedSteps = new HashMap<>();
     for (Row other : others) {
-      mark(other, matchedSteps.computeIfAbsent(signature(other), _ -> new BitSet()));
+      mark(other, matchedSteps.computeIfAbsent(keptSignature(other), _ -> new BitSet()));
     }
     var never = new BitSet();
     List<Row> kept = new ArrayList<>();
@@ -76,7 +82,7 @@ public final class Join {
     many.forEach(row -> mark(row, manySteps));
     Map<Labels, Partners> bySignature = new HashMap<>();
     for (Row row : one) {
-      Labels signature = signature(row);
+      Labels signature = keptSignature(row);
       Partners partners =
           bySignature.computeIfAbsent(
               signature, _ -> new Partners(new ArrayList<>(1), new BitSet(), new BitSet()));
@@ -93,16 +99,18 @@ public final class Join {
       }
       partners.rows.add(row);
     }
-    var result =
-        new RowSet("multiple matches for labels: grouping labels must ensure unique matches");
-    for (Row row : many) {
-      Partners partners = bySignature.get(signature(row));
-      for (int i = 0; partners != null && i < partners.rows.size(); i++) {
-        boolean last = i == partners.rows.size() - 1;
-        result.add(combine(row, partners.rows.get(i), partners.taken, last));
+    try (var result =
+        new RowSet(
+            "multiple matches for labels: grouping labels must ensure unique matches", budget)) {
+      for (Row row : many) {
+        Partners partners = bySignature.get(signature(row));
+        for (int i = 0; partners != null && i < partners.rows.size(); i++) {
+          boolean last = i == partners.rows.size() - 1;
+          result.add(combine(row, partners.rows.get(i), partners.taken, last), row);
+        }
       }
+      return result.rows();
     }
-    return result.rows();
   }
 
   private Row combine(Row row, Row partner, BitSet taken, boolean overwrite) {
@@ -110,7 +118,8 @@ public final class Join {
     boolean swapped = cardinality == Cardinality.ONE_TO_MANY;
     double[] lefts = swapped ? partner.values() : row.values();
     double[] rights = swapped ? row.values() : partner.values();
-    double[] out = overwrite ? row.values() : budget.doubles(lefts.length);
+    double[] out =
+        overwrite ? row.values() : Row.empty(row.labels(), false, lefts.length, budget).values();
     for (int step = 0; step < out.length; step++) {
       if (!Row.present(lefts[step]) || !Row.present(rights[step])) {
         out[step] = Row.ABSENT;
@@ -143,8 +152,14 @@ public final class Join {
   }
 
   private Labels signature(Row row) {
-    budget.reserve(200 + row.values().length / 4);
+    budget.check();
     return grouping.of(row.labels());
+  }
+
+  private Labels keptSignature(Row row) {
+    Labels signature = signature(row);
+    tables.reserve(200 + signature.heapBytes() + row.values().length / 4);
+    return signature;
   }
 
   /** Sets a bit, or returns false if it was set. */

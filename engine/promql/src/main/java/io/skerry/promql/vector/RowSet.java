@@ -11,29 +11,44 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** Gathers rows, joining those with equal labels so long as no step has two values. */
-public final class RowSet {
+public final class RowSet implements AutoCloseable {
   private record Identity(Labels labels, boolean dropName) {}
 
   private final Map<Identity, Row> rows = new LinkedHashMap<>();
   private final String conflictMessage;
 
-  RowSet(String conflictMessage) {
+  private final QueryBudget budget;
+
+  /** Pays for labels that are held twice, until the rows that they were copied from are let go. */
+  private final QueryBudget copies;
+
+  RowSet(String conflictMessage, QueryBudget budget) {
+    this.budget = budget;
+    copies = budget.newPart();
     this.conflictMessage = conflictMessage;
   }
 
   /** The rows after a change to their labels, less those that have no value. */
   public static List<Row> relabel(List<Row> input, UnaryOperator<Row> change, QueryBudget budget) {
-    var set = new RowSet("vector cannot contain metrics with the same labelset");
-    for (Row row : input) {
-      budget.check();
-      set.add(change.apply(row));
+    try (var set = new RowSet("vector cannot contain metrics with the same labelset", budget)) {
+      for (Row row : input) {
+        budget.check();
+        set.add(change.apply(row), row);
+      }
+      return set.rows();
     }
-    return set.rows();
   }
 
-  void add(Row row) {
+  /** Adds a row in place of the one that it was made from, and pays for its new labels. */
+  @SuppressWarnings("ReferenceEquality") // A key that is shared takes no memory.
+  void add(Row row, Row source) {
     if (!Row.anyPresent(row.values())) {
       return;
+    }
+    if (row.labels().key() != source.labels().key()) {
+      long replacedBytes = Math.min(row.labels().heapBytes(), source.labels().heapBytes());
+      copies.reserve(replacedBytes);
+      budget.reserve(row.labels().heapBytes() - replacedBytes);
     }
     Row earlier = rows.putIfAbsent(new Identity(row.labels(), row.dropName()), row);
     for (int step = 0; earlier != null && step < row.values().length; step++) {
@@ -48,5 +63,10 @@ public final class RowSet {
 
   List<Row> rows() {
     return new ArrayList<>(rows.values());
+  }
+
+  @Override
+  public void close() {
+    copies.close();
   }
 }

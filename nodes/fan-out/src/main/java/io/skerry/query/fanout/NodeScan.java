@@ -28,6 +28,12 @@ final class NodeScan {
   /** A queued scan is asked after once a second, since there may be thousands. */
   private static final int QUEUED_REST_TICKS = 3;
 
+  /** A task up to this size costs no more to repeat than to ask after. */
+  private static final int REPEATED_TASK_BYTES_MAX = 1 << 10;
+
+  /** A node cannot answer until the task has arrived, on a link that may be slow and shared. */
+  private static final int TASK_BYTES_PER_TICK = 64 << 10;
+
   private final Read read;
   private final Address node;
   private final ReadMessage.Open open;
@@ -53,6 +59,9 @@ final class NodeScan {
   private int silentTicks;
   private int restTicks;
 
+  /** How much longer the node may be silent, until it is first heard from. */
+  private int sendingTicks;
+
   NodeScan(Read read, Address node, List<Integer> regions) {
     this.read = read;
     this.node = node;
@@ -61,12 +70,14 @@ final class NodeScan {
     open =
         new ReadMessage.Open(
             id, owed.stream().toArray(), read.request.fromFollowers(), read.request.task());
+    sendingTicks = open.task().length() / TASK_BYTES_PER_TICK;
     read.reader.register(id, this);
     read.reader.send(node, open);
   }
 
   void onMessage(ReadMessage message) {
     silentTicks = 0;
+    sendingTicks = 0;
     restTicks =
         message instanceof ReadMessage.Working working && working.queued() ? QUEUED_REST_TICKS : 0;
     switch (message) {
@@ -95,13 +106,17 @@ final class NodeScan {
     int patience =
         !halfDelivered.isEmpty()
             ? SILENT_TICKS_IF_FATAL
-            : silentTicks > 0 && routedElsewhere() ? SILENT_TICKS_IF_MOVED : SILENT_TICKS_MAX;
+            : silentTicks > 0 && routedElsewhere()
+                ? SILENT_TICKS_IF_MOVED
+                : SILENT_TICKS_MAX + sendingTicks;
     if (++silentTicks > patience) {
       abandon("it does not answer");
     } else if (ticksSincePage++ > 0) {
       read.reader.send(
           node,
-          received == 0 ? open : new ReadMessage.Pull(open.scan(), run, received, limit, true));
+          received == 0
+              ? reminder()
+              : new ReadMessage.Pull(open.scan(), run, received, limit, true));
     }
   }
 
@@ -126,6 +141,10 @@ final class NodeScan {
   void close() {
     read.reader.forget(open.scan());
     read.reader.send(node, new ReadMessage.Close(open.scan()));
+  }
+
+  private ReadMessage.Open reminder() {
+    return open.task().length() <= REPEATED_TASK_BYTES_MAX ? open : open.withoutTask();
   }
 
   private boolean isOurs(long otherRun) {

@@ -22,12 +22,14 @@ public record ReadRequest(
     boolean splitsSeries,
     boolean fromFollowers) {
   public static ReadRequest of(ReadTask task, ClusterSpec cluster, boolean fromFollowers) {
+    byte[] coded = ReadTask.CODEC.encode(task);
+    ReadTask.checkSize(coded.length);
     Whereabouts where = Whereabouts.of(task.filters(), cluster);
     boolean splitsSeries = task instanceof ReadTask.StreamPoints;
     boolean streaming =
         splitsSeries || task instanceof ReadTask.ListSeries || task instanceof ReadTask.CountSeries;
     return new ReadRequest(
-        Slice.of(ReadTask.CODEC.encode(task)),
+        Slice.of(coded),
         where.regions(),
         where.partitions(),
         streaming,

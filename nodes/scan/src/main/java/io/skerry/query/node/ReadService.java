@@ -17,6 +17,11 @@ public final class ReadService {
   /** For the requests of all open scans. The last quarter is kept for those that need not queue. */
   private static final long OPEN_BYTES_MAX = 32 << 20;
 
+  private static final long CROWDED_BYTES = OPEN_BYTES_MAX / 4 * 3;
+
+  /** A larger task gets none of the last quarter. */
+  private static final int SMALL_TASK_BYTES = 64 << 10;
+
   /** What a scan counts for beyond its task. */
   private static final int SCAN_BYTES = 8 << 10;
 
@@ -58,7 +63,14 @@ public final class ReadService {
   }
 
   private void open(Address from, ReadMessage.Open open) {
-    if (openBytes >= OPEN_BYTES_MAX) {
+    int taskBytes = open.task().length();
+    if (taskBytes == 0) {
+      refuse(from, open.scan(), 0, "the storage node lost the scan");
+      return;
+    }
+    if (taskBytes > SMALL_TASK_BYTES
+        ? openBytes + taskBytes > CROWDED_BYTES
+        : openBytes >= OPEN_BYTES_MAX) {
       refuse(from, open.scan(), 0, "the storage node is running " + runs.size() + " scans");
       return;
     }
@@ -67,7 +79,7 @@ public final class ReadService {
             shared,
             open,
             reply -> channel.send(from, reply),
-            () -> openBytes > OPEN_BYTES_MAX / 4 * 3,
+            () -> openBytes > CROWDED_BYTES,
             () -> forget(open));
     openBytes += SCAN_BYTES + open.task().length();
     runs.put(open.scan(), run);

@@ -25,10 +25,16 @@ public sealed interface ReadMessage {
   /** Chosen at random by the gateway. */
   long scan();
 
-  /** Starts a scan, and is repeated until a page arrives. The task is a coded {@link ReadTask}. */
+  /**
+   * Starts a scan, and is repeated until a page arrives. The task is a coded {@link ReadTask}. A
+   * repeat may leave it empty, and then fails if the node does not have the scan.
+   */
   @Tag(1)
-  record Open(long scan, int[] regions, boolean followerWillDo, Slice task)
-      implements ReadMessage {}
+  record Open(long scan, int[] regions, boolean followerWillDo, Slice task) implements ReadMessage {
+    public Open withoutTask() {
+      return new Open(scan, regions, followerWillDo, Slice.of(new byte[0]));
+    }
+  }
 
   /**
    * Keeps a run alive, confirms the pages before {@code received} and permits those before {@code

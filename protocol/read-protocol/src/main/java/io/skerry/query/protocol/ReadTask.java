@@ -2,6 +2,7 @@ package io.skerry.query.protocol;
 
 import io.skerry.base.codec.Codec;
 import io.skerry.base.codec.Tag;
+import io.skerry.promql.model.QueryException;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.series.Condition;
@@ -13,6 +14,19 @@ import java.util.stream.Stream;
 /** What a storage node is to do with each of its regions. {@link Chunks} decodes the answers. */
 public sealed interface ReadTask {
   Codec<ReadTask> CODEC = Codec.of(ReadTask.class);
+
+  /** The most that a coded task may take. It is a quarter of what a node holds of all its scans. */
+  int BYTES_MAX = 8 << 20;
+
+  /** Refuses a read whose task takes, or would take, at least so many bytes. */
+  static void checkSize(long bytes) {
+    if (bytes > BYTES_MAX) {
+      throw QueryException.execution(
+          ("the plan of the query is over the limit of %d MiB: use fewer selectors or steps, or"
+                  + " shorter extra_label and extra_filters[], which each selector repeats")
+              .formatted(BYTES_MAX >> 20));
+    }
+  }
 
   /** Each region is scanned once for each of these. */
   List<Filter> filters();

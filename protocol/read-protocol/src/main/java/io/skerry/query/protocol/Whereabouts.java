@@ -48,7 +48,9 @@ public record Whereabouts(int[] regions, int[] partitions) {
         : new Deletes.Reach(Arrays.stream(regions).boxed().toList(), cluster.regions());
   }
 
-  /** Adds those that the filter allows, or returns false if it allows too many to list. */
+  /**
+   * Adds those that the filter allows, or returns false if it allows some that cannot be listed.
+   */
   private static boolean addPartitions(
       ReadTask.Filter filter,
       ClusterSpec cluster,
@@ -57,7 +59,9 @@ public record Whereabouts(int[] regions, int[] partitions) {
     List<Map<String, String>> combinations = List.of(Map.of());
     for (String label : cluster.partitionBy()) {
       List<String> values = allowedValues(filter, label);
-      if (values == null || (long) values.size() * combinations.size() > COMBINATIONS_MAX) {
+      if (values == null
+          || !values.stream().allMatch(Keys::canHold)
+          || (long) values.size() * combinations.size() > COMBINATIONS_MAX) {
         return false;
       }
       combinations =
