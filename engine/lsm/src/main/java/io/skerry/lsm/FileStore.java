@@ -74,13 +74,16 @@ public final class FileStore {
         compaction, objects, mergeHeapBytes, pace, (name, image) -> store(name, image, compacted));
   }
 
-  /** Whether a compaction may drop points by its erasures. It reads indexes only. Blocks. */
+  /** Whether a compaction may drop points by its erasures, or labels that they name. Blocks. */
   public boolean erasesAny(Compaction compaction) {
     for (int index = 0; index < compaction.inputs().size(); index++) {
       Erasure erasure = compaction.erasures().get(index);
       if (!erasure.isEmpty()) {
-        var file = new ErasingSource(files.source(compaction.inputs().get(index)), erasure);
-        if (file.holdsDeleted(ScanGuard.NONE) || file.holdsExpired(ScanGuard.NONE)) {
+        FileInfo input = compaction.inputs().get(index);
+        var file = new ErasingSource(files.source(input), erasure);
+        if (file.holdsDeleted(ScanGuard.NONE)
+            || file.holdsExpired(ScanGuard.NONE)
+            || (file.listsDeletedKey(ScanGuard.NONE) && files.mergeInput(input).hasDeadKeys())) {
           return true;
         }
       }

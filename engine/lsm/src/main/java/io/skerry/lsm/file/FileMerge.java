@@ -24,10 +24,35 @@ public final class FileMerge {
       this(index, pages, Erasure.NONE);
     }
 
+    static Input of(FileImage image) {
+      Slice content = image.content();
+      int indexOffset = content.length() - image.indexBytes();
+      FileIndex index =
+          FileIndex.decode(
+              content.slice(indexOffset, image.indexBytes()),
+              StoredIndex::decode,
+              image.indexChecksum(),
+              indexOffset);
+      return new Input(
+          index,
+          page ->
+              content.slice(
+                  index.pageOffset(page), index.pageOffset(page + 1) - index.pageOffset(page)));
+    }
+
+    /** Whether it lists a key with no chunk, as files up to 0.5.0 can. Reads the whole file. */
+    public boolean hasDeadKeys() {
+      return new MergeInput(this, 0, Long.MIN_VALUE).hasDeadKeys();
+    }
+
     public Input without(Erasure gone) {
       return new Input(index, pages, gone);
     }
   }
+
+  private record Written(FileImage image, boolean usesEveryKey) {}
+
+  private static final long UNLIMITED_BYTES = 1L << 48;
 
   private final long retainFromNanos;
   private final KeyRanges ranges;
@@ -71,6 +96,20 @@ public final class FileMerge {
    * The next file, or none if no point was left. A new range's files have about this size at most.
    */
   public Optional<FileImage> next(long fileBytes) {
+    return write(fileBytes)
+        .map(file -> file.usesEveryKey ? file.image : withoutDeadKeys(file.image));
+  }
+
+  /** A file that is cut within its range has all the range's keys, and so others' labels. */
+  private FileImage withoutDeadKeys(FileImage image) {
+    Input whole = Input.of(image);
+    return new FileMerge(List.of(() -> whole), Long.MIN_VALUE, UNLIMITED_BYTES, encoder)
+        .write(UNLIMITED_BYTES)
+        .orElseThrow()
+        .image;
+  }
+
+  private Optional<Written> write(long fileBytes) {
     while (!isDone()) {
       if (metric == null) {
         startRange(fileBytes);
@@ -81,7 +120,7 @@ public final class FileMerge {
       }
       rangeChunkHeapBytes += output.chunkHeapBytes();
       if (!output.isEmpty()) {
-        return Optional.of(output.finish());
+        return Optional.of(new Written(output.finish(), output.usesEveryKey()));
       }
     }
     return Optional.empty();

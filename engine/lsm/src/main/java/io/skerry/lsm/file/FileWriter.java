@@ -7,6 +7,7 @@ import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.coding.Column;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -34,6 +35,7 @@ public final class FileWriter {
   private final TimeRunsWriter runs = new TimeRunsWriter();
   private final ChunkEncoder encoder;
   private final ChunkLimit limit = new ChunkLimit();
+  private final BitSet usedKeys = new BitSet();
   private long chunkBits;
   private long waitingHeapBytes;
   private long series;
@@ -51,6 +53,10 @@ public final class FileWriter {
     this.encoder = encoder;
     out.writeInt(0);
     pages = new PageWriter(out);
+  }
+
+  boolean usesEveryKey() {
+    return usedKeys.cardinality() == keys.count();
   }
 
   boolean isEmpty() {
@@ -72,6 +78,7 @@ public final class FileWriter {
   /** Adds a chunk of values within the {@link ChunkLimit}, whose times are those of the run. */
   public void addChunk(
       ColumnWriter metric, int keyRank, int run, Column values, int from, int count) {
+    usedKeys.set(keyRank);
     runs.countPoints(run, count);
     chunkBits += metric.add(keyRank, run, values, from, count, encoder);
   }

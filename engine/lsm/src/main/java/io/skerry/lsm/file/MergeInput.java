@@ -60,12 +60,8 @@ final class MergeInput {
     moveToKey(0);
   }
 
-  /** A file that was cut within its range lists keys whose only chunks were in its neighbours. */
+  /** Even with nothing to erase, a file that was cut within its range may list keys in vain. */
   private void findLiveKeys() {
-    if (retainFromNanos == Long.MIN_VALUE && !surviving.bySeries()) {
-      liveKeys.set(0, index.keyCount());
-      return;
-    }
     boolean allSurvive =
         !surviving.bySeries() && index.runs().earliestEndNanos() >= retainFromNanos;
     while (metrics.next()) {
@@ -77,6 +73,10 @@ final class MergeInput {
         }
       }
     }
+  }
+
+  boolean hasDeadKeys() {
+    return liveKeys.cardinality() < index.keyCount();
   }
 
   private void moveToKey(int from) {

@@ -82,6 +82,18 @@ public record ErasingSource(Source source, Erasure erasure) implements Source {
             .anyMatch(selection -> MergingCursor.open(List.of(source), selection, guard).next());
   }
 
+  /** Whether the index lists a key that a delete names, with or without chunks. */
+  public boolean listsDeletedKey(ScanGuard guard) {
+    DeletedPoints deleted = erasure.deleted();
+    return deleted != null
+        && deleted
+            .selections()
+            .map(selection -> selection.matchers().stream().filter(m -> !m.onMetricName()).toList())
+            .filter(onKeys -> !onKeys.isEmpty())
+            .flatMap(onKeys -> source.scan(ALL_SERIES.withMatchers(onKeys), guard).stream())
+            .anyMatch(scan -> scan.keyCount() > 0);
+  }
+
   /** Whether any chunk begins before its series' cutoff. It reads no points. */
   public boolean holdsExpired(ScanGuard guard) {
     Cutoffs cutoffs = erasure.cutoffs();
