@@ -67,6 +67,16 @@ class SettingsTest {
     assertThat(store.list("cluster/settings/")).hasSize(1);
   }
 
+  @Test
+  void theAuditListsARecentPurgeOfAnOldDelete() throws IOException {
+    AuditLine recent = AuditLine.ofPurge(2_000, 9_000, "");
+    for (AuditLine line :
+        List.of(AuditLine.ofPurge(1_000, 1_500, ""), AuditLine.ofPurge(2_000, 2_500, ""), recent)) {
+      AuditLog.store(store, new AuditLog.Page(List.of(line)));
+    }
+    assertThat(AuditLog.since(store, 8_000)).containsExactly(recent);
+  }
+
   /** A second line, without the selectors, would stand for the erasure in the next restore. */
   @Test
   void anErasureThatARestoreAppliedGetsNoSecondAuditLine() throws IOException {

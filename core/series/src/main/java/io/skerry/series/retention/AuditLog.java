@@ -65,6 +65,22 @@ public final class AuditLog {
     return lines.stream().filter(line -> line.id() >= fromId).sorted(OLDEST_FIRST).toList();
   }
 
+  /**
+   * The lines of what was asked for from a time on, oldest first. A purge has the id of the delete
+   * before it, however old that is, so the last pages from before that time count too.
+   */
+  public static List<AuditLine> since(ObjectStore store, long millis) throws IOException {
+    long fromId =
+        pages(store).stream()
+            .mapToLong(AuditLog::lastIdOf)
+            .filter(id -> id < millis)
+            .max()
+            .orElse(0);
+    return load(store, fromId).stream()
+        .filter(line -> Math.max(line.id(), line.askedAtMillis()) >= millis)
+        .toList();
+  }
+
   /** The keys of the stored pages, oldest first, and of no stray file. */
   public static List<String> pages(ObjectStore store) throws IOException {
     return store.list(PREFIX).stream().filter(KEY.asMatchPredicate()).toList();
@@ -97,6 +113,10 @@ public final class AuditLog {
   public static List<AuditLine> erasuresAmong(List<AuditLine> all) {
     long through = all.stream().filter(AuditLine::isPurge).mapToLong(AuditLine::id).max().orElse(0);
     return all.stream().filter(line -> !line.isPurge() && line.id() <= through).toList();
+  }
+
+  private static long lastIdOf(String page) {
+    return Long.parseUnsignedLong(page, PREFIX.length(), page.lastIndexOf('-'), 16);
   }
 
   private static String keyOf(long lastId) {

@@ -32,7 +32,7 @@ record AuditApi(NodeContext context) {
       @Nullable String start,
       @Nullable String end) {}
 
-  /** Newest first. An id is the time of its delete in milliseconds, or a little more. */
+  /** Newest first. */
   void list(HttpExchange exchange) {
     String last = exchange.parameter("last");
     long millis = last == null ? DEFAULT_PERIOD.toMillis() : Durations.parseMillis(last);
@@ -40,13 +40,13 @@ record AuditApi(NodeContext context) {
       throw new HttpException(400, "last must be a time such as 90d");
     }
     Loop loop = context.loop();
-    long fromId = Math.max(0, loop.wallMillis() - millis);
+    long fromMillis = Math.max(0, loop.wallMillis() - millis);
     loop.post(
         () ->
             loop.offload(
                 Loop.Pool.IO,
                 () -> {
-                  List<AuditLine> lines = AuditLog.load(context.store(), fromId);
+                  List<AuditLine> lines = AuditLog.since(context.store(), fromMillis);
                   AdminApi.respond(
                       exchange, lines.reversed().stream().map(AuditApi::view).toList());
                   return lines;
