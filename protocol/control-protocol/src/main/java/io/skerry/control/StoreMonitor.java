@@ -179,6 +179,11 @@ public final class StoreMonitor {
     }
 
     @Override
+    public void clearUploads() throws IOException {
+      store.clearUploads();
+    }
+
+    @Override
     public void deleteAll(List<String> keys) throws IOException {
       store.deleteAll(keys);
     }

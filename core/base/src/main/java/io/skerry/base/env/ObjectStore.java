@@ -70,6 +70,12 @@ public interface ObjectStore {
     return Optional.empty();
   }
 
+  /**
+   * Leaves nothing of the uploads begun before this call that no listing shows, as after a crash.
+   * One that is still under way gets a moment to finish, and then fails.
+   */
+  default void clearUploads() throws IOException {}
+
   /** Deletes an object if it exists. */
   void delete(String key) throws IOException;
 

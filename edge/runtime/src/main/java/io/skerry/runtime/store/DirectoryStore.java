@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class DirectoryStore implements ObjectStore {
   private static final String STAGING = ".staging";
   private static final Duration ABANDONED_AFTER = Duration.ofHours(1);
+  private static final Duration UPLOAD_GRACE = Duration.ofSeconds(3);
+  private static final Duration UPLOAD_POLL = Duration.ofMillis(20);
 
   /** A cluster's store has the first and a store of backups the second. Neither ever changes. */
   private static final List<String> IDENTITY_KEYS = List.of("cluster/spec", "backup/cluster-id");
@@ -212,6 +215,26 @@ public final class DirectoryStore implements ObjectStore {
     if (Files.deleteIfExists(target)) {
       LocalFile.syncDirectory(parent(target));
     }
+    checkPresent();
+  }
+
+  @Override
+  public void clearUploads() throws IOException {
+    checkPresent();
+    stage();
+    List<Path> begun;
+    try (Stream<Path> uploads = Files.list(staging)) {
+      begun = uploads.toList();
+    }
+    long startNanos = System.nanoTime();
+    while (begun.stream().anyMatch(Files::exists)
+        && System.nanoTime() - startNanos < UPLOAD_GRACE.toNanos()) {
+      LockSupport.parkNanos(UPLOAD_POLL.toNanos());
+    }
+    for (Path upload : begun) {
+      Files.deleteIfExists(upload);
+    }
+    LocalFile.syncDirectory(staging);
     checkPresent();
   }
 

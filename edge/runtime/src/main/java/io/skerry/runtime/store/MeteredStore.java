@@ -147,6 +147,11 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
+  public void clearUploads() throws IOException {
+    store.clearUploads();
+  }
+
+  @Override
   public void delete(String key) throws IOException {
     deletes.measure(
         () -> {

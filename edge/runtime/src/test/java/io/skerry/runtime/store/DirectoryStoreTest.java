@@ -28,6 +28,16 @@ class DirectoryStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void anUploadThatACrashBrokeOffCanBeCleared() throws IOException {
+    ObjectStore store = emptyStore();
+    store.put("a/key", ONE);
+    Path broken = Files.writeString(directory.resolve("store/.staging/broken"), "customer");
+    store.clearUploads();
+    assertThat(broken).doesNotExist();
+    assertThat(store.list("a/")).containsExactly("a/key");
+  }
+
+  @Test
   void aMissingDirectoryNeverPassesForAnEmptyStore() throws IOException {
     ObjectStore store = emptyStore();
     store.put("a/key", ONE);
