@@ -169,6 +169,7 @@ final class ActiveController implements ControllerNode.Duty {
       case ControlMessage.Reports reports -> onReports(reports);
       case ControlMessage.DeleteProgress progress -> deletes.onProgress(progress);
       case ControlMessage.Wiped answer -> deletes.onWiped(answer);
+      case ControlMessage.LateSwept answer -> deletes.onLateSwept(answer);
       case ControlMessage.Call call -> {
         if (call.request() instanceof AdminRequest.FlushAll) {
           // After splits, topic 0 may hold nothing else whose flush would expose a rollback.

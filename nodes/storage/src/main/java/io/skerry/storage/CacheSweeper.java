@@ -60,6 +60,7 @@ final class CacheSweeper {
                 // A file goes once two sweeps have not wanted it.
                 services.files().sweepCache(wanted);
                 services.files().sweepCache(wanted);
+                services.context().disk().syncDirectory();
                 return throughId;
               },
               done -> {

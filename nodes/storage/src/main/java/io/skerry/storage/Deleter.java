@@ -1,12 +1,13 @@
 package io.skerry.storage;
 
 import io.skerry.control.wire.ControlMessage.DeleteProgress;
+import io.skerry.control.wire.ControlMessage.LateSwept;
 import io.skerry.control.wire.ControlMessage.RegionProgress;
-import io.skerry.lsm.Tombstones;
+import io.skerry.control.wire.ControlMessage.SweepLate;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
-import io.skerry.storage.files.Checkpointer;
 import io.skerry.storage.files.PurgeSweep;
+import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
@@ -26,6 +27,7 @@ final class Deleter {
   private final Workers workers;
   private final Regions regions;
   private final Map<Integer, PurgeSweep> sweeps = new HashMap<>();
+  private final Map<Integer, PurgeSweep> lateSweeps = new HashMap<>();
 
   Deleter(Services services, Workers workers, Regions regions) {
     this.services = services;
@@ -55,8 +57,9 @@ final class Deleter {
       long applied = missing.isEmpty() ? deletes.lastId() : missing.getFirst().id() - 1;
       if (leader != null) {
         missing.forEach(delete -> begin(leader, delete));
-        boolean purged = applied >= deletes.purgeThrough() && purge(leader.checkpointer(), deletes);
-        progress.add(new RegionProgress(region.id(), applied, purged ? deletes.purgeThrough() : 0));
+        String awaited = applied >= deletes.purgeThrough() ? purge(leader, deletes) : "a flush";
+        long purged = awaited.isEmpty() ? deletes.purgeThrough() : 0;
+        progress.add(new RegionProgress(region.id(), applied, purged, awaited));
       } else if (region.servesAsFollower()) {
         appliedByFollowers = Math.min(appliedByFollowers, applied);
       }
@@ -72,20 +75,50 @@ final class Deleter {
     }
   }
 
-  /** Takes the purge of a region a step on, and says whether it is complete. */
-  private boolean purge(Checkpointer region, Deletes deletes) {
-    Tombstones tombstones = region.data().manifest().tombstones();
+  /** Takes the purge of a region a step on, and says what it waits for; empty if it is complete. */
+  private String purge(Leader leader, Deletes deletes) {
+    Manifest manifest = leader.data().manifest();
     if (deletes.purgeThrough() == deletes.purgedThrough()
-        || tombstones.appliedThrough() <= deletes.purgedThrough()) {
-      return true;
-    } else if (!tombstones.through(deletes.purgeThrough()).isEmpty()) {
-      workers.files().compactor().offer(region);
-      return false;
+        || manifest.tombstones().appliedThrough() <= deletes.purgedThrough()) {
+      return "";
+    } else if (!manifest.tombstones().through(deletes.purgeThrough()).isEmpty()) {
+      workers.files().compactor().offerForPurge(leader.checkpointer());
+      return "the rewrite of its files";
+    } else if (!sweeps.containsKey(leader.region()) && manifest.definitions().length() > 0) {
+      leader.dropDefinitions();
+      return "a flush";
     }
     return sweeps
         .computeIfAbsent(
-            region.region(),
-            _ -> new PurgeSweep(region, workers.files().janitor(), deletes.purgeThrough()))
+            leader.region(), _ -> sweepOf(leader, deletes.purgeThrough(), PurgeSweep.Scope.ALL))
         .proceed(deletes.hastenedThrough() > deletes.purgedThrough());
+  }
+
+  /** Rids the regions that it leads of what their former leaders stored after the purge's sweep. */
+  LateSwept sweepLate(SweepLate order) {
+    lateSweeps.values().removeIf(sweep -> sweep.isOutdated(order.throughId()));
+    List<Integer> swept = new ArrayList<>();
+    for (Region region : regions.all()) {
+      Leader leader = region.openLeader();
+      if (leader != null && leader.stage().holdsWholeRange() && sweepLate(leader, order)) {
+        swept.add(region.id());
+      }
+    }
+    return new LateSwept(order.throughId(), swept);
+  }
+
+  private boolean sweepLate(Leader leader, SweepLate order) {
+    boolean isFirstLeader = leader.epoch() == 1 && !services.lineage().isChild(leader.region());
+    return isFirstLeader
+        || lateSweeps
+            .computeIfAbsent(
+                leader.region(),
+                _ -> sweepOf(leader, order.throughId(), PurgeSweep.Scope.EARLIER_EPOCHS))
+            .proceed(order.hasten())
+            .isEmpty();
+  }
+
+  private PurgeSweep sweepOf(Leader leader, long throughId, PurgeSweep.Scope scope) {
+    return new PurgeSweep(leader.checkpointer(), services, workers.files(), throughId, scope);
   }
 }

@@ -104,10 +104,13 @@ public final class StorageNode implements Node {
             new Failovers(context, writes.gateways()));
     deleter = new Deleter(services, workers, regions);
     link.onDeleteSurvey(deleter::survey);
+    link.onSweepLate(deleter::sweepLate);
     CacheSweeper sweeper = new CacheSweeper(services, regions, snapshots);
     sweeper.start();
     // Until a node has its regions, a wipe would empty the cache that they are about to need.
-    link.onWipe(wipe -> sweeper.wipe(ready ? wipe.throughId() : 0));
+    // A late upload would reach the cache and the store after the answer.
+    Janitor janitor = workers.files().janitor();
+    link.onWipe(wipe -> sweeper.wipe(ready && !janitor.awaitsLateUpload() ? wipe.throughId() : 0));
     governor = new Governor(services, workers, regions);
     reads = new Reads(services, regions, snapshots, () -> link.lease().held() || !link.hasOrders());
     new ReadService(context, reads, settings.reads());

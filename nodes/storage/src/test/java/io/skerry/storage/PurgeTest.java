@@ -1,5 +1,6 @@
 package io.skerry.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
@@ -19,6 +20,7 @@ import io.skerry.series.retention.Selector;
 import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.RulePurge;
+import io.skerry.storage.manifest.SharedFiles;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.services.Services;
 import java.io.IOException;
@@ -90,6 +92,80 @@ class PurgeTest {
     assertThat(rig.host("s2").disk().filesThatHold("padding")).isNotEmpty();
     rig.world.network().isolate("s2");
 
+    purgePadding();
+
+    Services services = rig.node("s2").services();
+    CacheSweeper sweeper =
+        new CacheSweeper(services, rig.node("s2").regions(), new Snapshots(services));
+    repeatUntil("s2", () -> sweeper.wipe(7) == 7);
+    assertThat(rig.host("s2").disk().filesThatHold("padding")).isEmpty();
+  }
+
+  @Test
+  void noManifestKeepsTheKeysOfABufferThatFilledUp() throws IOException {
+    rig.write(0, 5, 100);
+    rig.host("s1").post(() -> rig.node("s1").regions().get(0).data().freeze());
+    rig.host("s1").post(() -> rig.node("s1").regions().get(0).openLeader().flushThrough(0));
+    rig.await("a flush in mid-numbering", () -> rig.manifest(0).definitions().length() > 0);
+    purgePadding();
+    for (String key : rig.storedObjects(0)) {
+      assertThat(new String(rig.world.store().get(key).orElseThrow(), ISO_8859_1))
+          .as(key)
+          .doesNotContain("padding");
+    }
+    rig.write(0, 2, 0);
+    rig.lead("s2", 0);
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void aReaderDoesNotHoldUpAPurge() {
+    rig.write(0, 5, 100);
+    rig.flush(0);
+    String replaced = rig.manifest(0).files().getFirst().name();
+    assertThat(rig.pin("s1", 0, false)).isPresent();
+    purgePadding();
+    assertThat(rig.storedObjects(0)).doesNotContain(replaced);
+  }
+
+  @Test
+  void aNodeThatIsShortOfMemoryPurges() {
+    rig.write(0, 5, 100);
+    rig.flush(0);
+    long withPadding = points();
+    rig.host("s1").post(() -> rig.memory("s1").addInFlight(rig.memory("s1").slowLevel() + 1));
+    purgePadding();
+    assertThat(points()).isEqualTo(withPadding - 5);
+  }
+
+  /** Flushes come faster than merges end, so one is always due. */
+  @Test
+  void aRegionThatAlwaysHasAMergeDuePurges() {
+    rig.write(0, 5, 100);
+    rig.flush(0);
+    rig.world.store().setLatency(Duration.ofMillis(20));
+    rig.keepWriting(
+        15,
+        () -> {
+          rig.sender.write(0, 0);
+          rig.askToFlush(0);
+        });
+    rig.runMillis(1_000);
+    purgePadding();
+    rig.stopWriting();
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void sharedFilesThatHaveLostTheirFirstPartAreRewritten() {
+    FileInfo own = new FileInfo("regions/1/1-1.data", 9, 1, 0, 1, 1, 0, false, 0, List.of());
+    FileInfo shared = new FileInfo("regions/0/1-7.data", 9, 1, 0, 1, 1, 1, false, 0, List.of());
+    assertThat(
+            SharedFiles.planRewrite(List.of(own, shared), 1, Long.MIN_VALUE).orElseThrow().inputs())
+        .contains(shared);
+  }
+
+  private void purgePadding() {
     Selector padding = Selector.of(List.of(Matcher.metric("padding")));
     Deletion deletion = new Deletion(List.of(padding), Long.MIN_VALUE, Long.MAX_VALUE);
     Deletes deletes = Deletes.NONE.with(1, 7, deletion, Deletes.Reach.EVERYWHERE).purging(true);
@@ -97,12 +173,6 @@ class PurgeTest {
     StorageNode leader = rig.node("s1");
     rig.host("s1").post(() -> leader.services().removals().update(settings));
     repeatUntil("s1", () -> leader.deleter().survey().regions().getFirst().purgedThrough() == 7);
-
-    Services services = rig.node("s2").services();
-    CacheSweeper sweeper =
-        new CacheSweeper(services, rig.node("s2").regions(), new Snapshots(services));
-    repeatUntil("s2", () -> sweeper.wipe(7) == 7);
-    assertThat(rig.host("s2").disk().filesThatHold("padding")).isEmpty();
   }
 
   /** Runs a step on a node's loop, as the controller's messages would. */

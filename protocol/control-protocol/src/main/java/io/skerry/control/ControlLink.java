@@ -210,7 +210,7 @@ public abstract class ControlLink {
       case ControlMessage.Testimony answer -> lease.onAnswer(from, answer);
       case ControlMessage.Wipe wipe ->
           channel.send(
-              from, new ControlMessage.Wiped(context.self().id(), wiper.applyAsLong(wipe)));
+              from, new ControlMessage.Wiped(context.self().id(), wiper.applyAsLong(wipe), true));
       case Ack ack when ack.session().equals(session) -> onAck(ack);
       case Update update when update.session().equals(session) -> {
         if (update.delta().follows(received)) {

@@ -15,6 +15,7 @@ import io.skerry.control.wire.RegionReport;
 import io.skerry.control.wire.RollCallMessage;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class StorageLink extends ControlLink {
   private final Network.Channel<RollCallMessage> rollCall;
   private FeedCursor cursor = new FeedCursor(reports);
   private @Nullable Supplier<ControlMessage.DeleteProgress> deleter;
+  private @Nullable Function<ControlMessage.SweepLate, ControlMessage.LateSwept> lateSweeper;
   private boolean sendScheduled;
   private boolean hasOrders;
 
@@ -103,6 +105,10 @@ public final class StorageLink extends ControlLink {
     deleter = answer;
   }
 
+  public void onSweepLate(Function<ControlMessage.SweepLate, ControlMessage.LateSwept> step) {
+    lateSweeper = step;
+  }
+
   /** Whether this process has had its orders, even if there are none. */
   public boolean hasOrders() {
     return hasOrders;
@@ -157,6 +163,8 @@ public final class StorageLink extends ControlLink {
           listener.onSealWanted(seal.region());
       case ControlMessage.ProbeStore(long round) -> store.probe(round, done -> send(from, done));
       case ControlMessage.DeleteSurvey _ when deleter != null -> send(from, deleter.get());
+      case ControlMessage.SweepLate order when lateSweeper != null ->
+          send(from, lateSweeper.apply(order));
       case ControlMessage.Flush flush when flush.session().equals(session()) -> {
         for (int i = 0; i < flush.regions().length; i++) {
           listener.onFlushWanted(flush.regions()[i], flush.sequences()[i]);

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  *     regions' tombstones are all that an applied delete needs
  * @param appliedThrough every region has committed these, and no read shows their points
  * @param purgeThrough these are to be purged from the store
- * @param hastenedThrough for these, replaced objects are not kept for readers on other nodes
+ * @param hastenedThrough an operator wants these purged now, so replaced objects are not kept for
+ *     readers
  * @param purgedThrough the store holds nothing of these
  */
 public record Deletes(
@@ -81,10 +82,14 @@ public record Deletes(
         purgedThrough);
   }
 
-  /** Has every delete so far purged. */
+  /**
+   * Has every delete so far purged. A purge that is under way keeps its goal, or a stream of
+   * requests would never let it end: {@link #hastenedThrough} then says that another is owed.
+   */
   public Deletes purging(boolean hasten) {
+    long goal = purgedThrough < purgeThrough ? purgeThrough : lastId();
     return new Deletes(
-        list, appliedThrough, lastId(), hasten ? lastId() : hastenedThrough, purgedThrough);
+        list, appliedThrough, goal, hasten ? lastId() : hastenedThrough, purgedThrough);
   }
 
   /**

@@ -43,7 +43,7 @@ record DeleteApi(
    * @param state {@code applying}, {@code hidden}, {@code purging} or {@code purged}
    * @param regionsLeft those that have yet to apply it or, once all have, to purge it
    * @param purgeBy when its purge starts at the latest, while it waits for that
-   * @param waitingFor where it may still lie, once it is purged from every region
+   * @param waitingFor what its purge waits for
    */
   record View(
       long id,
@@ -176,7 +176,7 @@ record DeleteApi(
     Deletes.Delete delete = all.list().get(index);
     Deletion deletion = delete.deletion();
     Instant requested = Instant.ofEpochMilli(delete.startedAtMillis());
-    boolean waits = delete.id() > all.purgeThrough();
+    boolean waits = delete.id() > Math.max(all.purgeThrough(), all.hastenedThrough());
     boolean lingers =
         !listing.lingering().isEmpty()
             && delete.id() > listing.lingeringAfter()
@@ -189,6 +189,7 @@ record DeleteApi(
     } else {
       state = lingers ? "purging" : "purged";
     }
+    String awaited = lingers ? listing.lingering() : listing.awaited();
     return new View(
         delete.id(),
         state,
@@ -198,7 +199,7 @@ record DeleteApi(
         requested.toString(),
         waits ? requested.plusMillis(listing.purgeDelayMillis()).toString() : null,
         listing.regionsLeft().get(index),
-        lingers ? listing.lingering() : null);
+        awaited.isEmpty() || !state.equals("purging") ? null : awaited);
   }
 
   static @Nullable String time(long nanos) {

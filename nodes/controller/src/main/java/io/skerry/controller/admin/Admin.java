@@ -123,7 +123,11 @@ public final class Admin {
         break;
       }
       FlushAll flush = flushes.get(oldest.getKey());
-      String detail = flush == null ? "it goes on" : "regions such as " + flush.laggards() + " lag";
+      String detail =
+          flush == null
+              ? "it goes on"
+                  + deletes.awaitedBy(oldest.getKey()).map(", and waits for "::concat).orElse("")
+              : "regions such as " + flush.laggards() + " lag";
       answer(
           oldest.getKey(),
           new Failed(Failed.Kind.TIMED_OUT, "not done after " + TIMEOUT_SECONDS + " s; " + detail));

@@ -24,6 +24,7 @@ final class AuditWriter {
   private final SettingsKeeper settings;
   private long version = -1;
   private boolean due;
+  private long firstPurgeId = Long.MAX_VALUE;
   private boolean writing;
   private long retryAt;
 
@@ -38,9 +39,20 @@ final class AuditWriter {
     if (current.version() != version) {
       version = current.version();
       AuditLog.Page page = current.get(AuditLog.RECENT);
-      due = page.lines().stream().anyMatch(AuditLine::isPurge) || bytesIn(current) >= PAGE_BYTES;
+      firstPurgeId =
+          page.lines().stream()
+              .filter(AuditLine::isPurge)
+              .mapToLong(AuditLine::id)
+              .min()
+              .orElse(Long.MAX_VALUE);
+      due = firstPurgeId < Long.MAX_VALUE || bytesIn(current) >= PAGE_BYTES;
     }
     return due && around.context().formats().allows(AuditLog.Page.class);
+  }
+
+  /** Whether the line of a purge up to this id has yet to be moved. */
+  boolean owesPurge(long throughId) {
+    return behind() && firstPurgeId <= throughId;
   }
 
   void tick() {

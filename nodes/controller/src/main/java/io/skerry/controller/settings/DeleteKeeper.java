@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,8 @@ public final class DeleteKeeper {
   /** Surveys come each tick for this long after a request, and then once a second. */
   private static final int EAGER_TICKS = 2 * Ticks.PER_SECOND;
 
+  private static final int REGIONS_NAMED = 3;
+
   private record Waiter(long id, boolean forPurge, long askedAt, Consumer<AdminReply> onDone) {}
 
   private record Asked(
@@ -56,6 +59,7 @@ public final class DeleteKeeper {
   private final RegionMap regions;
   private final SettingsKeeper settings;
   private final AuditWriter audit;
+  private final LateSweeps lateSweeps;
   private final TraceKeeper traces;
   private final FillPermits fills;
   private final Metrics.Gauge unpurgedGauge;
@@ -70,6 +74,10 @@ public final class DeleteKeeper {
   private final Map<Integer, Long> applied = new HashMap<>();
 
   private final Map<Integer, Long> purged = new HashMap<>();
+
+  /** By region: what its purge was last said to wait for, and on which node. */
+  private final Map<Integer, String> awaited = new HashMap<>();
+
   private Deletes deletes = Deletes.NONE;
   private DeleteBacklog backlog = DeleteBacklog.SETTING.fallback();
   private long version;
@@ -89,7 +97,8 @@ public final class DeleteKeeper {
     this.regions = regions;
     this.settings = settings;
     audit = new AuditWriter(around, settings);
-    traces = new TraceKeeper(around, roster, settings);
+    lateSweeps = new LateSweeps(around, roster, regions);
+    traces = new TraceKeeper(around, roster, settings, lateSweeps);
     fills = new FillPermits(around.loop(), settings);
     unpurgedGauge =
         around
@@ -121,7 +130,9 @@ public final class DeleteKeeper {
         reply -> {
           if (reply instanceof AdminReply.Done) {
             traces.lookAgain();
-            await(callId, new Waiter(current().purgeThrough(), true, around.ticks().now(), onDone));
+            await(
+                callId,
+                new Waiter(current().hastenedThrough(), true, around.ticks().now(), onDone));
           } else {
             onDone.accept(reply);
           }
@@ -159,7 +170,38 @@ public final class DeleteKeeper {
             .toList(),
         PURGE_DELAY.toMillis(),
         traces.lingering(),
-        traces.goneThrough());
+        traces.goneThrough(),
+        awaitedInRegions(now));
+  }
+
+  /** What the purge that a call asked for still waits for; empty for any other call. */
+  public Optional<String> awaitedBy(long callId) {
+    return Optional.ofNullable(waiters.get(callId))
+        .filter(Waiter::forPurge)
+        .map(
+            waiter ->
+                waiter.id > current().purgedThrough()
+                    ? awaitedInRegions(current())
+                    : traces.lingering())
+        .filter(cause -> !cause.isEmpty());
+  }
+
+  private String awaitedInRegions(Deletes now) {
+    RegionLayout layout = regions.layout();
+    return layout
+        .leaves()
+        .filter(
+            leaf ->
+                now.purgedThrough() < now.purgeThrough()
+                    && reportedFor(layout, leaf, purged) < now.purgeThrough())
+        .limit(REGIONS_NAMED)
+        .mapToObj(
+            leaf -> "region " + leaf + awaited.getOrDefault(leaf, ": a report from its leader"))
+        .collect(Collectors.joining("; "));
+  }
+
+  public void onLateSwept(ControlMessage.LateSwept answer) {
+    lateSweeps.onSwept(answer);
   }
 
   public void onWiped(ControlMessage.Wiped answer) {
@@ -170,6 +212,11 @@ public final class DeleteKeeper {
     for (ControlMessage.RegionProgress region : progress.regions()) {
       applied.merge(region.region(), region.appliedThrough(), Math::max);
       purged.merge(region.region(), region.purgedThrough(), Math::max);
+      if (region.awaited().isEmpty()) {
+        awaited.remove(region.region());
+      } else {
+        awaited.put(region.region(), " on " + progress.node() + ": " + region.awaited());
+      }
     }
     appliedByFollowers.put(progress.node(), progress.appliedByFollowers());
   }
@@ -192,12 +239,12 @@ public final class DeleteKeeper {
       return;
     }
     boolean purging = now.purgedThrough() < now.purgeThrough();
+    if (!purging && (now.hastenedThrough() > now.purgedThrough() || isPurgeDue())) {
+      record(old -> old.purging(false));
+    }
     if (purging || now.appliedThrough() < now.lastId() || behind(applied, now.lastId()) > 0) {
       recordProgress(now);
       survey();
-    }
-    if (!purging && isPurgeDue()) {
-      record(old -> old.purging(false));
     }
   }
 
@@ -277,7 +324,7 @@ public final class DeleteKeeper {
           ? Optional.of(new AdminReply.Done())
           : Optional.empty();
     }
-    return waiter.id <= now.purgedThrough() && !audit.behind()
+    return waiter.id <= now.purgedThrough() && !audit.owesPurge(waiter.id)
         ? traces.outcome(waiter.id, waiter.askedAt)
         : Optional.empty();
   }
@@ -324,15 +371,11 @@ public final class DeleteKeeper {
   /** A child takes over its parent's last manifest, and so all that the parent has reported. */
   private LongStream ofEachRegion(Map<Integer, Long> reported) {
     RegionLayout layout = regions.layout();
-    return layout
-        .leaves()
-        .mapToLong(
-            leaf ->
-                layout
-                    .lineage(leaf)
-                    .mapToLong(id -> reported.getOrDefault(id, 0L))
-                    .max()
-                    .orElseThrow());
+    return layout.leaves().mapToLong(leaf -> reportedFor(layout, leaf, reported));
+  }
+
+  static long reportedFor(RegionLayout layout, int leaf, Map<Integer, Long> reported) {
+    return layout.lineage(leaf).mapToLong(id -> reported.getOrDefault(id, 0L)).max().orElseThrow();
   }
 
   private int behind(Map<Integer, Long> byRegion, long id) {

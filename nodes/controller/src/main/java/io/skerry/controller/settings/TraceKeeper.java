@@ -7,6 +7,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminReply.Failed;
 import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.RegionReport;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.process.Surroundings;
@@ -16,9 +17,11 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Traces;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,13 +46,24 @@ final class TraceKeeper {
   /** How long a node may be down, or one of 0.4.0 silent, before a purge is answered without it. */
   private static final int PATIENCE_TICKS = 5 * Ticks.PER_SECOND;
 
+  /** The same for a node that is not ready, as each is for a while after its start. */
+  private static final int UNREADY_PATIENCE_TICKS = 20 * Ticks.PER_SECOND;
+
   /** The format level from which every node answers a {@link ControlMessage.Wipe}. */
   private static final int ALL_ANSWER = 2;
 
   private final Surroundings around;
   private final Roster roster;
   private final SettingsKeeper settings;
+  private final LateSweeps lateSweeps;
   private final Map<String, Long> wipedByNode = new HashMap<>();
+
+  /** The nodes whose release knows {@link ControlMessage.SweepLate}. */
+  private final Set<String> lateSweepers = new HashSet<>();
+
+  /** Since when each node that owes a wipe has been up, but not ready. */
+  private final Map<String, Long> unreadySince = new HashMap<>();
+
   private Traces traces = Traces.NONE;
   private Deletes deletes = Deletes.NONE;
   private long version;
@@ -66,7 +80,8 @@ final class TraceKeeper {
   private boolean looking;
   private String lookFailure = "";
 
-  TraceKeeper(Surroundings around, Roster roster, SettingsKeeper settings) {
+  TraceKeeper(Surroundings around, Roster roster, SettingsKeeper settings, LateSweeps lateSweeps) {
+    this.lateSweeps = lateSweeps;
     this.around = around;
     this.roster = roster;
     this.settings = settings;
@@ -75,6 +90,11 @@ final class TraceKeeper {
 
   void onWiped(ControlMessage.Wiped answer) {
     wipedByNode.merge(answer.node(), answer.throughId(), Math::max);
+    if (answer.sweepsLate()) {
+      lateSweepers.add(answer.node());
+    } else {
+      lateSweepers.remove(answer.node());
+    }
   }
 
   /** An operator is waiting, and may have removed old versions. */
@@ -88,11 +108,20 @@ final class TraceKeeper {
     long wiped = traces.wipedThrough();
     if (wiped >= deletes.purgedThrough()) {
       calmAt = ticks.now();
+      unreadySince.clear();
     } else {
+      boolean hasten = deletes.hastenedThrough() > wiped || ticks.since(calmAt) > UNHURRIED_TICKS;
       if (ticks.since(purgedAt) < PATIENCE_TICKS || ticks.every(Ticks.PER_SECOND)) {
-        askNodes(deletes.hastenedThrough() > wiped || ticks.since(calmAt) > UNHURRIED_TICKS);
+        askNodes(hasten);
       }
       wiped = holders().stream().mapToLong(this::wipedBy).min().orElse(wiped);
+      if (allSweepLate()) {
+        long due = wiped > traces.wipedThrough() ? wiped : 0;
+        wiped =
+            Math.max(
+                traces.wipedThrough(),
+                lateSweeps.proceed(due, deletes.hastenedThrough() > traces.wipedThrough()));
+      }
     }
     boolean news = wiped > traces.wipedThrough() && lookFailure.isEmpty();
     boolean open = wiped > traces.goneThrough();
@@ -113,12 +142,14 @@ final class TraceKeeper {
     List<String> nodes =
         behind(deletes.purgedThrough()).stream()
             .limit(10)
-            .map(node -> node.id() + (node.down() ? " (down: start it, or forget it)" : ""))
+            .map(node -> node.id() + hindrance(node))
             .toList();
     if (traces.goneThrough() >= deletes.purgedThrough()) {
       return "";
     } else if (!nodes.isEmpty()) {
       return "the disks of " + String.join(", ", nodes);
+    } else if (allSweepLate() && !lateSweeps.awaited().isEmpty()) {
+      return "the deletion of what former leaders have left in regions " + lateSweeps.awaited();
     } else if (!lookFailure.isEmpty()) {
       return "the bucket's old versions, which cannot be listed: " + lookFailure;
     }
@@ -138,7 +169,7 @@ final class TraceKeeper {
     List<Member> behind = behind(throughId);
     boolean awaitsNodes =
         !behind.isEmpty()
-            && behind.stream().allMatch(Member::down)
+            && behind.stream().allMatch(this::cannotWipe)
             && around.ticks().since(Math.max(askedAt, purgedAt)) >= PATIENCE_TICKS;
     boolean looked = behind.isEmpty() && lookedAt > askedAt;
     if (awaitsNodes || (looked && !lookFailure.isEmpty())) {
@@ -153,9 +184,47 @@ final class TraceKeeper {
     return new Failed(kind, "the purge goes on, and waits for " + lingering());
   }
 
+  private boolean allSweepLate() {
+    return holders().stream()
+        .allMatch(node -> node.role() != Role.STORAGE || lateSweepers.contains(node.id()));
+  }
+
+  private String hindrance(Member node) {
+    if (node.down()) {
+      return " (down: start it, or forget it)";
+    }
+    return unreadySince.containsKey(node.id()) ? " (not ready)" : "";
+  }
+
+  private boolean cannotWipe(Member node) {
+    Long since = unreadySince.get(node.id());
+    return node.down() || (since != null && around.ticks().since(since) >= UNREADY_PATIENCE_TICKS);
+  }
+
+  /** Until it has heard that it is deposed, it cannot tell that its uploads are late. */
+  private static boolean mayLeadUnduly(Member node) {
+    Member.Incarnation process = node.process;
+    return node.role() == Role.STORAGE
+        && (process == null
+            || !process.reported()
+            || process.reports.keySet().stream()
+                .anyMatch(
+                    region ->
+                        !node.leads.contains(region)
+                            && (node.reports(region, RegionReport.Phase.LEADING)
+                                || node.reports(region, RegionReport.Phase.OPENING))));
+  }
+
   private void askNodes(boolean hasten) {
+    for (Member node : holders()) {
+      if (node.up() && node.process != null && !node.process.ready) {
+        unreadySince.putIfAbsent(node.id(), around.ticks().now());
+      } else {
+        unreadySince.remove(node.id());
+      }
+    }
     for (Member node : behind(deletes.purgedThrough())) {
-      if (node.up()) {
+      if (node.up() && !mayLeadUnduly(node)) {
         around
             .link()
             .send(node.address(), new ControlMessage.Wipe(deletes.purgedThrough(), hasten));
@@ -179,6 +248,7 @@ final class TraceKeeper {
         around.context().formats().level() < ALL_ANSWER
             && node.up()
             && !wipedByNode.containsKey(node.id())
+            && !mayLeadUnduly(node)
             && around.ticks().since(purgedAt) >= PATIENCE_TICKS;
     return cannot
         ? deletes.purgedThrough()
@@ -193,7 +263,10 @@ final class TraceKeeper {
         .loop()
         .offload(
             Loop.Pool.BACKGROUND,
-            () -> around.context().store().oldVersions(FOLDERS),
+            () -> {
+              around.context().store().clearUploads();
+              return around.context().store().oldVersions(FOLDERS);
+            },
             found ->
                 settings.store(
                     stored ->

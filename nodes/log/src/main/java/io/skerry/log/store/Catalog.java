@@ -210,6 +210,8 @@ final class Catalog {
                 delete(file);
               }
             }
+            // A wipe counts on it that no power loss brings them back.
+            context.disk().syncDirectory();
             return garbage;
           },
           deleted -> {

@@ -17,6 +17,8 @@ import io.skerry.storage.services.Backoff;
 import io.skerry.storage.services.Services;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,7 @@ public final class Checkpointer {
   private final Backoff backoff = new Backoff();
   private final RulePurge rulePurge = new RulePurge();
   private final Flusher.Turn turn = new Flusher.Turn();
+  private final Compactor.Turns rewriteTurns = new Compactor.Turns();
   private boolean rewritesAllowed;
   private boolean publishing;
   private boolean closed;
@@ -90,6 +93,10 @@ public final class Checkpointer {
 
   public RegionDeletes deletes() {
     return changes.deletes();
+  }
+
+  Compactor.Turns rewriteTurns() {
+    return rewriteTurns;
   }
 
   RulePurge rulePurge() {
@@ -161,6 +168,26 @@ public final class Checkpointer {
     return data.checkpoint().sequence() >= intake.logged();
   }
 
+  /** Runs a job that stores an object, which may land after the epoch has ended. */
+  <T> void upload(
+      Loop.Pool pool, Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
+    Janitor janitor = workers.janitor();
+    janitor.onUploadBegun(this);
+    services
+        .loop()
+        .offload(
+            pool,
+            job,
+            result -> {
+              janitor.onUploadEnded(this);
+              onDone.accept(result);
+            },
+            failure -> {
+              janitor.onUploadEnded(this);
+              onFailure.accept(failure);
+            });
+  }
+
   boolean isFlushed(RegionData.Frozen frozen) {
     return changes.isFlushed(frozen);
   }
@@ -172,6 +199,11 @@ public final class Checkpointer {
       changes.onFlushed(frozen, file);
       publish();
     }
+  }
+
+  /** The entries after this one number their keys anew. */
+  public void onNumberingEnded(long sequence) {
+    changes.onNumberingEnded(sequence);
   }
 
   public void allowRewrites(boolean allowed) {
@@ -240,7 +272,7 @@ public final class Checkpointer {
     publishing = true;
     String key = objects.reserveManifest(manifest.sequence(), sealed);
     Loop loop = services.loop();
-    loop.offload(
+    upload(
         Loop.Pool.IO,
         () -> manifest.save(services.context().store(), key),
         _ -> {

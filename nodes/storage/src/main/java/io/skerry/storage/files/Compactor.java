@@ -41,6 +41,12 @@ public final class Compactor {
     FileSet note(FileSet set, List<FileInfo> outputs);
   }
 
+  /** Shares one region's rewrites between its merges and a purge. */
+  static final class Turns {
+    private boolean purgeWaits;
+    private boolean purgeHadLast;
+  }
+
   private final Services services;
   private final Consumer<ClusterSettings> onSettings;
   private final SequencedMap<Integer, Checkpointer> queue = new LinkedHashMap<>();
@@ -60,24 +66,32 @@ public final class Compactor {
     }
   }
 
+  /** As {@link #offer}, for a purge: it gets every other turn, and waits for no flush. */
+  public void offerForPurge(Checkpointer region) {
+    region.rewriteTurns().purgeWaits = true;
+    offer(region);
+  }
+
   /**
    * Starts what it can. While flushes lag, the store's bandwidth is left to them, unless a region
-   * has so many files that its reads suffer.
+   * has so many files that its reads suffer, or a purge waits for it.
    */
   public void fillSlots() {
     boolean flushesLag = services.memory().used() > services.memory().slowLevel();
     int manyFiles = MERGES_PUT_OFF * services.settings().lsm().mergeFiles();
     for (int left = queue.size(); left > 0 && running < SLOTS && !queue.isEmpty(); left--) {
       Checkpointer region = queue.pollFirstEntry().getValue();
-      if (flushesLag && !region.closed() && region.data().manifest().files().size() < manyFiles) {
+      boolean mergesWait =
+          flushesLag && !region.closed() && region.data().manifest().files().size() < manyFiles;
+      if (mergesWait && !region.rewriteTurns().purgeWaits) {
         queue.put(region.region(), region);
       } else if (region.beginRewrite()) {
-        rewrite(region);
+        rewrite(region, mergesWait);
       }
     }
   }
 
-  private void rewrite(Checkpointer region) {
+  private void rewrite(Checkpointer region, boolean mergesWait) {
     FileSet set = region.data().manifest().fileSet();
     Cutoffs cutoffs = services.removals().purgeable();
     long retainFromNanos = cutoffs.earliestNanos();
@@ -96,8 +110,13 @@ public final class Compactor {
       return;
     }
     LsmSettings lsm = services.removals().adjust(services.settings().lsm());
+    Turns turns = region.rewriteTurns();
+    boolean purgesTurn = turns.purgeWaits && (mergesWait || !turns.purgeHadLast);
+    turns.purgeHadLast = purgesTurn;
+    turns.purgeWaits = false;
     Optional<Compaction> planned =
         CompactionPlanner.plan(set.files(), retainFromNanos, lsm)
+            .filter(_ -> !purgesTurn)
             .or(() -> SharedFiles.planRewrite(set.files(), region.region(), retainFromNanos));
     if (planned.isPresent()) {
       running++;
@@ -112,7 +131,14 @@ public final class Compactor {
         .or(
             () ->
                 region.rulePurge().plan(set, cutoffs, lsm.window(), services.settings().flushAge()))
-        .ifPresentOrElse(purge -> search(region, purge, cutoffs), region::cancelRewrite);
+        .ifPresentOrElse(
+            purge -> search(region, purge, cutoffs),
+            () -> {
+              region.cancelRewrite();
+              if (purgesTurn) {
+                queue.put(region.region(), region);
+              }
+            });
   }
 
   private Erasures erasures(Checkpointer region, Cutoffs cutoffs) {
@@ -198,8 +224,7 @@ public final class Compactor {
   /** Each output is a job of its own, so flushes get the pool in between and a move ends it. */
   private void writeNext(Checkpointer region, Compaction compaction, Merge merge, Outcome outcome) {
     String key = region.objects().reserveFile();
-    Loop loop = services.loop();
-    loop.offload(
+    region.upload(
         Loop.Pool.BACKGROUND,
         () -> merge.writeNext(key),
         output -> {

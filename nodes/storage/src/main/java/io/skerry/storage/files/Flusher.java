@@ -126,7 +126,7 @@ public final class Flusher {
     String key = region.objects().reserveFile();
     Loop loop = services.loop();
     long startNanos = loop.nowNanos();
-    loop.offload(
+    region.upload(
         Loop.Pool.FLUSH,
         () -> services.files().flush(content, key),
         file -> {

@@ -9,7 +9,9 @@ import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.SharedFiles;
 import io.skerry.storage.services.Services;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,7 +20,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,10 @@ public final class Janitor {
 
   private record Sweep(Checkpointer region, long dueNanos) {}
 
-  private record UrgentSweep(Checkpointer region, Consumer<List<String>> onGarbage) {}
+  /** A region's garbage, and all that its ancestors still store. */
+  record Leftovers(List<String> own, List<String> ofAncestors) {}
+
+  private record UrgentSweep(Checkpointer region, Consumer<Leftovers> onGarbage) {}
 
   private record Found(List<String> own, SharedFiles.Listing ofAncestors) {}
 
@@ -52,13 +56,20 @@ public final class Janitor {
   private final Snapshots snapshots;
   private final SequencedMap<String, Long> dueNanos = new LinkedHashMap<>();
   private final SequencedMap<Integer, Sweep> sweeps = new LinkedHashMap<>();
-  private final SequencedMap<Integer, UrgentSweep> urgentSweeps = new LinkedHashMap<>();
+  private final Deque<UrgentSweep> urgentSweeps = new ArrayDeque<>();
   private final Set<String> hastened = new HashSet<>();
+
+  /** The queued objects that no longer wait for readers on this node. */
+  private final Set<String> overdue = new HashSet<>();
+
+  /** The epoch of each upload that is under way. */
+  private final List<Checkpointer> uploads = new ArrayList<>();
 
   /** When each hold of the latest listing was first seen. */
   private final Map<String, Long> holdSeenNanos = new HashMap<>();
 
   private boolean busy;
+  private boolean deletedLast;
 
   public Janitor(Services services, Snapshots snapshots) {
     this.services = services;
@@ -78,12 +89,22 @@ public final class Janitor {
     }
   }
 
-  /**
-   * Sweeps a region ahead of the others, and reports its garbage and all that its ancestors still
-   * store.
-   */
-  void sweepNow(Checkpointer region, Consumer<List<String>> onGarbage) {
-    urgentSweeps.put(region.region(), new UrgentSweep(region, onGarbage));
+  void onUploadBegun(Checkpointer region) {
+    uploads.add(region);
+  }
+
+  void onUploadEnded(Checkpointer region) {
+    uploads.remove(region);
+  }
+
+  /** Whether an epoch that has ended may yet store an object. */
+  public boolean awaitsLateUpload() {
+    return uploads.stream().anyMatch(Checkpointer::closed);
+  }
+
+  /** Sweeps a region ahead of the others. */
+  void sweepNow(Checkpointer region, Consumer<Leftovers> onGarbage) {
+    urgentSweeps.add(new UrgentSweep(region, onGarbage));
     work();
   }
 
@@ -91,12 +112,18 @@ public final class Janitor {
     return dueNanos.containsKey(key);
   }
 
-  /** Gives readers on other nodes no more time with these objects. Manifests must lead. */
+  /** Has these objects deleted when they are due, even if this node's readers hold them. */
+  void stopSparing(List<String> keys) {
+    keys.stream().filter(this::willDelete).forEach(overdue::add);
+  }
+
+  /** Gives readers and backups no more time with these objects. Manifests must lead. */
   void hasten(List<String> keys) {
     long now = services.loop().nowNanos();
     List<String> queued = keys.stream().filter(this::willDelete).toList();
     queued.reversed().forEach(key -> dueNanos.putFirst(key, now));
     hastened.addAll(queued);
+    stopSparing(queued);
     work();
   }
 
@@ -107,17 +134,23 @@ public final class Janitor {
     }
     long now = services.loop().nowNanos();
     List<String> due = deletable(now);
-    if (!due.isEmpty()) {
+    // On a busy node some deletion is always due, so they take turns with urgent sweeps.
+    deletedLast = !due.isEmpty() && (urgentSweeps.isEmpty() || !deletedLast);
+    if (deletedLast) {
       delete(due);
       return;
     }
     if (!urgentSweeps.isEmpty()) {
-      UrgentSweep urgent = urgentSweeps.pollFirstEntry().getValue();
+      UrgentSweep urgent = urgentSweeps.removeFirst();
       sweep(
           urgent.region,
           true,
           urgent.onGarbage,
-          () -> urgentSweeps.putIfAbsent(urgent.region.region(), urgent));
+          () -> {
+            if (!urgent.region.closed()) {
+              urgentSweeps.add(urgent);
+            }
+          });
     }
     while (!busy && !sweeps.isEmpty() && sweeps.firstEntry().getValue().dueNanos - now <= 0) {
       Checkpointer region = sweeps.pollFirstEntry().getValue().region;
@@ -139,7 +172,11 @@ public final class Janitor {
     if (due.isEmpty()) {
       return due;
     }
-    List<String> inUse = due.stream().filter(snapshots.filesInUse()::contains).toList();
+    List<String> inUse =
+        due.stream()
+            .filter(snapshots.filesInUse()::contains)
+            .filter(key -> !overdue.contains(key))
+            .toList();
     inUse.forEach(key -> dueNanos.putLast(key, afterDelay()));
     due.removeAll(inUse);
     return due;
@@ -188,6 +225,7 @@ public final class Janitor {
   private void putBack(List<String> tried, List<String> left) {
     tried.forEach(dueNanos::remove);
     tried.forEach(hastened::remove);
+    tried.forEach(overdue::remove);
     left.forEach(this::deleteLater);
   }
 
@@ -203,7 +241,7 @@ public final class Janitor {
   private void sweep(
       Checkpointer region,
       boolean everyAncestor,
-      Consumer<List<String>> onGarbage,
+      Consumer<Leftovers> onGarbage,
       Runnable tryAgain) {
     busy = true;
     ObjectStore store = services.context().store();
@@ -221,8 +259,7 @@ public final class Janitor {
               if (!region.closed()) {
                 List<String> garbage = region.objects().garbageAmong(found.own);
                 region.discard(garbage);
-                onGarbage.accept(
-                    Stream.concat(garbage.stream(), found.ofAncestors.stored().stream()).toList());
+                onGarbage.accept(new Leftovers(garbage, found.ofAncestors.stored()));
               }
               busy = false;
               work();

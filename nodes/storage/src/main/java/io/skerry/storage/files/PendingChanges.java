@@ -43,6 +43,9 @@ final class PendingChanges {
 
   private Rewrite rewrite = new Rewrite.None();
 
+  /** No later entry uses the numbers of this one, or of those before it. */
+  private long numberingEndedAt = -1;
+
   PendingChanges(RegionData data) {
     this.data = data;
   }
@@ -53,6 +56,10 @@ final class PendingChanges {
 
   boolean isFlushed(RegionData.Frozen frozen) {
     return frozen.buffer() == null || flushed.containsKey(frozen.lastSequence());
+  }
+
+  void onNumberingEnded(long sequence) {
+    numberingEndedAt = sequence;
   }
 
   void onFlushed(RegionData.Frozen frozen, FileInfo file) {
@@ -98,6 +105,10 @@ final class PendingChanges {
     }
     Tombstones tombstones =
         deletes.addTo(deletes.withMissed(set, current.marks()), sequence, files.size());
+    boolean dropsDefinitions = sequence == numberingEndedAt && definitions.length() > 0;
+    if (dropsDefinitions) {
+      definitions = Slice.EMPTY;
+    }
     boolean withDelete = tombstones.appliedThrough() > current.tombstones().appliedThrough();
     return new Draft(
         new Manifest(
@@ -109,7 +120,7 @@ final class PendingChanges {
             tombstones,
             set.rules()),
         withRewrite,
-        withRewrite || withDelete || sequence > current.sequence());
+        withRewrite || withDelete || dropsDefinitions || sequence > current.sequence());
   }
 
   void onCommitted(Manifest manifest, boolean withRewrite) {

@@ -1,8 +1,12 @@
 package io.skerry.storage.files;
 
+import io.skerry.storage.manifest.ObjectKeys;
+import io.skerry.storage.manifest.SharedFiles;
+import io.skerry.storage.services.Services;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,43 +14,78 @@ import org.jspecify.annotations.Nullable;
  * may still hold what was deleted. It is complete once a listing of the store shows none of them.
  */
 public final class PurgeSweep {
+  /** Which of the region's garbage it waits for. */
+  public enum Scope {
+    ALL,
+    EARLIER_EPOCHS
+  }
+
+  /** A read may hold up a sweep that is not hastened for this many deletion delays. */
+  private static final int DELAYS_FOR_READERS = 12;
+
   private final Checkpointer region;
-  private final Janitor janitor;
+  private final Services services;
+  private final FileWorkers workers;
   private final long throughId;
+  private final Scope scope;
+  private final long beganNanos;
 
   /** What the first listing showed to be garbage, and each since has too. */
   private @Nullable List<String> left;
 
   private boolean listing;
 
-  public PurgeSweep(Checkpointer region, Janitor janitor, long throughId) {
+  public PurgeSweep(
+      Checkpointer region, Services services, FileWorkers workers, long throughId, Scope scope) {
     this.region = region;
-    this.janitor = janitor;
+    this.services = services;
+    this.workers = workers;
     this.throughId = throughId;
+    this.scope = scope;
+    beganNanos = services.loop().nowNanos();
   }
 
   public boolean isOutdated(long purgeThrough) {
     return region.closed() || purgeThrough != throughId;
   }
 
-  /** Returns whether it is complete. */
-  public boolean proceed(boolean hasten) {
+  /** Returns what it waits for; empty if it is complete. */
+  public String proceed(boolean hasten) {
+    Janitor janitor = workers.janitor();
     if (left != null && left.isEmpty()) {
-      return true;
+      return "";
     } else if (left != null && left.stream().anyMatch(janitor::willDelete)) {
+      long patienceNanos = services.settings().deletionDelay().toNanos() * DELAYS_FOR_READERS;
       if (hasten) {
         janitor.hasten(left);
+      } else if (services.loop().nowNanos() - beganNanos > patienceNanos) {
+        janitor.stopSparing(left);
       }
+      return hasten
+          ? "the deletion of replaced objects"
+          : "the deletion of replaced objects, after --deletion-delay and any read or backup";
     } else if (!listing) {
       listing = true;
       janitor.sweepNow(region, this::onGarbage);
     }
-    return false;
+    if (region.data().manifest().files().stream()
+        .anyMatch(file -> SharedFiles.isShared(file, region.region()))) {
+      workers.compactor().offerForPurge(region);
+      return "the rewrite of the files from before its split";
+    }
+    return left == null ? "a listing of the store" : "the deletion of " + left.getFirst();
   }
 
-  private void onGarbage(List<String> garbage) {
+  private void onGarbage(Janitor.Leftovers found) {
     listing = false;
+    List<String> garbage =
+        Stream.concat(found.own().stream().filter(this::inScope), found.ofAncestors().stream())
+            .toList();
     Set<String> earlier = new HashSet<>(left == null ? garbage : left);
     left = garbage.stream().filter(earlier::contains).toList();
+  }
+
+  private boolean inScope(String key) {
+    return scope == Scope.ALL || ObjectKeys.epochOf(key).orElse(0) < region.epoch();
   }
 }

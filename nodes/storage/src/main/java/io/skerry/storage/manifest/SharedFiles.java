@@ -32,11 +32,14 @@ public final class SharedFiles {
     return !file.name().startsWith(ObjectKeys.prefix(region));
   }
 
-  /** The rewrite of the oldest shared files, in a coding as good as the one that they have. */
+  /**
+   * The rewrite of the oldest shared files, in a coding as good as the one that they have. Those
+   * that have lost their first part to retention may follow a file of the region's own.
+   */
   public static Optional<Compaction> planRewrite(
       List<FileInfo> files, int region, long retainFromNanos) {
     return CompactionPlanner.groupsOf(files).stream()
-        .filter(group -> isShared(group.getFirst(), region))
+        .filter(group -> group.stream().anyMatch(file -> isShared(file, region)))
         .findFirst()
         .map(
             group ->

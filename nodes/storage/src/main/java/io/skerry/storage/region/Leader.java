@@ -169,12 +169,21 @@ public final class Leader implements Role {
       return;
     }
     if (!data.awaitsFreeze() && intake.mayEndNumbering(this::flush)) {
-      data.freezeAfter(intake.endNumbering());
+      long last = intake.endNumbering();
+      data.freezeAfter(last);
+      checkpointer.onNumberingEnded(last);
     }
     if (intake.behind()) {
       data.freeze();
     }
     workers.files().flusher().offer(checkpointer);
+  }
+
+  /** Brings about a manifest with no definitions, which spell out keys. */
+  public void dropDefinitions() {
+    if (data.frozen().isEmpty() || data.frozen().getLast().definitions().length() > 0) {
+      flush();
+    }
   }
 
   /** Goes on with whatever waited for entries to be applied. */

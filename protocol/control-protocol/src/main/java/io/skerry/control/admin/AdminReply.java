@@ -72,6 +72,7 @@ public sealed interface AdminReply {
    * @param lingering where some that are purged from the store's objects may still lie; empty if
    *     nowhere
    * @param lingeringAfter the latest that {@code lingering} does not apply to
+   * @param awaited what the purge of the regions waits for; empty if none is under way
    */
   @Tag(32)
   record DeleteList(
@@ -79,7 +80,8 @@ public sealed interface AdminReply {
       List<Integer> regionsLeft,
       long purgeDelayMillis,
       String lingering,
-      long lingeringAfter)
+      long lingeringAfter,
+      String awaited)
       implements AdminReply {}
 
   /**

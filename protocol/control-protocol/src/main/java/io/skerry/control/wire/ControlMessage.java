@@ -217,10 +217,29 @@ public sealed interface ControlMessage {
   @Tag(35)
   record Wipe(long throughId, boolean hasten) implements ToNode {}
 
-  /** The answer to a {@link Wipe}: how far the node is, whether or not that is far enough. */
+  /**
+   * The answer to a {@link Wipe}: how far the node is, whether or not that is far enough.
+   *
+   * @param sweepsLate whether its release knows {@link SweepLate}
+   */
   @Tag(36)
-  record Wiped(String node, long throughId) implements ToController {}
+  record Wiped(String node, long throughId, boolean sweepsLate) implements ToController {}
 
-  /** The latest deletes that one region has committed, and has purged from the store. */
-  record RegionProgress(int region, long appliedThrough, long purgedThrough) {}
+  /**
+   * Asks a storage node to delete what its regions' former leaders have stored. Every node has
+   * answered a {@link Wipe} of this id, so none will store more of those deletes.
+   */
+  @Tag(37)
+  record SweepLate(long throughId, boolean hasten) implements ToNode {}
+
+  /** The answer to a {@link SweepLate}, with the regions that are done. */
+  @Tag(38)
+  record LateSwept(long throughId, List<Integer> regions) implements ToController {}
+
+  /**
+   * The latest deletes that one region has committed, and has purged from the store.
+   *
+   * @param awaited what its purge waits for, if anything
+   */
+  record RegionProgress(int region, long appliedThrough, long purgedThrough, String awaited) {}
 }

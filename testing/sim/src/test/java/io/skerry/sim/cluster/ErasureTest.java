@@ -1,0 +1,160 @@
+package io.skerry.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.gateway.WriteResult;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.series.Matcher;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Selector;
+import io.skerry.storage.services.StorageSettings;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** An operator's purge ends, says what it waits for, and leaves no copy. */
+final class ErasureTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final String CUSTOMER = "the-customer-who-left";
+
+  private SimCluster cluster = start(1);
+  private SimWorld world = cluster.world();
+  private Operator operator = new Operator(cluster);
+
+  @Test
+  void whatADeposedLeaderUploadsAfterThePurgeOfItsRegionGoesToo() {
+    write(CUSTOMER);
+    SimHost leader = operator.posts().regionLeaders().getFirst();
+    world.store().cutOff(leader.id(), true);
+    world.network().isolate(leader.id());
+    assertThat(call(delete(CUSTOMER))).isEqualTo(new AdminReply.Done());
+    assertThat(((AdminReply.Failed) call(new AdminRequest.Purge())).cause()).contains(leader.id());
+    assertThat(cluster.placesThatHold(CUSTOMER)).noneMatch(place -> place.startsWith("regions/"));
+
+    world.store().cutOff(leader.id(), false);
+    world.await(
+        "the late upload",
+        PATIENCE,
+        () ->
+            world.store().list("regions/0/").stream()
+                .anyMatch(
+                    key ->
+                        key.startsWith("regions/0/1-")
+                            && cluster.placesThatHold(CUSTOMER).contains(key)));
+    leader.kill();
+    world.network().heal();
+    cluster.start(leader);
+    cluster.awaitReady(PATIENCE);
+    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
+    assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
+  }
+
+  @Test
+  void noPowerLossBringsAWipedFileBack() {
+    for (int seed = 1; seed <= 8; seed++) {
+      cluster = start(seed);
+      world = cluster.world();
+      operator = new Operator(cluster);
+      write(CUSTOMER);
+      call(delete(CUSTOMER));
+      List<String> copies = cluster.placesThatHold(CUSTOMER);
+      assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
+      for (SimHost host : world.hosts()) {
+        host.losePower();
+        assertThat(host.disk().fileNames())
+            .noneMatch(name -> copies.contains(host.id() + "/" + name));
+      }
+      assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
+    }
+  }
+
+  @Test
+  void aPurgeEndsWhileOthersKeepComing() {
+    world.store().setLatency(Duration.ofMillis(100));
+    write(CUSTOMER);
+    call(delete(CUSTOMER));
+    List<AdminReply> first = new ArrayList<>();
+    operator.call(new AdminRequest.Purge(), first::add);
+    for (int later = 0; later < 60 && first.isEmpty(); later++) {
+      operator.call(delete("customer-" + later), _ -> {});
+      operator.call(new AdminRequest.Purge(), _ -> {});
+      world.runFor(Duration.ofMillis(700));
+    }
+    assertThat(first).containsExactly(new AdminReply.Done());
+    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
+  }
+
+  @Test
+  void aPurgeNamesALogNodeThatIsUpButCutFromItsPeers() {
+    write(CUSTOMER);
+    SimHost leader = operator.posts().firstTopicLeader();
+    SimHost cut =
+        world.hosts(Role.LOG).stream()
+            .filter(host -> !host.equals(leader))
+            .findFirst()
+            .orElseThrow();
+    for (SimHost peer : world.hosts(Role.LOG)) {
+      world.network().cut(cut.id(), peer.id().equals(cut.id()) ? leader.id() : peer.id());
+      world.network().cut(peer.id().equals(cut.id()) ? leader.id() : peer.id(), cut.id());
+    }
+    world.await("the node to notice", PATIENCE, () -> !cluster.ready(cut));
+    call(delete(CUSTOMER));
+    var failed = (AdminReply.Failed) call(new AdminRequest.Purge());
+    assertThat(failed.kind()).isEqualTo(AdminReply.Failed.Kind.UNAVAILABLE);
+    assertThat(failed.cause()).contains(cut.id() + " (not ready)");
+  }
+
+  @Test
+  void theListingNamesTheRegionThatAPurgeWaitsFor() {
+    write(CUSTOMER);
+    write("another");
+    call(delete(CUSTOMER));
+    world.store().failPuts(key -> key.startsWith("regions/"));
+    operator.call(new AdminRequest.Purge(), _ -> {});
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(call(new AdminRequest.ListDeletes()).toString())
+        .containsPattern("region 0 on s[12]: the rewrite of its files");
+  }
+
+  private static SimCluster start(long seed) {
+    var cluster = new SimCluster(seed, new Shape(3, 2, 1, 1, 1, 1, 0, 1 << 20, 0));
+    cluster.setDeletionDelay(StorageSettings.defaults().deletionDelay());
+    cluster.world().hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    return cluster;
+  }
+
+  private static AdminRequest delete(String customer) {
+    Selector selector = Selector.of(List.of(Matcher.equal("a", customer)));
+    return new AdminRequest.Delete(
+        new Deletion(List.of(selector), Long.MIN_VALUE, Long.MAX_VALUE), Deletes.Reach.EVERYWHERE);
+  }
+
+  private void write(String customer) {
+    BatchBuilder points = new BatchBuilder();
+    for (int device = 0; device < 8; device++) {
+      points.point("kw", Map.of("a", customer, "d", "" + device), Writers.NOW_NANOS, 1.5);
+    }
+    Slice batch = points.build();
+    List<WriteResult> results = new ArrayList<>();
+    SimCluster.Gateway gateway = cluster.anyGateway().orElseThrow();
+    gateway.host().post(() -> gateway.node().write(batch, results::add));
+    world.await("a write", PATIENCE, () -> results.contains(new WriteResult.Stored()));
+  }
+
+  private AdminReply call(AdminRequest request) {
+    List<AdminReply> replies = new ArrayList<>();
+    operator.call(request, replies::add);
+    world.await("an answer", PATIENCE, () -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+}
