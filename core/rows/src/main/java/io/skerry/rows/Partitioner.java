@@ -31,7 +31,7 @@ public final class Partitioner {
     this(cluster.regions(), cluster.partitionBy(), digests);
   }
 
-  /** With no labels named, the whole key is hashed. */
+  /** With no labels named, the whole key is hashed, but for a replica's mark. */
   public Partitioner(int regions, List<String> partitionBy) {
     this(regions, partitionBy, new Digests(0));
   }
@@ -65,7 +65,7 @@ public final class Partitioner {
   public int partitionOf(byte[] array, int keyOffset, int keyLength) {
     long hash =
         names.length == 0
-            ? hash(array, keyOffset, keyLength)
+            ? hash(array, keyOffset, ReplicaMarks.seriesLength(array, keyOffset, keyLength))
             : hashPartitionLabels(array, keyOffset, keyOffset + keyLength);
     return (int) (hash >>> 32);
   }

@@ -38,15 +38,17 @@ record RegionView(
 
   @Override
   public SeriesCursor open(Selection asked, ScanGuard guard) {
-    return open(parts(asked).stream().map(Part::shown).toList(), asked, guard);
+    return MergingCursor.open(
+        selection -> parts(selection).stream().map(Part::shown).toList(),
+        retained(asked),
+        retainFromNanos,
+        guard);
   }
 
-  private SeriesCursor open(List<Source> sources, Selection asked, ScanGuard guard) {
-    Selection selection =
-        asked.minNanos() >= retainFromNanos
-            ? asked
-            : new Selection(asked.matchers(), retainFromNanos, asked.maxNanos(), asked.need());
-    return MergingCursor.open(sources, selection, guard);
+  private Selection retained(Selection asked) {
+    return asked.minNanos() >= retainFromNanos
+        ? asked
+        : new Selection(asked.matchers(), retainFromNanos, asked.maxNanos(), asked.need());
   }
 
   @Override
@@ -60,7 +62,8 @@ record RegionView(
         guard,
         index -> {
           names.accept(Labels.METRIC_NAME);
-          index.labelNames(guard, names);
+          // An index lists a replica's mark as a label with no name.
+          index.labelNames(guard, (bytes, from, to) -> from == to || names.accept(bytes, from, to));
         },
         series -> series.labelNames(selection, guard, names));
   }
@@ -110,7 +113,7 @@ record RegionView(
     return new SeriesSnapshot() {
       @Override
       public SeriesCursor open(Selection selection, ScanGuard guard) {
-        return RegionView.this.open(List.of(source), selection, guard);
+        return MergingCursor.open(List.of(source), retained(selection), guard);
       }
 
       @Override

@@ -24,9 +24,9 @@ class PairTest {
   @TempDir private Path dir;
 
   @Test
-  void oneReplicaIsStoredAtATimeAndTheOtherTakesOverWhenItIsKilled() throws Exception {
+  void oneReplicaIsShownAtATimeAndTheOtherTakesOverWhenItIsKilled() throws Exception {
     Installed.require("prometheus");
-    // The target gives each replica other values, so that the data shows which one was stored.
+    // The target gives each replica other values, so that the data shows which one is read.
     HttpServer target =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     target.createContext(
@@ -49,17 +49,18 @@ class PairTest {
       Await.until("the first replica is stored", () -> query(cluster, "sum(kw)").equals("2"));
       try (Programs.Running _ = prometheus("b", cluster, 1, port)) {
         Await.until(
-            "the second is left out",
-            () ->
-                cluster.nodes("gateway").get(1).metric("skerry_gateway_standby_points_total") > 20);
-        assertThat(query(cluster, "sum(max_over_time(kw[5m]))")).isEqualTo("2");
+            "the second is stored too",
+            () -> cluster.nodes("gateway").get(1).metric("skerry_gateway_points_total") > 40);
+        Await.until(
+            "only the first shows while both send",
+            () -> query(cluster, "sum(sum_over_time(kw[3s] offset 2s))").equals("6"));
         a.process().destroyForcibly().waitFor();
         Await.until("the second takes over", () -> query(cluster, "sum(kw)").equals("20"));
       }
       JsonNode series = cluster.client().get("/api/v1/query?query=kw%5B5m%5D").at("/data/result");
       assertThat(series).hasSize(2).allMatch(each -> !each.get("metric").has("replica"));
       List<JsonNode> points = series.get(0).get("values").valueStream().toList();
-      assertThat(points).map(point -> point.get(1).asInt()).isSorted();
+      assertThat(points).map(point -> point.get(1).asInt()).contains(1).endsWith(10);
       for (int next = 1; next < points.size(); next++) {
         assertThat(points.get(next).get(0).asDouble() - points.get(next - 1).get(0).asDouble())
             .isLessThan(30);

@@ -18,18 +18,20 @@ import io.skerry.ingest.OtlpEncoding;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.WriteParser;
+import io.skerry.rows.Partitioner;
+import io.skerry.rows.RoutedRows;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
-import io.skerry.series.retention.Deletes;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,12 +50,14 @@ public final class WriteApi {
   private final Pauses pauses;
   private final Parsers parsers;
   private final Mailbox mailbox;
-  private final Replicas replicas;
+  private final Partitioner partitioner;
+  private final IntSupplier formatLevel;
   private final GatewayLink link;
   private final ClusterExpiry expiry;
   private final PartitionWatch partitionWatch;
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
+  private volatile String replicaLabel = "";
   private volatile Duration lookback = Duration.ZERO;
 
   public WriteApi(NodeContext context, GatewayNode gateway, Limiter limiter) {
@@ -62,7 +66,8 @@ public final class WriteApi {
     mailbox = new Mailbox(context.loop(), gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
     pauses = gateway.pauses();
-    replicas = new Replicas(context, gateway, limiter::otherGateways, limiter::write);
+    partitioner = gateway.partitioner();
+    formatLevel = context.formats()::level;
     parsers =
         new Parsers(
             gateway.partitioner(),
@@ -81,7 +86,7 @@ public final class WriteApi {
 
   private void update(ClusterSettings settings) {
     lookback = Duration.ofMillis(settings.get(Lookback.SETTING));
-    replicas.onLastDelete(settings.get(Deletes.SETTING).lastId());
+    replicaLabel = settings.get(Replicas.LABEL);
   }
 
   public List<Route> routes() {
@@ -203,12 +208,12 @@ public final class WriteApi {
             400, "nothing was stored, as accept_partial is false: " + answer.causes());
       }
       // An import is a copy, so it keeps each replica's series as they were.
-      Replicas.Elected elected =
+      RoutedRows rows =
           exchange.path().equals(IMPORT)
-              ? new Replicas.Elected(parsed.rows(), answer)
-              : replicas.elect(parsed.rows(), answer);
+              ? parsed.rows()
+              : Replicas.mark(parsed.rows(), replicaLabel, formatLevel.getAsInt(), partitioner);
       partitionWatch.note(parsed.unpartitioned());
-      mailbox.post(new Mailbox.Letter(elected.rows(), arrivedNanos, elected.sender()));
+      mailbox.post(new Mailbox.Letter(rows, arrivedNanos, answer));
     }
 
     @Override

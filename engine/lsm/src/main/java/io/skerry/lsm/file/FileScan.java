@@ -84,6 +84,11 @@ final class FileScan implements SourceScan {
   }
 
   @Override
+  public boolean hasCopies() {
+    return keyIndex.mayHaveCopies() && SourceScan.super.hasCopies();
+  }
+
+  @Override
   public int keyCount() {
     return keys == null ? index.keyCount() : keys.length;
   }

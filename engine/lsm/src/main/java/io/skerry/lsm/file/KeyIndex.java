@@ -157,6 +157,11 @@ final class KeyIndex {
     return hits;
   }
 
+  /** False if no key has a replica's mark, which is a label with no name. */
+  boolean mayHaveCopies() {
+    return name(new byte[0]) != null;
+  }
+
   void names(ScanGuard guard, LabelSink sink) {
     names.forEach(name -> sink.accept(name.text()));
     if (names.isEmpty()) {

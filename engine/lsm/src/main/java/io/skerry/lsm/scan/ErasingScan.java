@@ -76,6 +76,11 @@ final class ErasingScan implements SourceScan {
   }
 
   @Override
+  public boolean hasCopies() {
+    return scan.hasCopies();
+  }
+
+  @Override
   public void sortKeys() {
     scan.sortKeys();
   }

@@ -1,6 +1,8 @@
 package io.skerry.lsm.scan;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
@@ -11,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Goes through the keys of a scan's sources one range at a time, and gives each distinct key of the
- * batch a number. So the scan's tables follow the size of a batch, and not that of the region.
+ * batch a number. So the scan's tables follow the size of a batch, and not that of the region. The
+ * copies of a series are in one batch, and share the number of its unmarked key.
  */
 final class KeyBatches {
 
@@ -21,9 +24,10 @@ final class KeyBatches {
   private final ScanGuard guard;
   private final Reservation keyMemory;
   private final Reservation numberMemory;
+  private final Reservation markMemory;
   private final SeriesKey key = new SeriesKey();
 
-  /** Unused when there is one source, whose own order then gives the numbers. */
+  /** Unused when a source is {@link #alone}, and its own order then gives the numbers. */
   private final ByteKeyTable keys = new ByteKeyTable();
 
   /** The number of each key that a source has in the batch, source after source. */
@@ -36,17 +40,33 @@ final class KeyBatches {
   private final int[] firstNumber;
   private final int keysPerSource;
 
-  KeyBatches(List<SourceScan> scans, ScanGuard guard) {
+  /** Whether there is one source, and none of its keys has a mark. */
+  private final boolean alone;
+
+  private final boolean hasCopies;
+
+  /** The marks in the batch, and the number among them for each of {@link #numbers}. */
+  private final ByteKeyTable marks = new ByteKeyTable();
+
+  private final IntList markNumbers = new IntList();
+
+  /** The length of the mark that follows {@link #key}. */
+  private int markLength;
+
+  KeyBatches(List<SourceScan> scans, boolean hasCopies, ScanGuard guard) {
+    this.hasCopies = hasCopies;
+    alone = scans.size() == 1 && !hasCopies;
     this.scans = scans;
     this.guard = guard;
     keyMemory = new Reservation(guard);
     numberMemory = new Reservation(guard);
+    markMemory = new Reservation(guard);
     from = new int[scans.size()];
     to = new int[scans.size()];
     firstNumber = new int[scans.size()];
     int keyBytes = BYTES_PER_KEY + keyOf(0, 0).length();
     keysPerSource = Math.max(1, guard.batchBytes() / keyBytes / scans.size());
-    if (scans.size() > 1 && scans.stream().anyMatch(scan -> scan.keyCount() > keysPerSource)) {
+    if (!alone && scans.stream().anyMatch(scan -> scan.keyCount() > keysPerSource)) {
       scans.forEach(SourceScan::sortKeys);
     }
   }
@@ -54,11 +74,13 @@ final class KeyBatches {
   /** Starts the next batch in every source, or returns false at the end. */
   boolean next() {
     System.arraycopy(to, 0, from, 0, to.length);
-    if (scans.size() == 1) {
+    if (alone) {
       to[0] = Math.min(scans.getFirst().keyCount(), from[0] + keysPerSource);
     } else {
       keys.clear();
       numbers.clear();
+      marks.clear();
+      markNumbers.clear();
       byte[] last = lastKey();
       for (int source = 0; source < scans.size(); source++) {
         numberKeys(source, last);
@@ -87,7 +109,8 @@ final class KeyBatches {
   private void numberKeys(int source, byte @Nullable [] last) {
     guard.check();
     to[source] = endOf(source, last);
-    numberMemory.growTo(IntList.heapBytesToHold(numbers.size() + to[source] - from[source]));
+    long listBytes = IntList.heapBytesToHold(numbers.size() + to[source] - from[source]);
+    numberMemory.growTo(hasCopies ? 2 * listBytes : listBytes);
     firstNumber[source] = numbers.size();
     int number = -1;
     for (int at = from[source]; at < to[source]; at++) {
@@ -98,6 +121,11 @@ final class KeyBatches {
         number = keys.intern(key.bytes(), key.offset(), key.offset() + key.length());
       }
       numbers.add(number);
+      if (hasCopies) {
+        int mark = key.offset() + key.length();
+        markMemory.growTo(marks.heapBytesToAdd(markLength));
+        markNumbers.add(marks.intern(key.bytes(), mark, mark + markLength));
+      }
     }
   }
 
@@ -117,6 +145,12 @@ final class KeyBatches {
     int low = from[source];
     int high = Math.min(scans.get(source).keyCount(), low + keysPerSource);
     if (low == high || last == null || !isAfter(keyOf(source, high - 1), last)) {
+      // The last key's copies may run past a source's share.
+      while (hasCopies
+          && high < scans.get(source).keyCount()
+          && !isAfter(keyOf(source, high), last)) {
+        high++;
+      }
       return high;
     }
     while (low < high) {
@@ -130,8 +164,14 @@ final class KeyBatches {
     return low;
   }
 
+  /** A source's key, without its mark. */
   private SeriesKey keyOf(int source, int number) {
     scans.get(source).key(number, "", key);
+    if (hasCopies) {
+      int length = ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length());
+      markLength = key.length() - length;
+      key.set("", key.bytes(), key.offset(), length);
+    }
     return key;
   }
 
@@ -143,18 +183,28 @@ final class KeyBatches {
 
   /** The count of distinct keys in the batch. */
   int size() {
-    return scans.size() == 1 ? to[0] - from[0] : keys.size();
+    return alone ? to[0] - from[0] : keys.size();
   }
 
   /** The batch's number for one of a source's keys. */
   int number(int source, int keyNumber) {
     int place = keyNumber - from[source];
-    return scans.size() == 1 ? place : numbers.get(firstNumber[source] + place);
+    return alone ? place : numbers.get(firstNumber[source] + place);
+  }
+
+  /** The batch's number for the mark of one of a source's keys, in a scan that has copies. */
+  int markNumber(int source, int keyNumber) {
+    return markNumbers.get(firstNumber[source] + keyNumber - from[source]);
+  }
+
+  /** A mark by its number. That of an unmarked key is empty. */
+  Slice mark(int number) {
+    return new Slice(marks.arena(), marks.start(number), marks.end(number) - marks.start(number));
   }
 
   /** Points {@code into} at a key of the batch, until the next call of any method. */
   void key(int number, String metric, SeriesKey into) {
-    if (scans.size() == 1) {
+    if (alone) {
       scans.getFirst().key(from[0] + number, metric, into);
     } else {
       into.set(metric, keys.arena(), keys.start(number), keys.end(number) - keys.start(number));

@@ -7,6 +7,7 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.Values;
 import io.skerry.series.Points;
+import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -16,7 +17,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +46,8 @@ public final class MergingCursor implements SeriesCursor {
         }
       };
 
+  private static final int STRETCH_POINTS_MAX = 1 << 24;
+
   private final List<SourceScan> scans;
 
   private final Selection.Need need;
@@ -64,10 +70,54 @@ public final class MergingCursor implements SeriesCursor {
   private int nextSeries;
 
   /** Null unless the current series is in parts. */
-  private @Nullable Windows windows;
+  private @Nullable Parts parts;
+
+  /** Null unless there are copies. The scans may then have a wider range than this. */
+  private final @Nullable Selection amongCopies;
+
+  /** If there are copies, the number of each piece's mark. */
+  private final IntList pieceMarks = new IntList();
+
+  private final Reservation markMemory;
 
   /** Opens a scan over sources given oldest first: a later source's point replaces an earlier's. */
   public static SeriesCursor open(List<Source> sources, Selection selection, ScanGuard guard) {
+    List<SourceScan> scans = scansOf(sources, selection, guard);
+    return of(scans, selection, scans.stream().anyMatch(SourceScan::hasCopies), guard);
+  }
+
+  /**
+   * The same, but it chooses among an HA pair's copies with the points around the range in view.
+   *
+   * @param sources gives those that a selection needs
+   * @param earliestNanos before which no point counts
+   */
+  public static SeriesCursor open(
+      Function<Selection, List<Source>> sources,
+      Selection selection,
+      long earliestNanos,
+      ScanGuard guard) {
+    List<SourceScan> scans = scansOf(sources.apply(selection), selection, guard);
+    boolean hasCopies = scans.stream().anyMatch(SourceScan::hasCopies);
+    if (hasCopies && selection.need() != Selection.Need.LABELS) {
+      Selection wider =
+          new Selection(
+              selection.matchers(),
+              Math.max(earliestNanos, ReplicaChoice.reachBefore(selection.minNanos())),
+              ReplicaChoice.reachAfter(selection.maxNanos()),
+              Selection.Need.ALL_POINTS);
+      scans = scansOf(sources.apply(wider), wider, guard);
+    }
+    return of(scans, selection, hasCopies, guard);
+  }
+
+  private static SeriesCursor of(
+      List<SourceScan> scans, Selection selection, boolean hasCopies, ScanGuard guard) {
+    return scans.isEmpty() ? EMPTY : new MergingCursor(scans, selection, hasCopies, guard);
+  }
+
+  private static List<SourceScan> scansOf(
+      List<Source> sources, Selection selection, ScanGuard guard) {
     List<SourceScan> scans = new ArrayList<>();
     for (Source source : sources) {
       Optional<SourceScan> scan = source.scan(selection, guard);
@@ -76,14 +126,17 @@ public final class MergingCursor implements SeriesCursor {
         scans.add(scan.get());
       }
     }
-    return scans.isEmpty() ? EMPTY : new MergingCursor(scans, selection.need(), guard);
+    return scans;
   }
 
-  private MergingCursor(List<SourceScan> scans, Selection.Need need, ScanGuard guard) {
+  private MergingCursor(
+      List<SourceScan> scans, Selection selection, boolean hasCopies, ScanGuard guard) {
     this.scans = scans;
-    this.need = need;
+    need = selection.need();
+    amongCopies = hasCopies ? selection : null;
+    markMemory = new Reservation(guard);
     this.guard = guard;
-    batches = new KeyBatches(scans, guard);
+    batches = new KeyBatches(scans, hasCopies, guard);
     nextMetrics = new Slice[scans.size()];
     pieces = new Pieces(guard);
   }
@@ -125,6 +178,7 @@ public final class MergingCursor implements SeriesCursor {
     metric = new String(name.array(), UTF_8);
     nextSeries = 0;
     pieces.clear(batches.size());
+    pieceMarks.clear();
     for (int source = 0; source < scans.size(); source++) {
       if (name.equals(nextMetrics[source])) {
         listPieces(source);
@@ -137,15 +191,24 @@ public final class MergingCursor implements SeriesCursor {
     guard.check();
     SourceScan scan = scans.get(source);
     scan.listPieces(
-        (key, handle, maxNanos) ->
-            pieces.add(batches.number(source, key), source, handle, maxNanos));
+        (key, handle, maxNanos) -> {
+          pieces.add(batches.number(source, key), source, handle, maxNanos);
+          if (amongCopies != null) {
+            markMemory.growTo(IntList.heapBytesToHold(pieceMarks.size() + 1L));
+            pieceMarks.add(batches.markNumber(source, key));
+          }
+        });
     nextMetrics[source] = scan.nextMetric();
   }
 
   /** Fills in the points, and says whether the series is to be yielded. */
   private boolean load(int series) {
     points.clear();
-    windows = null;
+    parts = null;
+    if (amongCopies != null && need != Selection.Need.LABELS) {
+      parts = copiesOf(series, amongCopies);
+      return nextPart();
+    }
     switch (need) {
       case ALL_POINTS -> loadAll(series, guard.partPoints());
       case LATEST_NUMBER -> loadLatest(series);
@@ -156,11 +219,59 @@ public final class MergingCursor implements SeriesCursor {
     return points.size() > 0;
   }
 
-  private void loadAll(int series, int weightMax) {
+  private void listChain(int series) {
     chain.clear();
     for (int piece = pieces.newest(series); piece != Pieces.NONE; piece = pieces.earlier(piece)) {
       chain.add(piece);
     }
+  }
+
+  /** A series of a scan that has copies, though this one may have none. */
+  private Parts copiesOf(int series, Selection asked) {
+    listChain(series);
+    NavigableMap<Slice, List<Stretch>> byMark = new TreeMap<>(Slice::compare);
+    byMark.put(Slice.EMPTY, new ArrayList<>());
+    for (int index = chain.size() - 1; index >= 0; index--) {
+      int piece = chain.get(index);
+      Slice mark = batches.mark(pieceMarks.get(piece - 1));
+      byMark.computeIfAbsent(mark, _ -> new ArrayList<>()).addAll(split(piece));
+    }
+    if (byMark.size() == 1) {
+      return partsOf(
+          byMark.firstEntry().getValue().stream()
+              .flatMap(stretch -> stretch.within(asked.minNanos(), asked.maxNanos()).stream())
+              .toList());
+    }
+    List<Parts> copies = byMark.values().stream().map(this::partsOf).toList();
+    return new ChosenParts(copies, asked.minNanos(), asked.maxNanos(), guard);
+  }
+
+  private List<Stretch> split(int piece) {
+    int size = Math.min(Math.ceilDiv(guard.partPoints(), 2), STRETCH_POINTS_MAX);
+    return scans.get(pieces.source(piece)).split(pieces.handle(piece), size);
+  }
+
+  private Parts partsOf(List<Stretch> stretches) {
+    Windows windows = new Windows(stretches, guard);
+    return new Parts() {
+      @Override
+      public boolean next(Points into) {
+        if (!windows.next(column)) {
+          return false;
+        }
+        emit(0, column.size(), into);
+        return true;
+      }
+
+      @Override
+      public void rewind() {
+        windows.rewind();
+      }
+    };
+  }
+
+  private void loadAll(int series, int weightMax) {
+    listChain(series);
     column.clear();
     for (int index = chain.size() - 1; index >= 0; index--) {
       int piece = chain.get(index);
@@ -174,33 +285,27 @@ public final class MergingCursor implements SeriesCursor {
       }
     }
     column.resolve();
-    emit(0, column.size());
+    emit(0, column.size(), points);
   }
 
   private void loadInParts() {
     List<Stretch> stretches = new ArrayList<>();
     for (int index = chain.size() - 1; index >= 0; index--) {
-      int piece = chain.get(index);
-      SourceScan scan = scans.get(pieces.source(piece));
-      stretches.addAll(scan.split(pieces.handle(piece), Math.ceilDiv(guard.partPoints(), 2)));
+      stretches.addAll(split(chain.get(index)));
     }
-    windows = new Windows(stretches, guard);
+    parts = partsOf(stretches);
     nextPart();
   }
 
   @Override
   public boolean nextPart() {
-    if (windows == null || !windows.next(column)) {
-      return false;
-    }
-    emit(0, column.size());
-    return true;
+    return parts != null && parts.next(points);
   }
 
   @Override
   public void rewind() {
-    if (windows != null) {
-      windows.rewind();
+    if (parts != null) {
+      parts.rewind();
       nextPart();
     }
   }
@@ -224,12 +329,12 @@ public final class MergingCursor implements SeriesCursor {
           loadAll(series, Integer.MAX_VALUE);
           return;
         }
-        emit(last, 1);
+        emit(last, 1, points);
       }
     }
   }
 
-  private void emit(int from, int count) {
+  private void emit(int from, int count, Points points) {
     strings.clear();
     points.reserve(count);
     points.setSize(count);

@@ -2,6 +2,7 @@ package io.skerry.lsm.scan;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.SeriesKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,18 @@ public interface SourceScan {
   /** The source's own number for a selected key, if it has a {@link #storedKeyCount}. */
   default int storedNumber(int number) {
     throw new UnsupportedOperationException();
+  }
+
+  /** Whether a selected key is that of {@linkplain ReplicaMarks a replica's copy}. */
+  default boolean hasCopies() {
+    SeriesKey key = new SeriesKey();
+    for (int number = 0; number < keyCount(); number++) {
+      key(number, "", key);
+      if (ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length()) < key.length()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Renumbers the keys in ascending order of their bytes, before the first batch. */

@@ -1,12 +1,21 @@
 package io.skerry.lsm.scan;
 
 import io.skerry.lsm.coding.Column;
+import java.util.Optional;
 
 /**
  * A bounded number of one series' points in one source, which can be read many times. The inclusive
  * bounds cover the points, and are within the scan's time range.
  */
 public record Stretch(long minNanos, long maxNanos, Reader reader) {
+  /** What it has of an inclusive range. */
+  Optional<Stretch> within(long fromNanos, long toNanos) {
+    return fromNanos <= maxNanos && minNanos <= toNanos
+        ? Optional.of(
+            new Stretch(Math.max(fromNanos, minNanos), Math.min(toNanos, maxNanos), reader))
+        : Optional.empty();
+  }
+
   /** Like {@link SourceScan#read}, for an inclusive range within the stretch's own. */
   @FunctionalInterface
   public interface Reader {

@@ -51,11 +51,26 @@ final class Windows {
   /** Fills the column with the next window that has points, or returns false at the end. */
   boolean next(Column into) {
     into.clear();
+    if (guard.partPoints() == Integer.MAX_VALUE) {
+      return readRest(into);
+    }
     while (into.size() == 0 && (begun < byStart.length || !active.isEmpty())) {
       long toNanos = readUpTo(beginStretches(), into);
       active.removeIf(index -> stretches.get(index).maxNanos() <= toNanos);
       fromNanos = toNanos + 1;
     }
+    return into.size() > 0;
+  }
+
+  /** For a reader that takes no parts, the one window is the whole series. */
+  private boolean readRest(Column into) {
+    for (; begun < stretches.size(); begun++) {
+      Stretch stretch = stretches.get(begun);
+      guard.check();
+      stretch.reader().read(stretch.minNanos(), stretch.maxNanos(), Integer.MAX_VALUE, into);
+      guard.admitPoints(into.weight());
+    }
+    into.resolve();
     return into.size() > 0;
   }
 

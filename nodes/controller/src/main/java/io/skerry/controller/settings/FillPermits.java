@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Orders deletes with <i>fills</i>, in which a gateway writes the samples that it acknowledged
- * earlier for an HA pair's standby. A fill is permitted only if its gateway knows of every delete,
- * and no delete is recorded while a permit is open. The settings say whether any may be, so that
- * the next controller waits them out too.
+ * Orders deletes with <i>fills</i>, in which a gateway of 0.5.0 writes the samples that it
+ * acknowledged earlier for an HA pair's standby. A fill is permitted only if its gateway knows of
+ * every delete, and no delete is recorded while a permit is open. The settings say whether any may
+ * be, so that the next controller waits them out too.
  */
 final class FillPermits {
   /** Random for each stretch of time in which there are permits, and 0 between them. */

@@ -9,13 +9,10 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
 import io.skerry.control.ControlLink;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,10 +45,6 @@ final class Ledger {
     link.watchSettings(
         settings -> accounts.values().forEach(each -> each.configure(settings, loop.nowNanos())));
     loop.post(this::search);
-  }
-
-  Optional<Collection<Address>> gateways() {
-    return greeted ? Optional.of(Collections.unmodifiableSet(gateways)) : Optional.empty();
   }
 
   Account account(String token) {

@@ -10,9 +10,7 @@ import io.skerry.gateway.WriteResult;
 import io.skerry.rows.RoutedRows;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,11 +72,6 @@ public final class Limiter {
     } else {
       count(rows, write, arrivedNanos);
     }
-  }
-
-  /** The other gateways, once the store has been asked for those that have ever started. */
-  public Optional<Collection<Address>> otherGateways() {
-    return ledger.gateways();
   }
 
   private void count(RoutedRows rows, Charged write, long arrivedNanos) {

@@ -2,86 +2,38 @@ package io.skerry.gateway.replicas;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Setting;
-import io.skerry.base.env.Address;
-import io.skerry.base.env.Loop;
-import io.skerry.base.env.Metrics;
-import io.skerry.control.GatewayLink;
-import io.skerry.gateway.GatewayNode;
-import io.skerry.gateway.WriteResult;
-import io.skerry.gateway.limits.Sender;
-import io.skerry.gateway.replicas.ReplicaMessage.Pair;
+import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import io.skerry.rows.Rows;
+import io.skerry.rows.Schema;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
- * Leaves out the standby's copy of each sample of an HA pair, and takes the replica label off the
- * rest. Each gateway elects by itself, but acknowledges what it has left out only once the others
- * have {@link Agreement agreed}. While they do not answer it leaves nothing out, since two copies
- * in one series keep sums right, and none would not.
+ * Turns the replica label of an HA pair's rows into a {@linkplain ReplicaMarks mark}. Every row is
+ * then written like any other, and reads choose between the copies.
  */
 public final class Replicas {
-  /** What to write in place of a request's rows, and who is to hear how that ends. */
-  public record Elected(RoutedRows rows, Sender sender) {}
-
-  /** Takes a write on the loop. */
-  public interface Writer {
-    void write(RoutedRows rows, long arrivedNanos, Sender sender);
-  }
-
   /** The label in which the senders of a pair differ, or an empty text. */
   public static final Setting<String> LABEL = Setting.of("replica-label", String.class, "");
 
   /** A gateway of an earlier format level would go on storing each replica with its label. */
-  private static final int FORMAT_LEVEL = 2;
+  private static final int LABEL_LEVEL = 2;
 
-  private final Loop loop;
-  private final Partitioner partitioner;
-  private final Horizon horizon;
-  private final Pairs pairs;
-  private final Agreement agreement;
-  private final Reserve reserve;
-  private final Metrics.Counter standbyPoints;
-  private volatile byte[] label = new byte[0];
+  /** A storage node of an earlier format level would take each copy for a series of its own. */
+  private static final int MARK_LEVEL = 3;
 
-  /**
-   * Call it on the loop.
-   *
-   * @param gateways the other gateways that have ever started; empty until that is known
-   * @param writer takes a standby's earlier samples when it takes over
-   */
-  public Replicas(
-      NodeContext context,
-      GatewayNode gateway,
-      Supplier<Optional<Collection<Address>>> gateways,
-      Writer writer) {
-    loop = context.loop();
-    partitioner = gateway.partitioner();
-    GatewayLink link = gateway.controlLink();
-    long memoryBytes = gateway.settings().memoryBytes();
-    horizon = new Horizon(context);
-    pairs = new Pairs(memoryBytes / 8, horizon::nanos);
-    agreement = new Agreement(context, new Peers(loop, link, gateways), pairs);
-    reserve = new Reserve(loop, pairs, partitioner, new Fills(loop, link, writer), memoryBytes / 4);
-    standbyPoints =
-        context
-            .metrics()
-            .counter(
-                "skerry_gateway_standby_points_total",
-                "Points left out because the other replica of an HA pair is stored");
-    configure(link.settings());
-    link.watchSettings(this::configure);
-  }
+  /** Prometheus' own two, the label that confines a token, and the usual one for a pair. */
+  private static final Set<String> SENDER_LABELS = Set.of("cluster", "db", "instance", "job");
+
+  private static final int NONE = -1;
+
+  private Replicas() {}
 
   /** The setting's value for a name or for {@code none}, or an IllegalArgumentException. */
   public static String labelOf(String name, int formatLevel) {
@@ -89,127 +41,73 @@ public final class Replicas {
       return "";
     } else if (!name.matches("[a-zA-Z_][a-zA-Z0-9_]{0,127}") || name.equals("__name__")) {
       throw new IllegalArgumentException("the replica label must be a label's name, or none");
-    } else if (ReplicaRows.namesTarget(name)) {
+    } else if (SENDER_LABELS.contains(name)) {
       throw new IllegalArgumentException(
           "the replica label cannot be " + name + ", which tells different senders apart");
-    } else if (formatLevel < FORMAT_LEVEL) {
+    } else if (formatLevel < LABEL_LEVEL) {
       throw new IllegalArgumentException("a replica label needs `skerry upgrade --finalize` first");
     }
     return name;
   }
 
-  /** Takes in the id of the cluster's latest delete, on the loop. */
-  public void onLastDelete(long id) {
-    reserve.onLastDelete(id);
-  }
-
-  /** Any thread may call it. */
-  public Elected elect(RoutedRows rows, Sender sender) {
-    byte[] name = label;
-    if (name.length == 0) {
-      return new Elected(rows, sender);
+  /**
+   * The same rows, with a mark in place of the label. Until the format level allows marks, the
+   * label is only taken off, so both replicas' samples go into the one series.
+   */
+  public static RoutedRows mark(
+      RoutedRows rows, String label, int formatLevel, Partitioner partitioner) {
+    byte[] name = label.getBytes(UTF_8);
+    if (name.length == 0
+        || IntStream.range(0, rows.count()).allMatch(row -> find(rows, row, name) == NONE)) {
+      return rows;
     }
-    ReplicaRows sorted = new ReplicaRows(rows, name);
-    if (sorted.scrapes().isEmpty()) {
-      return new Elected(rows, sender);
-    }
-    // A timestamp far ahead would otherwise keep its sender elected long after it has died.
-    long now = TimeUnit.MILLISECONDS.toNanos(loop.wallMillis());
-    List<Election> elections = new ArrayList<>();
-    List<Pair> changed = new ArrayList<>();
-    for (Scrape scrape : sorted.scrapes()) {
-      long oldest = Math.min(scrape.oldestNanos, now);
-      long newest = Math.min(scrape.newestNanos, now);
-      elections.add(
-          pairs.elect(
-              scrape.target, scrape.sharedLabels(), scrape.replica, oldest, newest, changed));
-    }
-    if (!changed.isEmpty()) {
-      loop.post(() -> agreement.tell(changed));
-    }
-    if (!agreement.inTouch()) {
-      return new Elected(sorted.withoutLabel(sorted.all(), partitioner), sender);
-    }
-    LeftOut leftOut = new LeftOut(sorted, elections);
-    RoutedRows kept = leftOut.rest(partitioner);
-    int points = rows.points() - kept.points();
-    return new Elected(
-        kept, leftOut.isEmpty() ? sender : new AfterAgreement(sender, leftOut, points));
-  }
-
-  private void configure(ClusterSettings settings) {
-    label = settings.get(LABEL).getBytes(UTF_8);
-  }
-
-  /** Passes a write's success on once the other gateways agree with what it left out. */
-  private final class AfterAgreement implements Sender {
-    private final Sender sender;
-    private final LeftOut leftOut;
-    private final int leftOutPoints;
-
-    AfterAgreement(Sender sender, LeftOut leftOut, int leftOutPoints) {
-      this.sender = sender;
-      this.leftOut = leftOut;
-      this.leftOutPoints = leftOutPoints;
-    }
-
-    @Override
-    public void onResult(WriteResult result) {
-      if (result instanceof WriteResult.Stored) {
-        List<Pair> judging = leftOut.pairsIn(pairs);
-        judging.forEach(pair -> horizon.onLeftOut(pair.election().judgedThroughNanos()));
-        agreement.propose(judging, heard -> sender.onResult(outcome(heard)));
+    byte[] bodies = rows.bodies();
+    RoutedRows.Builder marked = new RoutedRows.Builder(partitioner);
+    int[] values = Arrays.stream(rows.schemas()).mapToInt(Schema::size).toArray();
+    for (int row = 0; row < rows.count(); row++) {
+      int body = rows.offsets()[row];
+      int found = find(rows, row, name);
+      byte[] out = marked.reserve(rows.bytes(row));
+      if (found == NONE) {
+        copy(bodies, body, rows.offsets()[row + 1], out, marked.end());
       } else {
-        sender.onResult(result);
+        int value = Keys.textEnd(bodies, found);
+        int valueStart = Keys.textStart(bodies, value);
+        int valueEnd = Keys.textEnd(bodies, value);
+        int keyEnd = Rows.valuesOffset(bodies, body);
+        int at = copy(bodies, valueEnd, keyEnd, out, copy(bodies, body, found, out, marked.end()));
+        if (formatLevel >= MARK_LEVEL) {
+          at = ReplicaMarks.put(new Slice(bodies, valueStart, valueEnd - valueStart), out, at);
+        }
+        copy(bodies, keyEnd, rows.offsets()[row + 1], out, at);
+        Rows.putHeader(
+            out,
+            marked.end(),
+            at - Rows.keyOffset(marked.end()),
+            Rows.valuesLength(bodies, body),
+            Rows.timestamp(bodies, body));
       }
+      marked.add(rows.schema(row), values[rows.schemaIndexes()[row]], 0);
     }
+    return marked.build();
+  }
 
-    /** The resend that a doubt asks for finds this gateway out of touch, or better informed. */
-    private WriteResult outcome(boolean heard) {
-      if (!heard) {
-        return new WriteResult.InDoubt("another gateway has not said which HA replica it stores");
-      } else if (!leftOut.standsIn(pairs)) {
-        return new WriteResult.InDoubt("another gateway has just elected another HA replica");
+  /** Where a row's label of this name starts. */
+  private static int find(RoutedRows rows, int row, byte[] name) {
+    byte[] bodies = rows.bodies();
+    int body = rows.offsets()[row];
+    for (int label = Rows.keyOffset(body), end = Rows.valuesOffset(bodies, body); label < end; ) {
+      int nameEnd = Keys.textEnd(bodies, label);
+      if (Arrays.equals(name, 0, name.length, bodies, Keys.textStart(bodies, label), nameEnd)) {
+        return label;
       }
-      standbyPoints.add(leftOutPoints);
-      reserve.add(leftOut, sender);
-      return new WriteResult.Stored();
+      label = Keys.textEnd(bodies, nameEnd);
     }
+    return NONE;
+  }
 
-    @Override
-    public int ownPoints(RoutedRows rows) {
-      return sender.ownPoints(rows);
-    }
-
-    @Override
-    public @Nullable Sender withoutPoints(int points, String cause) {
-      Sender rest = sender.withoutPoints(points, cause);
-      return rest == null ? null : new AfterAgreement(rest, leftOut, leftOutPoints);
-    }
-
-    @Override
-    public void onOverLimit(String cause, Duration wait) {
-      sender.onOverLimit(cause, wait);
-    }
-
-    @Override
-    public boolean hasLeft() {
-      return sender.hasLeft();
-    }
-
-    @Override
-    public int sender() {
-      return sender.sender();
-    }
-
-    @Override
-    public String token() {
-      return sender.token();
-    }
-
-    @Override
-    public String host() {
-      return sender.host();
-    }
+  private static int copy(byte[] bytes, int from, int to, byte[] out, int at) {
+    System.arraycopy(bytes, from, out, at, to - from);
+    return at + to - from;
   }
 }

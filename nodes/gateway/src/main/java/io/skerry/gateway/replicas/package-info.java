@@ -1,4 +1,4 @@
-/** Stores one replica of each HA pair at a time. */
+/** HA pairs: senders that differ only in the replica label write copies of the same series. */
 @NullMarked
 package io.skerry.gateway.replicas;
 

@@ -4,6 +4,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.query.node.RegionSource;
 import io.skerry.rows.Partitioner;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.write.SeriesHashes;
 import io.skerry.write.SeriesMessage;
@@ -229,7 +230,8 @@ final class KnownSeries {
             earlier,
             sinceNanos,
             key -> {
-              long keyHash = Partitioner.hash(key.bytes(), key.offset(), key.length());
+              int length = ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length());
+              long keyHash = Partitioner.hash(key.bytes(), key.offset(), length);
               hashes.add(SeriesHashes.ofSeries(keyHash, SeriesHashes.ofName(key.metric())));
               if (hashes.size() > tableCapacity) {
                 hashes.halve();

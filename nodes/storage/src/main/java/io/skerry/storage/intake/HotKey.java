@@ -2,6 +2,7 @@ package io.skerry.storage.intake;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Matcher;
 import io.skerry.storage.services.Lineage;
 import io.skerry.write.NumberedFrameWriter;
@@ -46,7 +47,7 @@ public final class HotKey {
         || Arrays.stream(latest).filter(each -> each == candidatePartition).count() < HOT_SAMPLES) {
       return "";
     }
-    Map<String, String> labels = Keys.decode(candidate);
+    Map<String, String> labels = Keys.decode(ReplicaMarks.seriesOf(candidate));
     List<String> partitionBy = lineage.layout().cluster().partitionBy();
     return (partitionBy.isEmpty() ? labels.keySet() : partitionBy)
         .stream()

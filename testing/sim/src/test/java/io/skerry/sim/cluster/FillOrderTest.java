@@ -2,16 +2,14 @@ package io.skerry.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Loop;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.GatewaySettings;
 import io.skerry.gateway.WriteResult;
-import io.skerry.gateway.limits.Sender;
-import io.skerry.gateway.replicas.Replicas;
 import io.skerry.log.LogSettings;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.RoutedRows;
@@ -26,12 +24,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A standby's sample is acknowledged before a delete, and is written only at a takeover. */
+/**
+ * A gateway of 0.5.0 acknowledges a standby's sample before a delete, and writes it at a takeover.
+ */
 final class FillOrderTest {
   /** What happens while the sample is on its way. */
   enum Meanwhile {
@@ -41,28 +40,10 @@ final class FillOrderTest {
     THE_CONTROLLER_DIES
   }
 
-  private record Pairs(GatewayNode node, Replicas replicas) {}
-
-  private record Waiting(List<WriteResult> results, String token, String host) implements Sender {
-    @Override
-    public void onResult(WriteResult result) {
-      results.add(result);
-    }
-
-    @Override
-    public void onOverLimit(String cause, Duration wait) {
-      throw new AssertionError(cause);
-    }
-
-    @Override
-    public Sender withoutPoints(int points, String cause) {
-      throw new AssertionError(cause);
-    }
-  }
-
   private static final Duration PATIENCE = Duration.ofSeconds(45);
   private static final Duration PROMPTLY = Duration.ofSeconds(3);
   private static final Duration LATE = Duration.ofSeconds(6);
+  private static final Duration PERMIT_AGE_MAX = Duration.ofSeconds(2);
   private static final String CUSTOMER = "the-customer-who-left";
 
   private final SimCluster cluster =
@@ -70,20 +51,27 @@ final class FillOrderTest {
   private final SimWorld world = cluster.world();
   private final SimHost controller;
   private final SimHost host;
-  private final Pairs pairs;
+  private final GatewayNode gateway;
   private Runnable beforeFill = () -> {};
+  private Loop loop;
+  private int permits;
   private int fills;
 
   FillOrderTest() {
     world.hosts().forEach(cluster::start);
     cluster.awaitReady(PATIENCE);
-    call(AdminRequest.Configure.of(Replicas.LABEL, "replica"));
     controller = new Operator(cluster).posts().controller();
     host = world.addHost(Role.GATEWAY, "pairs");
-    pairs = host.start(this::gateway);
-    world.await("the gateway", PATIENCE, pairs.node::ready);
-    write("a", "another", 0);
-    write("b", CUSTOMER, 1);
+    gateway =
+        host.start(
+            context -> {
+              loop = context.loop();
+              return new GatewayNode(context, GatewaySettings.defaults());
+            });
+    world.await("the gateway", PATIENCE, gateway::ready);
+    List<WriteResult> results = new ArrayList<>();
+    host.post(() -> gateway.write(rowOf("another"), results::add));
+    world.await("a write", PATIENCE, () -> results.contains(new WriteResult.Stored()));
   }
 
   @ParameterizedTest
@@ -112,7 +100,7 @@ final class FillOrderTest {
             (_, to, message) ->
                 !(to.equals("pairs") && message instanceof ControlMessage.Settings));
     assertThat(delete()).isLessThan(PROMPTLY);
-    write("b", "another", 16);
+    host.post(this::fill);
     assertErased();
   }
 
@@ -132,14 +120,14 @@ final class FillOrderTest {
   @Test
   void aFillWaitsOutAnOutageOfTheStore() {
     world.store().setErrorChance(1);
-    write("b", "another", 16);
+    host.post(this::fill);
     world.runFor(LATE);
     world.store().setErrorChance(0);
     world.await("the fill", LATE, () -> !cluster.placesThatHold(CUSTOMER).isEmpty());
   }
 
   private void takeOver() {
-    write("b", "another", 16);
+    host.post(this::fill);
     world.await("the fill", PROMPTLY, () -> fills > 0);
   }
 
@@ -149,33 +137,33 @@ final class FillOrderTest {
     assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
   }
 
-  private Pairs gateway(NodeContext context) {
-    GatewayNode node = new GatewayNode(context, GatewaySettings.defaults());
-    Replicas.Writer writer =
-        (rows, arrivedNanos, sender) -> {
-          beforeFill.run();
-          fills++;
-          node.write(rows, arrivedNanos, sender);
-        };
-    Replicas replicas = new Replicas(context, node, () -> Optional.of(List.of()), writer);
-    node.controlLink()
-        .watchSettings(settings -> replicas.onLastDelete(settings.get(Deletes.SETTING).lastId()));
-    return new Pairs(node, replicas);
+  /** Asks for a permit until it gets one, as a gateway does that knows of no delete. */
+  private void fill() {
+    long id = ++permits;
+    long askedNanos = loop.nowNanos();
+    gateway
+        .controlLink()
+        .call(
+            new AdminRequest.BeginFill(id, 0),
+            reply -> {
+              Runnable end =
+                  () -> gateway.controlLink().call(new AdminRequest.EndFill(id), _ -> {});
+              boolean permitted = reply instanceof AdminReply.Done;
+              if (permitted && loop.nowNanos() - askedNanos < PERMIT_AGE_MAX.toNanos()) {
+                beforeFill.run();
+                fills++;
+                gateway.write(rowOf(CUSTOMER), askedNanos, _ -> end.run());
+                return;
+              } else if (permitted) {
+                end.run();
+              }
+              loop.after(Duration.ofMillis(500), this::fill);
+            });
   }
 
-  private void write(String replica, String customer, int seconds) {
-    BatchBuilder points = new BatchBuilder();
-    for (String each : List.of(customer, "a-third")) {
-      points.point("kw", Map.of("a", each, "replica", replica), seconds * 1_000_000_000L, 1.5);
-    }
-    RoutedRows rows = RoutedRows.of(points.build(), pairs.node.partitioner());
-    List<WriteResult> results = new ArrayList<>();
-    host.post(
-        () -> {
-          Replicas.Elected elected = pairs.replicas.elect(rows, new Waiting(results, "", ""));
-          pairs.node.write(elected.rows(), elected.sender());
-        });
-    world.await("a write", PATIENCE, () -> results.contains(new WriteResult.Stored()));
+  private RoutedRows rowOf(String customer) {
+    BatchBuilder points = new BatchBuilder().point("kw", Map.of("a", customer), 0, 1.5);
+    return RoutedRows.of(points.build(), gateway.partitioner());
   }
 
   private Duration delete() {
@@ -188,9 +176,9 @@ final class FillOrderTest {
 
   private void call(AdminRequest request) {
     SimHost other = world.host("g1");
-    GatewayNode gateway = (GatewayNode) cluster.node(other);
+    GatewayNode node = (GatewayNode) cluster.node(other);
     List<AdminReply> replies = new ArrayList<>();
-    other.post(() -> gateway.controlLink().call(request, replies::add));
+    other.post(() -> node.controlLink().call(request, replies::add));
     world.await("an answer", PATIENCE, () -> !replies.isEmpty());
     assertThat(replies).containsExactly(new AdminReply.Done());
   }

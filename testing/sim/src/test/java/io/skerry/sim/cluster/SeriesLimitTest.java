@@ -12,6 +12,7 @@ import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.limits.Limit;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.limits.Sender;
+import io.skerry.gateway.replicas.Replicas;
 import io.skerry.log.LogSettings;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.RoutedRows;
@@ -93,6 +94,17 @@ final class SeriesLimitTest {
     limit(100);
     assertThat(write(TOKEN, 0, 550)).isEqualTo("Stored");
     assertThat(write(TOKEN, 0, 651)).isEqualTo("101 left out");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bothCopiesOfAnHaPairAreOneSeries(boolean begunUnderTheLimit) {
+    start(7);
+    limit(begunUnderTheLimit ? 100 : Limit.NONE);
+    assertThat(ending(send(0, TOKEN, 0, 80, "a"))).isEqualTo("Stored");
+    limit(begunUnderTheLimit ? 100 : 10);
+    assertThat(ending(send(1, TOKEN, 0, 80, "b"))).isEqualTo("Stored");
+    assertCharged(begunUnderTheLimit ? 80 : 0);
   }
 
   @Test
@@ -202,14 +214,21 @@ final class SeriesLimitTest {
   }
 
   private Sent send(int gateway, String token, int from, int to) {
+    return send(gateway, token, from, to, "");
+  }
+
+  private Sent send(int gateway, String token, int from, int to, String replica) {
     SimHost host = world.hosts(Role.GATEWAY).get(gateway);
     Loop loop = loops.get(host.id());
     BatchBuilder batch = new BatchBuilder();
     for (int id = from; id < to; id++) {
-      batch.point("meter", Map.of("id", "m" + id), loop.wallMillis() * 1_000_000, 1.5);
+      batch.point(
+          "meter", Map.of("id", "m" + id, "replica", replica), loop.wallMillis() * 1_000_000, 1.5);
     }
     var node = (GatewayNode) cluster.node(host);
-    RoutedRows rows = RoutedRows.of(batch.build(), node.partitioner());
+    RoutedRows rows =
+        Replicas.mark(
+            RoutedRows.of(batch.build(), node.partitioner()), "replica", 3, node.partitioner());
     Sent sent = new Sent(token);
     Limiter limiter = limiters.get(host.id());
     host.post(() -> limiter.write(rows, loop.nowNanos(), sent));

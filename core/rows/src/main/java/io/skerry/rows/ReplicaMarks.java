@@ -1,0 +1,54 @@
+package io.skerry.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.Slice;
+
+/**
+ * The mark that ends the key of one replica's <em>copy</em> of a series. It is a label with no
+ * name, which no sender can write, no selector names and no partition depends on. Its first byte is
+ * zero, so in the order of keys a series' copies follow its unmarked key, with nothing between.
+ */
+public final class ReplicaMarks {
+  /** No UTF-8 text has this byte, so one look clears an unmarked key. */
+  private static final byte LAST = (byte) 0xFF;
+
+  /** A longer name is hashed, so that a mark is never longer than the label that it replaces. */
+  private static final int NAME_BYTES_MAX = 126;
+
+  private ReplicaMarks() {}
+
+  /** Writes a replica's mark, and returns where it ends. */
+  public static int put(Slice replica, byte[] out, int at) {
+    Slice name = replica.length() <= NAME_BYTES_MAX ? replica : hashed(replica);
+    out[at] = 0;
+    out[at + 1] = (byte) (name.length() + 1);
+    System.arraycopy(name.array(), name.offset(), out, at + 2, name.length());
+    out[at + 2 + name.length()] = LAST;
+    return at + 3 + name.length();
+  }
+
+  /** The length of a key without its mark, if it has one. That much names the series. */
+  public static int seriesLength(byte[] key, int offset, int length) {
+    int end = offset + length;
+    if (length == 0 || key[end - 1] != LAST) {
+      return length;
+    }
+    int label = offset;
+    while (label < end && key[label] != 0) {
+      label = Keys.textEnd(key, Keys.textEnd(key, label));
+    }
+    return label - offset;
+  }
+
+  /** A key without its mark, if it has one. */
+  public static Slice seriesOf(Slice key) {
+    return new Slice(
+        key.array(), key.offset(), seriesLength(key.array(), key.offset(), key.length()));
+  }
+
+  private static Slice hashed(Slice name) {
+    long hash = Partitioner.hash(name.array(), name.offset(), name.length());
+    return Slice.of(Long.toHexString(hash).getBytes(UTF_8));
+  }
+}

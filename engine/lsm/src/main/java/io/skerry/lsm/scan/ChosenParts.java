@@ -1,0 +1,133 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The {@linkplain ReplicaChoice choice} among a series' copies, within a range of time. Of copies
+ * that come in parts it holds only what is within reach of the points that it is about to judge.
+ */
+final class ChosenParts implements Parts {
+  /** The choice holds each point a few times over. */
+  private static final int WEIGHT_PER_POINT = 2;
+
+  private static final class Copy {
+    final Parts parts;
+    Points held = new Points();
+    boolean ended;
+
+    Copy(Parts parts) {
+      this.parts = parts;
+    }
+
+    long lastNanos() {
+      return held.size() == 0 ? Long.MIN_VALUE : held.timestamps()[held.size() - 1];
+    }
+
+    void dropBefore(long nanos) {
+      Points kept = new Points();
+      for (int at = 0; at < held.size(); at++) {
+        if (held.timestamps()[at] >= nanos) {
+          kept.addFrom(held, at);
+        }
+      }
+      held = kept;
+    }
+  }
+
+  private final List<Copy> copies;
+  private final long minNanos;
+  private final long maxNanos;
+  private final ScanGuard guard;
+  private final Points part = new Points();
+
+  /** Its points from {@link #nextChosen} on, up to {@link #throughNanos}, are still to be given. */
+  private Points chosen = new Points();
+
+  private int nextChosen;
+  private long throughNanos;
+  private boolean begun;
+
+  /** The first copy is the unmarked one, and the rest are in the order of preference. */
+  ChosenParts(List<Parts> copies, long minNanos, long maxNanos, ScanGuard guard) {
+    this.copies = copies.stream().map(Copy::new).toList();
+    this.minNanos = minNanos;
+    this.maxNanos = maxNanos;
+    this.guard = guard;
+  }
+
+  @Override
+  public boolean next(Points into) {
+    into.clear();
+    do {
+      while (nextChosen < chosen.size()
+          && chosen.timestamps()[nextChosen] <= throughNanos
+          && into.size() < guard.partPoints()) {
+        into.addFrom(chosen, nextChosen++);
+      }
+    } while (into.size() == 0 && chooseMore());
+    return into.size() > 0;
+  }
+
+  private boolean chooseMore() {
+    if (begun && throughNanos == maxNanos) {
+      return false;
+    }
+    long fromNanos = begun ? throughNanos + 1 : minNanos;
+    begun = true;
+    copies.forEach(copy -> copy.dropBefore(ReplicaChoice.reachBefore(fromNanos)));
+    // Two reaches ahead, so that a round judges at least a third of what it holds.
+    long wantedNanos =
+        guard.partPoints() == Integer.MAX_VALUE
+            ? Long.MAX_VALUE
+            : ReplicaChoice.reachAfter(ReplicaChoice.reachAfter(fromNanos));
+    Optional<Copy> behind = furthestBehind();
+    while (behind.isPresent() && behind.get().lastNanos() <= wantedNanos) {
+      readMore(behind.get());
+      behind = furthestBehind();
+    }
+    throughNanos =
+        behind
+            .map(copy -> Math.min(maxNanos, ReplicaChoice.reachBefore(copy.lastNanos())))
+            .orElse(maxNanos);
+    List<Points> held = copies.stream().map(copy -> copy.held).toList();
+    chosen = ReplicaChoice.of(held.getFirst(), held.subList(1, held.size()));
+    nextChosen = 0;
+    while (nextChosen < chosen.size() && chosen.timestamps()[nextChosen] < fromNanos) {
+      nextChosen++;
+    }
+    return true;
+  }
+
+  private Optional<Copy> furthestBehind() {
+    return copies.stream()
+        .filter(copy -> !copy.ended)
+        .min(Comparator.comparingLong(Copy::lastNanos));
+  }
+
+  private void readMore(Copy copy) {
+    guard.check();
+    copy.ended = !copy.parts.next(part);
+    if (!copy.ended) {
+      long count = part.size() + copies.stream().mapToLong(each -> each.held.size()).sum();
+      guard.admitPoints(Math.clamp(WEIGHT_PER_POINT * count, 0, Integer.MAX_VALUE));
+      for (int at = 0; at < part.size(); at++) {
+        copy.held.addFrom(part, at);
+      }
+    }
+  }
+
+  @Override
+  public void rewind() {
+    for (Copy copy : copies) {
+      copy.parts.rewind();
+      copy.held = new Points();
+      copy.ended = false;
+    }
+    chosen = new Points();
+    begun = false;
+  }
+}

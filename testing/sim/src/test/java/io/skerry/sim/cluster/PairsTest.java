@@ -1,0 +1,139 @@
+package io.skerry.sim.cluster;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.WriteResult;
+import io.skerry.gateway.replicas.Replicas;
+import io.skerry.log.LogSettings;
+import io.skerry.query.node.RegionSource;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.RoutedRows;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.storage.StorageNode;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each scrape that either replica had acknowledged shows once, through crashes and a split. */
+final class PairsTest {
+  private static final Duration PATIENCE = ofSeconds(60);
+  private static final int DEVICES = 16;
+  private static final int SCRAPES = 60;
+
+  private final Set<Integer> acknowledged = new TreeSet<>();
+  private SimCluster cluster;
+  private SimWorld world;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void whileReplicasAndNodesComeAndGo(long seed) {
+    cluster =
+        new SimCluster(seed, new Shape(3, 2, 2, 1, 2, 1, 0, 4 << 20, 0), LogSettings.defaults());
+    world = cluster.world();
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    Random random = new Random(seed);
+    int[] silentUntil = new int[2];
+    for (int scrape = 0; scrape < SCRAPES; scrape++) {
+      for (int replica = 0; replica < 2; replica++) {
+        if (scrape > 3 && random.nextInt(8) == 0) {
+          silentUntil[replica] = scrape + 1 + random.nextInt(4);
+        }
+        if (scrape >= silentUntil[replica]) {
+          send(replica, scrape);
+        }
+      }
+      if (scrape % 6 == 5) {
+        world.runFor(Duration.ofMillis(random.nextInt(20)));
+        SimHost victim = world.hosts().get(random.nextInt(world.hosts().size()));
+        victim.kill();
+        world.runFor(ofSeconds(random.nextInt(5)));
+        cluster.start(victim);
+        cluster.awaitReady(PATIENCE);
+      } else if (scrape == 20) {
+        call(new AdminRequest.FlushAll());
+      } else if (scrape == 32) {
+        call(new AdminRequest.Split(0));
+      }
+      world.runFor(ofSeconds(1));
+    }
+    world.runFor(PATIENCE);
+    assertThat(acknowledged).hasSizeGreaterThan(SCRAPES / 2);
+    assertThat(read().values())
+        .hasSize(DEVICES)
+        .allSatisfy(
+            scrapes ->
+                assertThat(scrapes).containsAll(acknowledged).doesNotHaveDuplicates().isSorted());
+  }
+
+  private void send(int replica, int scrape) {
+    BatchBuilder batch = new BatchBuilder();
+    long nanos = ofSeconds(15L * scrape + 3L * replica).toNanos();
+    for (int device = 0; device < DEVICES; device++) {
+      batch.point("kwh", Map.of("d", "m" + device, "replica", "r" + replica), nanos, scrape);
+    }
+    SimHost host = world.hosts(Role.GATEWAY).get(replica);
+    GatewayNode gateway = (GatewayNode) cluster.node(host);
+    RoutedRows sent = RoutedRows.of(batch.build(), gateway.partitioner());
+    RoutedRows rows = Replicas.mark(sent, "replica", 3, gateway.partitioner());
+    host.post(
+        () ->
+            gateway.write(
+                rows,
+                result -> {
+                  if (result instanceof WriteResult.Stored) {
+                    acknowledged.add(scrape);
+                  }
+                }));
+  }
+
+  private void call(AdminRequest request) {
+    List<AdminReply> replies = new ArrayList<>();
+    new Operator(cluster).call(request, replies::add);
+    world.await("an answer to " + request, PATIENCE, () -> !replies.isEmpty());
+    assertThat(replies.getFirst()).isNotInstanceOf(AdminReply.Failed.class);
+  }
+
+  /** The scrapes of each series, from the leaders of the unsplit region and the two new ones. */
+  private Map<String, List<Integer>> read() {
+    Map<String, List<Integer>> found = new HashMap<>();
+    int child = world.cluster().firstAddedRegion();
+    for (SimHost host : world.hosts(Role.STORAGE)) {
+      RegionSource regions = ((StorageNode) cluster.node(host)).regionSource();
+      List<RegionSource.Answer> answers = new ArrayList<>();
+      host.post(() -> regions.pin(new int[] {1, child, child + 1}, false, answers::addAll));
+      world.await("snapshots", PATIENCE, () -> !answers.isEmpty());
+      for (RegionSource.Answer answer : answers) {
+        if (answer instanceof RegionSource.Pinned pinned) {
+          try (SeriesCursor cursor = pinned.snapshot().open(Selection.of(), ScanGuard.NONE)) {
+            while (cursor.next()) {
+              List<Integer> scrapes =
+                  IntStream.range(0, cursor.points().size())
+                      .mapToObj(at -> (int) cursor.points().number(at))
+                      .toList();
+              assertThat(found.put(cursor.key().toString(), scrapes)).isNull();
+            }
+          }
+        }
+      }
+    }
+    return found;
+  }
+}
