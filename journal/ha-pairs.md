@@ -1,5 +1,7 @@
 # One replica of an HA pair at a time
 
+This design was [replaced](ha-pairs-at-read-time.md) in 0.6.0.
+
 A `sum` over a pair doubled. The manual's `max without (replica)` was wrong too: a dead replica's last value won for
 the whole lookback. The setting names only the replica label, so the hard part is to know which senders are a pair.
 Nothing in a remote write says which labels are the sender's own.
