@@ -136,7 +136,8 @@ public final class RestoreCommand extends AdminCommand {
     ObjectStore source = s3.open(from);
     try (PointRestore restore = new PointRestore()) {
       BackupScan scan = restore.open(source, chosen);
-      Importer importer = new Importer(client, gateway() + "/api/v1/import?precision=ns");
+      Importer importer =
+          new Importer(client, gateway() + "/api/v1/import?precision=ns", List.of());
       ObjectStore running = GatewayStore.connect(client, admin);
       scan.erasures().learnFrom(running);
       boolean isOriginal = holds(running, scan.backup().cluster());

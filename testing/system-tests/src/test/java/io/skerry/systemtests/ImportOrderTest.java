@@ -1,0 +1,67 @@
+package io.skerry.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.Programs;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An import sends over several connections, and a series' later line must win all the same. */
+class ImportOrderTest {
+  private static final int METERS = 500;
+  private static final String ADMIN = "a-test-token-for-root";
+  private static final String CONFINED = "a-test-token-for-grid";
+
+  /** Labels of an earlier line and of a later one, which are stored alike. */
+  private static final List<List<String>> SPELLINGS =
+      List.of(
+          List.of(",'phase':''", ""),
+          List.of("", ",'site':'s1'"),
+          List.of(",'site':'s2'", ",'site':'s1','exported_site':'s2'"),
+          List.of(",'db':'grid'", ""),
+          List.of(",'db':'old'", ",'exported_db':'old'"));
+
+  @Test
+  void whicheverWayItsLabelsAreSpelled(@TempDir Path dir) throws Exception {
+    List<String> lines = new ArrayList<>();
+    for (int value = 0; value < 2; value++) {
+      for (int way = 0; way < SPELLINGS.size(); way++) {
+        for (int meter = 0; meter < METERS; meter++) {
+          lines.add(
+              "{'metric':{'__name__':'kwh','way':'%d','m':'%d'%s},'values':[%d],'timestamps':[1700000000000]}"
+                  .formatted(way, meter, SPELLINGS.get(way).get(value), value)
+                  .replace('\'', '"'));
+        }
+      }
+    }
+    Path file = Files.write(dir.resolve("lines.jsonl"), lines);
+    Path tokens =
+        Files.writeString(
+            dir.resolve("tokens"), "admin " + ADMIN + "\nwrite " + CONFINED + " db=grid\n");
+    String options =
+        "--small --storage 1 --controllers 1 --tokens-file %s --token %s".formatted(tokens, ADMIN);
+    try (LocalCluster cluster = LocalCluster.start(dir, options)) {
+      String url = "--url=" + cluster.url();
+      Programs.run(
+          Programs.skerry(),
+          "import",
+          url,
+          "--token=" + CONFINED,
+          "--extra-label=site=s1",
+          file.toString());
+      Path back = dir.resolve("back.jsonl");
+      Programs.run(
+          Programs.skerry(), "export", url, "--token=" + ADMIN, "kwh", "-o", back.toString());
+      assertThat(Files.readAllLines(back))
+          .hasSize(SPELLINGS.size() * METERS)
+          .filteredOn(line -> !line.contains("\"values\":[1"))
+          .size()
+          .isZero();
+    }
+  }
+}
