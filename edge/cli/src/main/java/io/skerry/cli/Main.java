@@ -33,8 +33,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -95,13 +93,14 @@ public final class Main {
   }
 
   static CommandLine newCommandLine() {
-    CommandLine root = new CommandLine(new Main());
-    // A script may add to the flags of a running process. Anywhere else a repeat is a mistake.
-    Stream.of("log", "storage", "controller", "gateway", "up", "demo", "bench")
-        .map(name -> Objects.requireNonNull(root.getSubcommands().get(name)))
-        .forEach(command -> command.setOverwrittenOptionsAllowed(true));
-    return Settings.registerTypes(root)
+    return Settings.registerTypes(new CommandLine(new Main()))
         .setExpandAtFiles(false)
+        .setOverwrittenOptionsAllowed(true)
+        .setExecutionStrategy(
+            parsed -> {
+              RepeatedFlags.check(parsed);
+              return new CommandLine.RunLast().execute(parsed);
+            })
         .setParameterExceptionHandler((mistake, _) -> reportUsage(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
   }

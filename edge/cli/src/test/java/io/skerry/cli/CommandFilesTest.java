@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -82,11 +83,14 @@ class CommandFilesTest {
     serve();
     Path target = Files.writeString(dir.resolve("target"), "earlier");
     Path link = Files.createSymbolicLink(dir.resolve("link"), target);
+    Files.setPosixFilePermissions(target, PosixFilePermissions.fromString("rw-------"));
     assertThat(export("broken", link)).isOne();
     assertThat(Files.size(target)).isEqualTo("earlier".length());
     assertThat(export("quick", link)).isZero();
     assertThat(link).isSymbolicLink();
     assertThat(target).hasSize(2 * HALF);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(target)))
+        .isEqualTo("rw-------");
   }
 
   @Test

@@ -90,6 +90,10 @@ final class OtlpParser {
         new OtlpSeries(points, rows, attributes, LabelSet.of(input.requestLabels()), lookbackNanos);
   }
 
+  String addedMetric() {
+    return series.addedMetric();
+  }
+
   void parse() {
     while (in.seek(RESOURCES, input.end())) {
       readResource(in.readEnd(input.end()));

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * the service, its bucket or quantile, its own attributes, its scope and its resource.
  */
 final class OtlpSeries {
+  private static final String TARGET_INFO = "target_info";
+
   /** A metric's name, and the names of the series of a distribution. */
   record Names(String plain, String count, String sum, String bucket) {
     Names(String name) {
@@ -55,6 +57,7 @@ final class OtlpSeries {
   private long[] times = new long[16];
 
   private int timeCount;
+  private boolean sentTargetInfo;
 
   OtlpSeries(
       PointWriter points,
@@ -150,10 +153,15 @@ final class OtlpSeries {
     addTargetInfo(last);
   }
 
+  /** As {@link Parsed#addedMetric}. */
+  String addedMetric() {
+    return sentTargetInfo ? "" : TARGET_INFO;
+  }
+
   private void addTargetInfo(long nanos) {
     flushIfFull();
     try {
-      store(groupOf(resource), WriteParser.TARGET_INFO, nanos, Values.putDouble(value, 0, 1));
+      store(groupOf(resource), TARGET_INFO, nanos, Values.putDouble(value, 0, 1));
     } catch (Flaw _) {
       // Only its own retention can refuse it. It is no point of the sender's, so none is lost.
     }
@@ -229,6 +237,7 @@ final class OtlpSeries {
 
   private void add(int group, String name, OtlpPoint point, int valueLength) throws Flaw {
     int length = point.stale ? Values.putDouble(value, 0, PointWriter.STALE) : valueLength;
+    sentTargetInfo |= name.equals(TARGET_INFO);
     store(group, name, point.nanos, length);
     if (timeCount == 0 || times[timeCount - 1] != point.nanos) {
       if (timeCount == times.length) {

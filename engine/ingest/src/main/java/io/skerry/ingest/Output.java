@@ -131,7 +131,8 @@ final class Output {
         rejected,
         List.copyOf(causes),
         Unpartitioned.among(built, partitioner),
-        hasUntimedLines);
+        hasUntimedLines,
+        "");
   }
 
   void reset() {

@@ -10,8 +10,6 @@ import java.time.Duration;
  * BodyException}.
  */
 public final class WriteParser {
-  /** The metric that is added to an OTLP request, for each resource. */
-  public static final String TARGET_INFO = "target_info";
 
   /** A body or its rows past this size make a request large. */
   public static final int LARGE_BYTES = 4 << 20;
@@ -83,8 +81,10 @@ public final class WriteParser {
     } else if (encoding == OtlpEncoding.JSON) {
       load(OtlpJson.toProtobuf(input), false, labels);
     }
-    new OtlpParser(input, new PointWriter(output, labels), otlpRows, lookback.toNanos()).parse();
-    return output.build();
+    var parser =
+        new OtlpParser(input, new PointWriter(output, labels), otlpRows, lookback.toNanos());
+    parser.parse();
+    return output.build().withAddedMetric(parser.addedMetric());
   }
 
   private void load(Slice body, boolean gzip, RequestLabels labels) {

@@ -125,6 +125,23 @@ class ArgumentsTest {
     }
   }
 
+  @Test
+  void aNodeRefusesSettingsThatItCouldReadOnlyOnce() throws Exception {
+    Outcome outcome =
+        shell("skerry gateway --config <(echo 'tokens-file = t') --id g9 --store absent --dir g9");
+    assertThat(outcome.code()).isEqualTo(2);
+    assertThat(outcome.output()).contains("must be a regular file");
+  }
+
+  @Test
+  void anExportToStandardOutputByNameHoldsOnlyItsData() throws Exception {
+    write("named,site=a v=1");
+    succeeds("skerry export named_v -o /dev/stdout > by-name && skerry export named_v > plain");
+    assertThat(dir.resolve("by-name"))
+        .isNotEmptyFile()
+        .hasSameBinaryContentAs(dir.resolve("plain"));
+  }
+
   private static void write(String lines) throws Exception {
     assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
   }

@@ -49,7 +49,7 @@ class LimitsTest {
         Stream.of("admin root", "admin north db=north", "write south db=south", "write meters")
                 .map(line -> line.replaceFirst(" (\\w+)", " " + secret("$1") + " name=$1"))
                 .collect(joining("\n", "", "\n"))
-            + Stream.of("fast", "leaky", "steady", "billing")
+            + Stream.of("fast", "leaky", "steady", "billing", "exporter")
                 .map(name -> "write " + secret(name) + " name=" + name + "\n")
                 .collect(joining()));
     cluster =
@@ -183,6 +183,22 @@ class LimitsTest {
     Await.until(
         "the limit refuses one of two",
         () -> gauges("known", "probe" + probes++).body().contains("\"rejectedDataPoints\":\"1\""));
+  }
+
+  @Test
+  void aSendersOwnTargetInfoCountsLikeAnyMetric() throws Exception {
+    limits("exporter", "--new-series-per-hour=0");
+    String body =
+        """
+        {"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"target_info","gauge":{"dataPoints":[
+          {"timeUnixNano":"NOW000000","asDouble":1,"attributes":[{"key":"at","value":{"stringValue":"NOW"}}]}]}}]}]}]}
+        """;
+    Await.until(
+        "the limit refuses it",
+        () ->
+            send(0, "exporter", "/v1/metrics", body.replace("NOW", "" + System.currentTimeMillis()))
+                    .statusCode()
+                == 400);
   }
 
   /** From a resource with an attribute beside its name, which therefore has a target_info. */

@@ -7,6 +7,8 @@ import io.skerry.ingest.Parsed;
 import io.skerry.rows.RoutedRows;
 import io.skerry.runtime.http.HttpExchange;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ record Answer(
     int rejected,
     String causes,
     boolean hasUntimedLines,
+    String addedMetric,
     Style style,
     GatewayLink link)
     implements Sender {
@@ -29,10 +32,11 @@ record Answer(
   Answer(HttpExchange exchange, Parsed parsed, Style style, GatewayLink link) {
     this(
         exchange,
-        ownPoints(style, parsed.rows()),
+        ownPoints(parsed.addedMetric(), parsed.rows()),
         parsed.rejected(),
         listCauses(parsed),
         parsed.hasUntimedLines(),
+        parsed.addedMetric(),
         style,
         link);
   }
@@ -73,11 +77,21 @@ record Answer(
 
   @Override
   public int ownPoints(RoutedRows rows) {
-    return ownPoints(style, rows);
+    return ownPoints(addedMetric, rows);
   }
 
-  private static int ownPoints(Style style, RoutedRows rows) {
-    return style instanceof Style.Otlp ? Style.Otlp.ownPoints(rows) : rows.points();
+  private static int ownPoints(String addedMetric, RoutedRows rows) {
+    int points = rows.points();
+    if (!addedMetric.isEmpty()) {
+      List<Boolean> hasIt =
+          Arrays.stream(rows.schemas())
+              .map(schema -> schema.names().contains(addedMetric))
+              .toList();
+      for (int row = 0; row < rows.count(); row++) {
+        points -= hasIt.get(rows.schemaIndexes()[row]) ? 1 : 0;
+      }
+    }
+    return points;
   }
 
   @Override
@@ -92,6 +106,7 @@ record Answer(
         rejected + leftOut,
         causes.isEmpty() ? cause : cause + "; " + causes,
         hasUntimedLines,
+        addedMetric,
         style,
         link);
   }

@@ -1,11 +1,7 @@
 package io.skerry.api.write;
 
 import io.skerry.ingest.OtlpEncoding;
-import io.skerry.ingest.WriteParser;
-import io.skerry.rows.RoutedRows;
 import io.skerry.runtime.http.HttpExchange;
-import java.util.Arrays;
-import java.util.List;
 import tools.jackson.databind.json.JsonMapper;
 
 /** How a protocol words the outcome of a write. */
@@ -97,19 +93,6 @@ sealed interface Style {
   }
 
   record Otlp(OtlpEncoding encoding) implements Style {
-    /** The points that the sender sent, which are all that its answer counts. */
-    static int ownPoints(RoutedRows rows) {
-      List<Boolean> hasInfo =
-          Arrays.stream(rows.schemas())
-              .map(schema -> schema.names().contains(WriteParser.TARGET_INFO))
-              .toList();
-      int points = rows.points();
-      for (int row = 0; row < rows.count(); row++) {
-        points -= hasInfo.get(rows.schemaIndexes()[row]) ? 1 : 0;
-      }
-      return points;
-    }
-
     @Override
     public void stored(HttpExchange exchange, int points, int rejected, String causes) {
       // A 200 for a request of which nothing was stored would be easy to miss.

@@ -57,7 +57,7 @@ public final class ExportCommand extends AdminCommand {
 
   @Override
   PrintStream resultStream() {
-    return output == null ? System.err : System.out;
+    return output == null || isDescriptor(output) ? System.err : System.out;
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.FormatLevel;
 import io.skerry.cli.options.HostPort;
 import io.skerry.cli.options.S3Options;
+import io.skerry.cli.options.Settings;
 import io.skerry.cli.options.StoreLocation;
 import io.skerry.runtime.LowPriority;
 import io.skerry.runtime.NettyLoop;
@@ -76,7 +77,7 @@ public abstract class NodeCommand implements Callable<Integer> {
       description = "Nodes that may fail together share a zone.")
   String zone = "";
 
-  @Option(names = "--print-jvm-options", hidden = true)
+  @Option(names = Settings.PRINT_JVM_OPTIONS, hidden = true)
   boolean printJvmOptions;
 
   @Mixin CommonOptions common = new CommonOptions();

@@ -2,6 +2,7 @@ package io.skerry.cli.options;
 
 import io.skerry.runtime.StartupException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,8 @@ import picocli.CommandLine.Model.OptionSpec;
 public record Settings(
     Map<String, String> environment, Map<String, String> file, List<String> arguments)
     implements CommandLine.IDefaultValueProvider {
+  public static final String PRINT_JVM_OPTIONS = "--print-jvm-options";
+
   private static final String CONFIG = "--config";
 
   /** Teaches a command our value types. Each prints as text that parses back to itself. */
@@ -48,8 +51,16 @@ public record Settings(
         key ->
             root.getSubcommands().values().stream()
                 .anyMatch(command -> command.getCommandSpec().optionsMap().containsKey("--" + key));
-    return new Settings(
-        environment, name == null ? Map.of() : ConfigFile.read(Path.of(name), isOption), arguments);
+    Map<String, String> file = name == null ? Map.of() : ConfigFile.read(Path.of(name), isOption);
+    // The launcher is asking for a node's JVM options, and the node will read the file again.
+    if (name != null
+        && !file.isEmpty()
+        && !Files.isRegularFile(Path.of(name))
+        && arguments.contains(PRINT_JVM_OPTIONS)) {
+      throw new StartupException(
+          name + " can be read only once: a node's --config must be a regular file");
+    }
+    return new Settings(environment, file, arguments);
   }
 
   /** The flags that would give another process the values that these groups of options hold. */

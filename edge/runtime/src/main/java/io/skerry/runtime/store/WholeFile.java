@@ -19,7 +19,9 @@ public final class WholeFile {
 
   private WholeFile() {}
 
-  /** Of several writers at once, the last to finish wins. */
+  /**
+   * Of several writers at once, the last to finish wins. A file that is replaced keeps its mode.
+   */
   public static void write(Path file, Content content) throws IOException {
     Path draft =
         file.resolveSibling(
@@ -30,6 +32,9 @@ public final class WholeFile {
       draft.toFile().deleteOnExit();
       try {
         try (OutputStream out = Files.newOutputStream(draft, StandardOpenOption.WRITE)) {
+          if (Files.exists(file)) {
+            Files.setPosixFilePermissions(draft, Files.getPosixFilePermissions(file));
+          }
           content.writeTo(out);
         }
         channel.force(true);
