@@ -4,10 +4,6 @@ import io.skerry.lsm.Tombstones.Tombstone;
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletion;
-import io.skerry.series.retention.Selector;
-import io.skerry.series.retention.SelectorIndex;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,21 +19,6 @@ import org.jspecify.annotations.Nullable;
  * many times over. Thread-safe.
  */
 public final class SharedSelectors {
-  /** About 5 MB at most. */
-  private static final int VALUES_REMEMBERED_MAX = 1 << 16;
-
-  /**
-   * The index of some deletes. Only the node and running scans hold one, so that idle regions do
-   * not keep old editions alive.
-   *
-   * @param deleteOf for each of the index's selectors, the id of its delete
-   */
-  record Edition(long number, SelectorIndex index, List<Long> deleteOf, Map<Long, Deletion> byId) {
-    boolean hasAll(List<Tombstone> stones) {
-      return stones.stream().allMatch(stone -> stone.deletion().equals(byId.get(stone.id())));
-    }
-  }
-
   /** Held while an edition is built, which the loop must not wait for. */
   private final Object building = new Object();
 
@@ -111,14 +92,6 @@ public final class SharedSelectors {
   private Edition build(List<Tombstone> needed) {
     SortedMap<Long, Deletion> deletes = held();
     needed.forEach(stone -> deletes.put(stone.id(), stone.deletion()));
-    List<Selector> selectors = new ArrayList<>();
-    List<Long> deleteOf = new ArrayList<>();
-    deletes.forEach(
-        (id, deletion) -> {
-          selectors.addAll(deletion.selectors());
-          deleteOf.addAll(Collections.nCopies(deletion.selectors().size(), id));
-        });
-    var index = new SelectorIndex(selectors, VALUES_REMEMBERED_MAX, compiled);
-    return new Edition(++editions, index, deleteOf, deletes);
+    return new Edition(++editions, deletes, compiled);
   }
 }

@@ -1,6 +1,6 @@
 package io.skerry.lsm;
 
-import io.skerry.lsm.SharedSelectors.Edition;
+import io.skerry.lsm.Edition.Part;
 import io.skerry.lsm.Tombstones.Tombstone;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Selection;
@@ -9,6 +9,7 @@ import io.skerry.series.retention.DeletedPoints;
 import io.skerry.series.retention.SelectorIndex;
 import io.skerry.series.retention.SparedKeys;
 import io.skerry.series.retention.TimeRanges;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,16 +25,22 @@ import org.jspecify.annotations.Nullable;
 public final class TombstoneIndex {
   private record Place(String file, int position) {}
 
-  /** Which keys an index singles out differs between its editions. */
-  private record Spared(long edition, SparedKeys keys) {}
+  /**
+   * A spared key fails a condition of each selector but those {@link Part#onMetrics}, so it is
+   * spared under any edition in which those are the same.
+   */
+  private record Spared(BitSet onMetrics, SparedKeys keys) {}
+
+  /** The numbers of an edition and of a part of it. */
+  private record Served(long edition, int part) {}
 
   private final Tombstones tombstones;
   private final SharedSelectors shared;
   private final Map<Place, InFile> byFile = new ConcurrentHashMap<>();
   private volatile @Nullable Map<Long, Tombstone> byId;
 
-  /** The number of an edition that is known to have all of these deletes. */
-  private volatile long servedBy;
+  /** Where these deletes were last found. */
+  private volatile Served served = new Served(0, 0);
 
   /** One that shares nothing with other regions. */
   public TombstoneIndex(Tombstones tombstones) {
@@ -62,13 +69,15 @@ public final class TombstoneIndex {
     return from <= to && file.overlaps(from, to) ? new InScan(deleted) : null;
   }
 
-  private Edition latestEdition() {
+  private Part latestPart() {
+    Served known = served;
     Edition edition = shared.current();
-    if (edition == null || edition.number() != servedBy) {
+    if (edition == null || edition.number() != known.edition) {
       edition = shared.having(tombstones.list());
-      servedBy = edition.number();
+      known = new Served(edition.number(), edition.partFor(tombstones.list()));
+      served = known;
     }
-    return edition;
+    return edition.part(known.part);
   }
 
   /** What the scans of one file share. */
@@ -101,44 +110,43 @@ public final class TombstoneIndex {
     }
   }
 
-  /** Null for another region's delete. */
-  private @Nullable Tombstone withId(Long id) {
+  private Tombstone withId(Long id) {
     Map<Long, Tombstone> known = byId;
     if (known == null) {
       known = tombstones.list().stream().collect(Collectors.toMap(Tombstone::id, stone -> stone));
       byId = known;
     }
-    return known.get(id);
+    return Objects.requireNonNull(known.get(id));
   }
 
   /** One scan of a file, which keeps to the edition that it first uses. */
   private final class InScan implements DeletedPoints {
     private final InFile inFile;
-    private final AtomicReference<@Nullable Edition> used = new AtomicReference<>();
+    private final AtomicReference<@Nullable Part> used = new AtomicReference<>();
 
     InScan(InFile inFile) {
       this.inFile = inFile;
     }
 
-    private Edition edition() {
+    private Part part() {
       if (used.get() == null) {
-        used.compareAndSet(null, latestEdition());
+        used.compareAndSet(null, latestPart());
       }
       return Objects.requireNonNull(used.get());
     }
 
     @Override
     public SelectorIndex index() {
-      return edition().index();
+      return part().index();
     }
 
     @Override
     public TimeRanges addTo(TimeRanges gone, SeriesKey key) {
-      Edition edition = edition();
+      Part part = part();
       TimeRanges more = gone;
-      for (int number : edition.index().matching(key)) {
-        Tombstone stone = withId(edition.deleteOf().get(number));
-        if (stone != null && inFile.isCoveredBy(stone)) {
+      for (int number : part.index().matching(key)) {
+        Tombstone stone = withId(part.deleteOf().get(number));
+        if (inFile.isCoveredBy(stone)) {
           more = more.with(stone.deletion().minNanos(), stone.deletion().maxNanos());
         }
       }
@@ -160,8 +168,8 @@ public final class TombstoneIndex {
     @Override
     public SparedKeys spared(int keyCount) {
       Spared known = inFile.spared;
-      if (known == null || known.edition != edition().number()) {
-        known = new Spared(edition().number(), new SparedKeys(keyCount));
+      if (known == null || !known.onMetrics.equals(part().onMetrics())) {
+        known = new Spared(part().onMetrics(), new SparedKeys(keyCount));
         inFile.spared = known;
       }
       return known.keys;

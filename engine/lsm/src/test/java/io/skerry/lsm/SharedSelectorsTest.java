@@ -9,6 +9,7 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.DeletedPoints;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Regions that share an index still lose only what their own tombstones take. */
@@ -69,6 +72,40 @@ class SharedSelectorsTest {
         region("second", shared.share(Tombstones.NONE.with(1, of("kwh", "b"), 1)));
     assertThat(seriesOf(first)).containsExactlyInAnyOrder("kwh b", "volts a");
     assertThat(seriesOf(second)).containsExactlyInAnyOrder("kwh a", "volts a");
+  }
+
+  @Test
+  void anotherRegionsExpressionsAreNotTried() {
+    TombstoneIndex first = region("first", Tombstones.NONE.with(1, matching("b+", 1), 1));
+    assertThat(seriesOf(first)).containsExactlyInAnyOrder("kwh a", "volts a");
+    int alone = deletedBy(first).index().stepsPerKey();
+    TombstoneIndex second = region("second", Tombstones.NONE.with(2, matching("a+", 750), 1));
+    assertThat(seriesOf(second)).containsExactly("kwh b");
+    assertThat(deletedBy(first).index().stepsPerKey()).isEqualTo(alone);
+    assertThat(seriesOf(first)).containsExactlyInAnyOrder("kwh a", "volts a");
+  }
+
+  @Test
+  void anotherRegionsDeleteDoesNotMakeKeysBeLookedUpAgain() {
+    TombstoneIndex first = region("first", Tombstones.NONE.with(2, matching("b+", 1), 1));
+    deletedBy(first).spared(2).add(0);
+    assertThat(seriesOf(region("second", Tombstones.NONE.with(1, matching("a+", 3), 1))))
+        .containsExactly("kwh b");
+    assertThat(deletedBy(first).spared(2).has(0)).isTrue();
+  }
+
+  private DeletedPoints deletedBy(TombstoneIndex tombstones) {
+    return Objects.requireNonNull(tombstones.in(file, 0, 0, 9));
+  }
+
+  private static Deletion matching(String device, int selectors) {
+    return new Deletion(
+        IntStream.range(0, selectors)
+            .mapToObj(each -> new Matcher(Matcher.Type.REGEX, "device", device + "|x" + each))
+            .map(matcher -> Selector.of(List.of(matcher)))
+            .toList(),
+        0,
+        9);
   }
 
   private TombstoneIndex region(String name, Tombstones tombstones) {

@@ -9,6 +9,7 @@ import io.skerry.series.Selection;
 import io.skerry.series.regex.RequiredTexts;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -27,11 +28,11 @@ final class LabelFilter {
 
   /** Immutable, so threads may share the array of these without a lock. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Outcome(byte[] value, int[] accepting) {}
+  private record Outcome(BitSet tried, byte[] value, int[] accepting) {}
 
   final byte[] nameBytes;
   private final String name;
-  private final ByteKeyTable listed = new ByteKeyTable();
+  private final ByteKeyTable listed;
 
   /** For each listed value, the conditions that list it. */
   private final int[][] listing;
@@ -41,6 +42,14 @@ final class LabelFilter {
   private final long[] requiredLetters;
   private final @Nullable Outcome[] remembered;
 
+  /** The numbers of the conditions that count, or null if all do. */
+  private final @Nullable BitSet chosen;
+
+  /** The places of their tests. */
+  private final BitSet tried = new BitSet();
+
+  private final int triedHash;
+
   LabelFilter(
       String name,
       Map<Integer, Condition> conditions,
@@ -48,6 +57,7 @@ final class LabelFilter {
       Function<Condition, Matcher> compiler) {
     this.name = name;
     nameBytes = name.getBytes(UTF_8);
+    listed = new ByteKeyTable();
     List<List<Integer>> numbersOfValue = new ArrayList<>();
     List<Matcher> matchers = new ArrayList<>();
     List<Integer> numbers = new ArrayList<>();
@@ -77,6 +87,43 @@ final class LabelFilter {
     requiredLetters = matchers.stream().mapToLong(Matcher::requiredLetters).toArray();
     long slots = Math.min(rememberedMax, (long) REMEMBERED_PER_TEST * tests.length);
     remembered = new Outcome[(int) Long.highestOneBit(slots)];
+    chosen = null;
+    tried.set(0, tests.length);
+    triedHash = 0;
+  }
+
+  private LabelFilter(LabelFilter all, BitSet chosen) {
+    name = all.name;
+    nameBytes = all.nameBytes;
+    listed = all.listed;
+    listing = all.listing;
+    tests = all.tests;
+    testNumbers = all.testNumbers;
+    requiredLetters = all.requiredLetters;
+    remembered = all.remembered;
+    this.chosen = chosen;
+    IntStream.range(0, tests.length).filter(at -> chosen.get(testNumbers[at])).forEach(tried::set);
+    triedHash = tried.hashCode();
+  }
+
+  /** One that shares this one's tables and knows only these conditions. Null if it has none. */
+  @Nullable LabelFilter only(BitSet numbers) {
+    if (numbers().noneMatch(numbers::get)) {
+      return null;
+    }
+    return numbers().allMatch(numbers::get) ? this : new LabelFilter(this, numbers);
+  }
+
+  private IntStream numbers() {
+    return IntStream.concat(
+        Arrays.stream(testNumbers),
+        Arrays.stream(listing)
+            .mapMultiToInt(
+                (numbers, sink) -> {
+                  for (int number : numbers) {
+                    sink.accept(number);
+                  }
+                }));
   }
 
   private static int[] toArray(List<Integer> numbers) {
@@ -87,42 +134,51 @@ final class LabelFilter {
 
   /** How many conditions a value that is not remembered is tested against. */
   int tests() {
-    return tests.length;
+    return tried.cardinality();
   }
 
   /** Selects every series that a condition accepts, and perhaps more. */
   Selection covering() {
-    return tests.length > 0
-        ? Selection.of()
-        : Selection.of(
-            Matcher.anyOf(name, IntStream.range(0, listed.size()).mapToObj(listed::text).toList()));
+    if (!tried.isEmpty()) {
+      return Selection.of();
+    }
+    IntStream places = IntStream.range(0, listed.size()).filter(at -> listingAt(at).length > 0);
+    return Selection.of(Matcher.anyOf(name, places.mapToObj(listed::text).toList()));
   }
 
   /** The numbers of the conditions that accept the value. The array may be shared. */
   int[] accepting(byte[] bytes, int from, int to) {
     int place = listing.length == 0 ? -1 : listed.find(bytes, from, to);
     return join(
-        place < 0 ? NONE : listing[place], tests.length == 0 ? NONE : passed(bytes, from, to));
+        place < 0 ? NONE : listingAt(place), tried.isEmpty() ? NONE : passed(bytes, from, to));
+  }
+
+  private int[] listingAt(int place) {
+    int[] numbers = listing[place];
+    BitSet counted = chosen;
+    return counted == null ? numbers : Arrays.stream(numbers).filter(counted::get).toArray();
   }
 
   private int[] passed(byte[] bytes, int from, int to) {
     // A fleet has more devices than can be remembered, and most tests fail on their letters alone.
     long missing = ~RequiredTexts.lettersOf(bytes, from, to);
-    int first = 0;
-    while (first < tests.length && (requiredLetters[first] & missing) != 0) {
-      first++;
+    int first = tried.nextSetBit(0);
+    while (first >= 0 && (requiredLetters[first] & missing) != 0) {
+      first = tried.nextSetBit(first + 1);
     }
-    if (first == tests.length) {
+    if (first < 0) {
       return NONE;
     }
-    int slot = ByteKeyTable.hash(bytes, from, to) & (remembered.length - 1);
+    int slot = (ByteKeyTable.hash(bytes, from, to) + triedHash) & (remembered.length - 1);
     Outcome known = remembered[slot];
-    if (known != null && Arrays.equals(known.value, 0, known.value.length, bytes, from, to)) {
+    if (known != null
+        && Arrays.equals(known.value, 0, known.value.length, bytes, from, to)
+        && known.tried.equals(tried)) {
       return known.accepting;
     }
     int[] accepting = NONE;
     int count = 0;
-    for (int index = first; index < tests.length; index++) {
+    for (int index = first; index >= 0; index = tried.nextSetBit(index + 1)) {
       if ((requiredLetters[index] & missing) == 0 && tests[index].matches(bytes, from, to - from)) {
         accepting = count < accepting.length ? accepting : Arrays.copyOf(accepting, 2 * count + 1);
         accepting[count++] = testNumbers[index];
@@ -130,7 +186,7 @@ final class LabelFilter {
     }
     accepting = count == accepting.length ? accepting : Arrays.copyOf(accepting, count);
     if (to - from + Integer.BYTES * count <= REMEMBERED_VALUE_BYTES_MAX) {
-      remembered[slot] = new Outcome(Arrays.copyOfRange(bytes, from, to), accepting);
+      remembered[slot] = new Outcome(tried, Arrays.copyOfRange(bytes, from, to), accepting);
     }
     return accepting;
   }

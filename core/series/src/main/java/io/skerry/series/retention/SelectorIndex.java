@@ -9,11 +9,13 @@ import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -41,6 +43,9 @@ public final class SelectorIndex {
   /** What is left of each selector without its anchor, compiled when first needed. */
   private final @Nullable Selection[] rests;
 
+  /** The numbers of the selectors that have a condition on the metric. */
+  private final BitSet namingMetrics;
+
   private final boolean namesMetrics;
   private final LabelFilter[] labels;
   private final @Nullable LabelFilter metrics;
@@ -63,11 +68,16 @@ public final class SelectorIndex {
     anchors = new Condition[selectors.size()];
     rests = new Selection[selectors.size()];
     Map<Condition, Integer> sharers = new HashMap<>();
-    for (Selector selector : selectors) {
-      selector.conditions().forEach(condition -> sharers.merge(condition, 1, Integer::sum));
+    namingMetrics = new BitSet();
+    for (int number = 0; number < anchors.length; number++) {
+      for (Condition condition : selectors.get(number).conditions()) {
+        sharers.merge(condition, 1, Integer::sum);
+        if (condition.label().equals(Labels.METRIC_NAME)) {
+          namingMetrics.set(number);
+        }
+      }
     }
-    namesMetrics =
-        sharers.keySet().stream().anyMatch(each -> each.label().equals(Labels.METRIC_NAME));
+    namesMetrics = !namingMetrics.isEmpty();
     Comparator<Condition> narrowestFirst =
         Comparator.comparing(SelectorIndex::isNegated)
             .thenComparing(condition -> sharers.getOrDefault(condition, 0))
@@ -93,6 +103,34 @@ public final class SelectorIndex {
                         shareOf(rememberedMax, label.getValue().size()),
                         this::matcherOf))
             .toArray(LabelFilter[]::new);
+  }
+
+  private SelectorIndex(SelectorIndex all, BitSet numbers) {
+    selectors = all.selectors;
+    compiled = all.compiled;
+    anchors = all.anchors;
+    rests = all.rests;
+    namingMetrics = all.namingMetrics;
+    namesMetrics = namingMetrics.intersects(numbers);
+    metrics = all.metrics == null ? null : all.metrics.only(numbers);
+    labels =
+        Arrays.stream(all.labels)
+            .map(label -> label.only(numbers))
+            .filter(Objects::nonNull)
+            .toArray(LabelFilter[]::new);
+  }
+
+  /**
+   * An index of some of the whole list's selectors, under the same numbers. It shares this one's
+   * tables, takes a few bits for each selector, and never tries the others.
+   */
+  public SelectorIndex only(BitSet numbers) {
+    return new SelectorIndex(this, numbers);
+  }
+
+  /** Whether a selector singles out metrics, and not keys. */
+  public boolean isAnchoredOnMetric(int number) {
+    return anchors[number].label().equals(Labels.METRIC_NAME);
   }
 
   private int shareOf(int total, int conditions) {

@@ -7,6 +7,7 @@ import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -45,6 +46,31 @@ class SelectorIndexTest {
         if (!cutoffs.singlesOutKey(labels, 0, labels.length)
             && !cutoffs.singlesOutMetric(key.metric())) {
           assertThat(cutoffs.ordinaryNanos()).isEqualTo(cutoffs.nanosFor(period));
+        }
+      }
+    }
+  }
+
+  @Test
+  void partsOfOneIndexEachFindTheirOwnSelectors() {
+    var random = new Random(2);
+    for (int round = 0; round < 500; round++) {
+      List<Selector> selectors = Stream.generate(() -> selector(random)).limit(12).toList();
+      List<Selection> each = selectors.stream().map(Selector::compile).toList();
+      var whole = new SelectorIndex(selectors, 2);
+      for (int part = 0; part < 4; part++) {
+        BitSet chosen = BitSet.valueOf(new long[] {random.nextInt(1 << selectors.size())});
+        SelectorIndex index = whole.only(chosen);
+        for (int series = 0; series < 10; series++) {
+          byte[] labels =
+              Labels.of("site", pick(random, VALUES), "device", pick(random, VALUES)).key();
+          var key = new SeriesKey().set(VALUES.get(random.nextInt(3)), labels, 0, labels.length);
+          int[] expected = chosen.stream().filter(n -> each.get(n).matches(key)).toArray();
+
+          assertThat(Arrays.stream(index.matching(key)).sorted().toArray()).isEqualTo(expected);
+          assertThat(
+                  expected.length == 0 || index.covering().stream().anyMatch(s -> s.matches(key)))
+              .isTrue();
         }
       }
     }
