@@ -63,27 +63,26 @@ public final class Gzip {
     if (size <= 0 || size > Math.min(Limits.BODY_BYTES, (long) MAX_RATIO * body.length())) {
       return false;
     }
-    // The decoder stops at the first member's end and does not say where that was. The checksum
-    // shows it to be the last member, unless an earlier one has the same trailer.
-    long checksumAndSize = Bytes.getLong(in, trailer);
-    for (int offset = from; offset < trailer; offset++) {
-      if (Bytes.getLong(in, offset) == checksumAndSize) {
-        return false;
-      }
-    }
     expect.accept(size);
     byte[] array = out.reserve(size + Input.TAIL_BYTES);
-    try {
-      if (deflate.decompress(in, from, trailer - from, array, 0, size) != size) {
-        return false;
-      }
-    } catch (RuntimeException notOneSoundMember) {
+    // The decoder stops at the first member's end and does not say where that was. The member
+    // reaches the trailer only if it cannot do without the byte before it.
+    if (inflates(in, from, trailer - 1, array, size) || !inflates(in, from, trailer, array, size)) {
       return false;
     }
     CRC32 checksum = new CRC32();
     checksum.update(array, 0, size);
-    out.setSize((int) checksum.getValue() == (int) checksumAndSize ? size : 0);
+    out.setSize((int) checksum.getValue() == Bytes.getInt(in, trailer) ? size : 0);
     return out.size() > 0;
+  }
+
+  /** Whether the range starts with a whole deflate stream that gives this many bytes. */
+  private boolean inflates(byte[] in, int from, int to, byte[] out, int size) {
+    try {
+      return deflate.decompress(in, from, to - from, out, 0, size) == size;
+    } catch (RuntimeException notWhole) {
+      return false;
+    }
   }
 
   private void decompressStream(Slice body, ByteWriter out) {

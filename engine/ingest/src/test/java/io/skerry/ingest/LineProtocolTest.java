@@ -355,6 +355,23 @@ class LineProtocolTest {
     }
   }
 
+  @Test
+  void aGzipMemberIsNotJudgedByALaterTrailer() throws IOException {
+    byte[] member = gzip("m f=1 1\n".getBytes(UTF_8));
+    byte[] damaged = member.clone();
+    damaged[damaged.length - 8] ^= 1;
+    byte[] trailer = Arrays.copyOfRange(member, member.length - 8, member.length);
+    byte[] padded = Arrays.copyOf(Arrays.copyOf(member, member.length - 8), member.length - 7);
+    for (byte[] body :
+        List.of(
+            join(damaged, join(gzip("m f=2 2\n".getBytes(UTF_8)), member)),
+            join(padded, trailer))) {
+      assertThatThrownBy(() -> parse(body, true))
+          .isInstanceOf(BodyException.class)
+          .hasMessageContaining("gzip");
+    }
+  }
+
   private static byte[] join(byte[] first, byte[] second) {
     return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
   }
