@@ -21,7 +21,6 @@
     <dependency>
       <groupId>com.google.re2j</groupId>
       <artifactId>re2j</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

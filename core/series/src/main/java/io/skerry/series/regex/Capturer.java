@@ -20,18 +20,18 @@ public final class Capturer {
 
   /**
    * Each group's text by its number, or null unless all of the text matches. Group 0 is the whole
-   * text. One that took no part, or that there is not, is empty.
+   * text. One that took no part, or that there is not, is null.
    *
    * @param check is run every so often, and may throw
    */
-  public @Nullable IntFunction<String> match(String text, Runnable check) {
+  public @Nullable IntFunction<@Nullable String> match(String text, Runnable check) {
     int[] marks = Run.capture(program, text, groupCount, _ -> check.run());
     if (marks == null) {
       return null;
     }
     return number ->
         number < 0 || number > groupCount || marks[2 * number + 1] < 0
-            ? ""
+            ? null
             : text.substring(marks[2 * number], marks[2 * number + 1]);
   }
 }

@@ -14,6 +14,7 @@ final class CharReader {
   private final String text;
   private int position;
   private int unicodeClasses;
+  private boolean foldsOldCyrillic;
 
   CharReader(String text) {
     this.text = text;
@@ -26,6 +27,15 @@ final class CharReader {
   /** How many classes such as {@code \pL} it has read. */
   int unicodeClasses() {
     return unicodeClasses;
+  }
+
+  /** Whether it has read one of the letters that {@link EarlierRegexes} cannot fold. */
+  boolean foldsOldCyrillic() {
+    return foldsOldCyrillic;
+  }
+
+  void noteRange(int first, int last, boolean ignoresCase) {
+    foldsOldCyrillic |= ignoresCase && EarlierRegexes.hasUnfoldable(first, last);
   }
 
   void goBackTo(int earlier) {
@@ -171,7 +181,7 @@ final class CharReader {
       IntPredicate named = posixClass(ignoresCase);
       named = named != null ? named : escapedClass(ignoresCase);
       if (named == null) {
-        ranges.add(range(start));
+        ranges.add(range(start, ignoresCase));
       } else if (names.add(text.substring(from, position))) {
         members.add(named);
       }
@@ -184,7 +194,7 @@ final class CharReader {
         negated);
   }
 
-  private int[] range(int classStart) {
+  private int[] range(int classStart, boolean ignoresCase) {
     int start = position;
     int first = character();
     int last = !text.startsWith("-]", position) && accept("-") ? character() : first;
@@ -193,6 +203,7 @@ final class CharReader {
     } else if (last < first) {
       throw error("invalid character class range", start);
     }
+    noteRange(first, last, ignoresCase);
     return new int[] {first, last};
   }
 

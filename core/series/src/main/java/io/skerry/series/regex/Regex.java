@@ -2,6 +2,7 @@ package io.skerry.series.regex;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -28,7 +29,7 @@ public final class Regex {
   private final @Nullable Node tree;
   private final RequiredTexts required;
   private final int groupCount;
-  private final Map<String, Integer> names;
+  private final Map<String, List<Integer>> names;
   private final boolean overLimit;
 
   private Regex(String text, boolean limited) {
@@ -95,9 +96,9 @@ public final class Regex {
     return Run.matches(fitted, text, onSteps);
   }
 
-  /** The number of the group with this name, or -1. */
-  public int groupNamed(String name) {
-    return names.getOrDefault(name, -1);
+  /** The numbers of the groups with this name, ascending. */
+  public List<Integer> groupsNamed(String name) {
+    return names.getOrDefault(name, List.of());
   }
 
   /** Unlike this, it may be far larger than the expression's text. */

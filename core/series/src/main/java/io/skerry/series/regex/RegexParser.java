@@ -31,7 +31,12 @@ final class RegexParser {
   private static final int UNGREEDY = 8;
 
   /** The outcome. {@code names} has the numbers of the groups that are named. */
-  record Parsed(Node tree, int groupCount, Map<String, Integer> names, boolean overLimit) {}
+  record Parsed(
+      Node tree,
+      int groupCount,
+      Map<String, List<Integer>> names,
+      boolean overLimit,
+      boolean foldsOldCyrillic) {}
 
   /** A group that is still open. The whole expression is one. */
   private static final class Group {
@@ -66,7 +71,7 @@ final class RegexParser {
   private final CharReader in;
   private final boolean limited;
   private final Deque<Group> enclosing = new ArrayDeque<>();
-  private final Map<String, Integer> names = new HashMap<>();
+  private final Map<String, List<Integer>> names = new HashMap<>();
   private Group group = new Group(0, 0, DOT_TAKES_NEWLINE);
   private int groupCount;
   private long size;
@@ -110,7 +115,8 @@ final class RegexParser {
     if (!enclosing.isEmpty()) {
       throw in.error("missing closing )", 0);
     }
-    return new Parsed(group.end(), groupCount, Map.copyOf(names), overLimit);
+    names.replaceAll((_, numbers) -> List.copyOf(numbers));
+    return new Parsed(group.end(), groupCount, Map.copyOf(names), overLimit, in.foldsOldCyrillic());
   }
 
   private void part() {
@@ -158,6 +164,7 @@ final class RegexParser {
   }
 
   private void addLiteral(int c) {
+    in.noteRange(c, c, has(IGNORES_CASE));
     add(new Node.Literal(has(IGNORES_CASE) ? CaseFolding.fold(c) : c, has(IGNORES_CASE)), 1);
   }
 
@@ -173,9 +180,8 @@ final class RegexParser {
       String name = in.all(NamedClasses.WORD);
       if (!in.accept(">") || name.isEmpty()) {
         throw in.error("invalid named capture", start);
-      } else if (names.putIfAbsent(name, groupCount + 1) != null) {
-        throw in.error("duplicate capture group name", start);
       }
+      names.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(groupCount + 1);
       enter(++groupCount, group.flags);
     } else if (in.accept("?")) {
       int on = flags();

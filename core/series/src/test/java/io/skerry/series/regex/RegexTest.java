@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -42,7 +41,11 @@ class RegexTest {
         reference = Pattern.compile(text, Pattern.DOTALL);
       } catch (PatternSyntaxException malformed) {
         // RE2/J alone refuses to repeat a plain brace, and takes [:] for a named class.
-        if (!text.matches(".*\\{[*+?{].*") && !text.contains("[:]") && isTaken(text)) {
+        // Go lets groups share a name.
+        if (!text.matches(".*\\{[*+?{].*")
+            && !text.contains("[:]")
+            && !malformed.getDescription().equals("duplicate capture group name")
+            && isTaken(text)) {
           throw new AssertionError("took " + text, malformed);
         }
         continue;
@@ -136,7 +139,7 @@ class RegexTest {
           matched++;
           assertThat(groups.apply(group))
               .as("group %d of %s on %s", group, text, value)
-              .isEqualTo(Objects.requireNonNullElse(expected.group(group), ""));
+              .isEqualTo(expected.group(group));
         }
       }
     }

@@ -158,14 +158,11 @@ public final class AdminApi {
   }
 
   private void call(AdminRequest request, HttpExchange exchange) {
-    context
-        .loop()
-        .post(
-            () ->
-                link.call(
-                    request,
-                    requesterOf(exchange),
-                    reply -> answerOffLoop(request, exchange, reply)));
+    Runnable send =
+        () ->
+            link.call(
+                request, requesterOf(exchange), reply -> answerOffLoop(request, exchange, reply));
+    context.loop().post(() -> new RollbackCheck(context).pass(request, exchange, send));
   }
 
   static Requester requesterOf(HttpExchange exchange) {

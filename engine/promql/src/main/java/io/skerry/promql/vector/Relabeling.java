@@ -8,6 +8,7 @@ import io.skerry.series.regex.Capturer;
 import io.skerry.series.regex.Regex;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -17,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code label_replace} and {@code label_join}. */
 public final class Relabeling {
-  private static final Pattern REFERENCE = Pattern.compile("\\$(?:(\\$)|(\\w+)|\\{(\\w+)\\})");
+  private static final String NAME = "([\\p{L}\\p{Nd}_]+)";
+  private static final Pattern REFERENCE =
+      Pattern.compile("\\$(?:(\\$)|" + NAME + "|\\{" + NAME + "\\})");
 
   /** The target's value for a series, or null to leave the series as it is. */
   private interface NewValue {
@@ -50,7 +53,7 @@ public final class Relabeling {
           Capturer capturer = pattern.capturer();
           budget.reserve(capturer.heapBytes());
           return labels -> {
-            IntFunction<String> match = capturer.match(labels.get(source), budget::check);
+            IntFunction<@Nullable String> match = capturer.match(labels.get(source), budget::check);
             return match == null
                 ? null
                 : concatenate("", pieces.stream().map(piece -> piece.expand(match)), budget);
@@ -87,10 +90,11 @@ public final class Relabeling {
     return joined.toString();
   }
 
-  /** Literal text followed by a captured group, or by nothing if the group is -1. */
-  private record Piece(String text, int group) {
-    String expand(IntFunction<String> match) {
-      return text + match.apply(group);
+  /** Literal text followed by the first of the groups that took part in the match, if any. */
+  private record Piece(String text, List<Integer> groups) {
+    String expand(IntFunction<@Nullable String> match) {
+      return text
+          + groups.stream().map(match::apply).filter(Objects::nonNull).findFirst().orElse("");
     }
   }
 
@@ -103,15 +107,17 @@ public final class Relabeling {
       String text = template.substring(position, reference.start());
       position = reference.end();
       if (reference.group(1) != null) {
-        pieces.add(new Piece(text + "$", -1));
+        pieces.add(new Piece(text + "$", List.of()));
         continue;
       }
       String name = reference.group(reference.group(2) != null ? 2 : 3);
-      int group =
-          name.matches("0|[1-9]\\d{0,5}") ? Integer.parseInt(name) : pattern.groupNamed(name);
-      pieces.add(new Piece(text, group));
+      List<Integer> groups =
+          name.matches("0|[1-9]\\d{0,8}")
+              ? List.of(Integer.parseInt(name))
+              : pattern.groupsNamed(name);
+      pieces.add(new Piece(text, groups));
     }
-    pieces.add(new Piece(template.substring(position), -1));
+    pieces.add(new Piece(template.substring(position), List.of()));
     return pieces;
   }
 }
