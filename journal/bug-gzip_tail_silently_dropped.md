@@ -26,5 +26,5 @@ not made of subfields, as RFC 1952 wants. Agents' bodies take the whole-buffer d
 answered in 12 to 19 ms, and by 0.5.0 in 12 to 15, on a busy machine.
 
 **Left.** By reading, the whole-buffer decoder cannot tell where its member ended. It takes a body whose last eight bytes are the right checksum and size for
-the first member, unless those bytes also occur earlier. To lose points, the first member's own trailer must be damaged and the last member must have the same content as the first.
+the first member, unless those bytes also occur earlier. To lose points, the first member's own trailer must be damaged and the last member must have the same content as the first. This was [fixed later](bug-gzip_fast_path_drops_members.md).
 A body of 1.5M empty members keeps a parser busy for 22 s; 0.5.0 had not answered after 60.

@@ -17,4 +17,4 @@ deletes, since regions' lists differ, and one for each delete, since a key would
 **Tests.** `PendingDeletesTest`, whose two cases failed without the fix: the second region's read allocated 25 MB. `SharedSelectorsTest` checks that sharing changes no answer.
 
 **Cost.** A new or purged delete makes all of a node's regions look their keys up once more, and a key is tested against other regions' expressions too. Reads wait while the index is built, once for the node. Regions with
-large manifests open in turn. These were not measured. No format changed, so each manifest still spells out its deletes.
+large manifests open in turn. These were not measured, and the first two proved to be [a bug](bug-other_regions_deletes_slow_reads.md). No format changed, so each manifest still spells out its deletes.
