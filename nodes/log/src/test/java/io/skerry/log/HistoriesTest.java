@@ -265,6 +265,22 @@ class HistoriesTest {
     assertThat(keepsAside("l1", 200)).isTrue();
   }
 
+  /**
+   * Each history has gone on only by an election and a claim, so either may have the later term.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofHistoriesWithTheSameWritesThatOfTwoDisksGoesOn(boolean twoOfTheFirst) {
+    write(0, 10, 100);
+    Runnable idle = () -> write(0, 0, 100);
+    Branches disks = branch(idle, idle);
+    var two = twoOfTheFirst ? disks.first : disks.second;
+    var one = twoOfTheFirst ? disks.second : disks.first;
+    startOn(one.get("l1"), two.get("l2"), two.get("l3"));
+    assertEachNodeServes(0, 10, 100);
+    assertThat(List.of("l2", "l3")).noneMatch(id -> keepsAside(id, 100));
+  }
+
   @Test
   void aLearnerOnTheDiskOfAnotherHistoryGivesWay() {
     Branches disks = branch(() -> write(0, 4, 100), () -> write(0, 10, 200));

@@ -5,10 +5,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 
 /**
  * Voters whose logs are of different histories, as after a rollback that was undone on some of
- * them. Terms then say nothing of which log is better, so the one with the most entries goes on.
+ * them. Terms then say nothing of which log is better, so the one with the most entries goes on,
+ * and among equals the one that most voters have.
  *
  * @param losers the voters whose logs are not the beginning of that one
  * @param contested whether one of those is further than it in some region
@@ -21,9 +23,18 @@ record Fork(List<String> losers, boolean contested) {
     if (logs.values().stream().allMatch(log -> latest.lineage().holds(log.committed()))) {
       return Optional.empty();
     }
+    // Two voters that gave way would be two empty disks, which stops the topic.
+    ToLongFunction<Outline> backers =
+        log ->
+            logs.values().stream()
+                .filter(other -> log.lineage().holds(other.lineage().last()))
+                .count();
     Outline furthest =
         Collections.max(
-            logs.values(), Comparator.comparingLong(Outline::entries).thenComparing(byEnd));
+            logs.values(),
+            Comparator.comparingLong(Outline::entries)
+                .thenComparingLong(backers)
+                .thenComparing(byEnd));
     List<Map.Entry<String, Outline>> losers =
         logs.entrySet().stream()
             .filter(log -> !furthest.lineage().holds(log.getValue().lineage().last()))
