@@ -11,6 +11,6 @@ counts `target_info`, since it is a stored series.
 
 **Test.** `LimitsTest.anOtlpRequestIsJudgedWithoutTheTargetInfoThatTheGatewayAdds`, which fails without the fix.
 
-**Cost.** One pass over an OTLP request's rows. A sender's own metric named `target_info` is not counted either.
+**Cost.** One pass over an OTLP request's rows. The first form also missed [a sender's own `target_info`](bug-otlp_own_target_info_not_counted.md).
 
 **Tried.** A default method on `Style`. Error Prone refused it: the interface's constants would then be initialised with its subclasses, which can deadlock.

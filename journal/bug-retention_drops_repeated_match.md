@@ -7,7 +7,8 @@ second pair for both selectors.
 
 **Cause.** Every command let a later flag replace an earlier one.
 
-**Fix** (e1cf3e5b). A repeat is an error, but for nodes, `up`, `demo` and `bench`, whose command lines scripts extend.
+**Fix** (e1cf3e5b, 3b720dfe). A second value is an error. The last still counts for `--url`, `--token` and `--tls-ca`, and for nodes, `up`, `demo` and `bench`, whose
+command lines scripts extend. The first form refused every repeat, and `InAndOutTest` failed: its wrapper gives a `--url` that a case then replaces, as users' wrappers will.
 
 **Test.** `ArgumentsTest.aRepeatedFlagIsNotDropped`, which fails on 0.5.0.
 
