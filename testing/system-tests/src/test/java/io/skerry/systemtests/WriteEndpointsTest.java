@@ -333,7 +333,7 @@ class WriteEndpointsTest {
     byte[] body = form.toString().getBytes(UTF_8);
     assertThat(
             post("/api/v1/query", body, "Content-Type", "application/x-www-form-urlencoded").body())
-        .contains("bad_data", "too many");
+        .contains("execution", "the plan of the query is over the limit of 8 MiB");
   }
 
   @Test
