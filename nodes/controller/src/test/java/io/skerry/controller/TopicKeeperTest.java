@@ -255,6 +255,11 @@ class TopicKeeperTest {
     }
 
     @Override
+    public boolean votesIn(int topic) {
+      return topics.get(topic).voters.contains(id);
+    }
+
+    @Override
     public long diskNanos() {
       return 0;
     }

@@ -262,6 +262,12 @@ public final class LogNode implements Node {
     }
 
     @Override
+    public boolean votesIn(int topic) {
+      Replica replica = replicas.of(topic);
+      return replica != null && replica.votesUnderLeader();
+    }
+
+    @Override
     public long journalledBytes() {
       return host == null ? 0 : host.store().journalledBytes();
     }

@@ -157,6 +157,11 @@ public abstract class ControlLink {
   /** A new session has begun, in which the controller knows nothing of this node. */
   protected void sessionStarted() {}
 
+  /** Whether this node may vouch for the settings to those who hold a {@link SettingsLease}. */
+  protected boolean isWitness() {
+    return false;
+  }
+
   protected void acknowledged(Ack ack) {}
 
   protected void beforeBeat(boolean withStatus) {}
@@ -223,7 +228,7 @@ public abstract class ControlLink {
   }
 
   private void testify(Address to, ControlMessage.AskWitness question) {
-    if (settingsLoaded) {
+    if (settingsLoaded && isWitness()) {
       channel.send(
           to,
           new ControlMessage.Testimony(
@@ -304,7 +309,8 @@ public abstract class ControlLink {
         leaving,
         settings.version(),
         context.loop().wallMillis(),
-        status);
+        status,
+        true);
   }
 
   /** Controllers need no search: the log tells them which one is active. */

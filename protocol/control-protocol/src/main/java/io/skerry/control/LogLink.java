@@ -27,6 +27,9 @@ public final class LogLink extends ControlLink {
     /** Every replica on this node. Asked once a second, and after {@link #statusChanged}. */
     List<TopicStatus> topics();
 
+    /** Whether this node is a voter that leads the topic, or has just heard from its leader. */
+    boolean votesIn(int topic);
+
     /** A running count of the bytes that this process has journalled. */
     long journalledBytes();
 
@@ -66,6 +69,14 @@ public final class LogLink extends ControlLink {
                 heartbeatNow();
               });
     }
+  }
+
+  /**
+   * A change waits only for topic 0's present replicas, and one that is cut off may be a past one.
+   */
+  @Override
+  protected boolean isWitness() {
+    return listener.votesIn(0);
   }
 
   @Override

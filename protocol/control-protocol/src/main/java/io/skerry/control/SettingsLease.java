@@ -17,6 +17,9 @@ import java.util.Map;
  * nodes, for newer ones, and it reads the store if most of those do not answer. A change succeeds
  * only when a node has it, or a {@link #TERM} after the store and the witnesses had it. So a node
  * that holds the lease has every change that has succeeded, and needs no controller to know that.
+ *
+ * <p>A controller or a witness of 0.5.0 takes no part in this. While there is one the lease is
+ * <i>waived</i>: the node goes on asking, but serves whether or not it is answered.
  */
 public final class SettingsLease {
   /** From the question, so that an answer which was held up counts for no longer. */
@@ -29,6 +32,9 @@ public final class SettingsLease {
 
   private static final long RENEW_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** From this format level on, every node takes part. */
+  private static final int UNIVERSAL_LEVEL = 3;
+
   private final NodeContext context;
   private final Loop loop;
   private final ControlLink link;
@@ -39,6 +45,7 @@ public final class SettingsLease {
 
   private List<Address> witnesses = List.of();
   private volatile long vouchedNanos;
+  private volatile boolean noneNamed;
   private long nextQuestionNanos;
   private long nextLoadNanos;
   private boolean loading;
@@ -60,7 +67,7 @@ public final class SettingsLease {
 
   /** Any thread may ask, and must do so before it looks at the settings. */
   public boolean held() {
-    return ageNanos() < TERM.toNanos();
+    return ageNanos() < TERM.toNanos() || waived();
   }
 
   /** Call it only once the node has joined, since no change waits for a node that is unknown. */
@@ -75,14 +82,12 @@ public final class SettingsLease {
   }
 
   void onAck(List<Address> named) {
-    if (!named.isEmpty() && !named.equals(witnesses)) {
+    if (!named.isEmpty() && (noneNamed || !named.equals(witnesses))) {
       witnesses = named;
       answered.keySet().retainAll(named);
       ask();
-    } else if (witnesses.isEmpty() && held()) {
-      // A controller of 0.5.0 names no witnesses, and a store outage must not stop an upgrade.
-      extend(loop.nowNanos());
     }
+    noneNamed = named.isEmpty();
   }
 
   void onAnswer(Address from, ControlMessage.Testimony answer) {
@@ -96,6 +101,10 @@ public final class SettingsLease {
         .skip(witnesses.size() / 2)
         .findFirst()
         .ifPresent(askedAfterNanos -> extend(bornNanos + askedAfterNanos));
+  }
+
+  private boolean waived() {
+    return noneNamed && context.formats().level() < UNIVERSAL_LEVEL;
   }
 
   private void ask() {

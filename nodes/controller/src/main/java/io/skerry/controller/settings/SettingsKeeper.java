@@ -16,11 +16,13 @@ import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -84,6 +86,9 @@ public final class SettingsKeeper {
   private final Surroundings around;
   private final Roster roster;
   private final Map<String, Long> versionOfNode = new HashMap<>();
+
+  /** The nodes that were last heard running a release without leases. */
+  private final Set<String> leaseless = new HashSet<>();
 
   /** Those that wait for the next write. {@code Admin} bounds the requests that wait. */
   private final List<Update> updates = new ArrayList<>();
@@ -167,9 +172,11 @@ public final class SettingsKeeper {
     spreading.add(new Spreading(current().version(), concerned, onDone));
   }
 
-  /** Those whom the nodes ask to renew their {@link SettingsLease}. */
+  /** Those whom the nodes ask to renew their {@link SettingsLease}; none if one cannot be asked. */
   public List<Address> witnesses() {
-    return witnesses.stream().map(Member::address).toList();
+    return witnesses.stream().map(Member::id).anyMatch(leaseless::contains)
+        ? List.of()
+        : witnesses.stream().map(Member::address).toList();
   }
 
   /** Topic 0's replicas are the witnesses, since no controller is active without most of them. */
@@ -181,6 +188,11 @@ public final class SettingsKeeper {
 
   public void onHeartbeat(ControlMessage.Heartbeat heartbeat) {
     versionOfNode.put(heartbeat.node().id(), heartbeat.settingsVersion());
+    if (heartbeat.knowsLeases()) {
+      leaseless.remove(heartbeat.node().id());
+    } else {
+      leaseless.add(heartbeat.node().id());
+    }
     if (heartbeat.settingsVersion() < current().version()) {
       send(heartbeat.node().address());
     }
@@ -217,13 +229,12 @@ public final class SettingsKeeper {
     }
   }
 
-  /** A node that is down may only be cut off from this controller, and go on serving clients. */
+  /** A node that is down, or even forgotten, may only be cut off, and go on serving clients. */
   private boolean inForce(Spreading change) {
     boolean lapsed =
         change.witnessedNanos.isPresent()
             && around.loop().nowNanos() - change.witnessedNanos.getAsLong() >= LAPSE_NANOS;
-    return roster
-        .listed()
+    return roster.all().stream()
         .filter(change.concerned)
         .filter(node -> !roster.isSelf(node) && lacks(node, change.version))
         .allMatch(node -> node.down() && (lapsed || !SettingsLease.isNeededBy(node.role())));

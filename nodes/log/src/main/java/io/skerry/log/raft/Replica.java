@@ -223,9 +223,12 @@ public final class Replica {
     send(to, new PeerMessage.InstallSnapshot(log.term(), log.state().snapshot()));
   }
 
+  private boolean inLease() {
+    return phase instanceof Follower follower ? follower.inLease() : phase instanceof Leader;
+  }
+
   private void answerPreVote(String from, PeerMessage.PreVote request) {
-    boolean inLease =
-        phase instanceof Follower follower ? follower.inLease() : phase instanceof Leader;
+    boolean inLease = inLease();
     ballot.onPreVote(from, request, inLease);
     if (!inLease
         && phase instanceof Follower
@@ -336,6 +339,11 @@ public final class Replica {
   /** Whether its state is the topic's latest, as far as it knows. */
   boolean upToDate() {
     return vouchedFor && !forked && phase.waiting().isEmpty();
+  }
+
+  /** Whether it is a voter that leads, or has just heard from the leader. */
+  public boolean votesUnderLeader() {
+    return inLease() && membership().voters().contains(id());
   }
 
   public TopicStatus status() {

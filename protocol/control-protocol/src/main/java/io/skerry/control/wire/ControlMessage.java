@@ -29,6 +29,7 @@ public sealed interface ControlMessage {
    * @param received the version of the controller's feed that the node has in this session
    * @param leaving whether the process is about to stop and wants its work taken away
    * @param wallMillis the node's clock
+   * @param knowsLeases whether its release knows {@link AskWitness}, which 0.5.0 does not
    */
   @Tag(1)
   record Heartbeat(
@@ -40,7 +41,8 @@ public sealed interface ControlMessage {
       boolean leaving,
       long settingsVersion,
       long wallMillis,
-      NodeStatus status)
+      NodeStatus status,
+      boolean knowsLeases)
       implements ToController {}
 
   /** Changes in a storage node's {@link RegionReport}s. */
@@ -120,7 +122,8 @@ public sealed interface ControlMessage {
    *
    * @param received the version of the node's feed that the controller has
    * @param released whether a leaving node has handed over all that it can
-   * @param witnesses whom to {@link AskWitness ask} for the settings; empty if that is not known
+   * @param witnesses whom to {@link AskWitness ask} for the settings; empty if that is not known,
+   *     or if one of them would not answer
    */
   @Tag(12)
   record Ack(

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 
 /** The four roles' production code on simulated hosts, with limits so small that all are hit. */
 public final class SimCluster {
@@ -42,6 +43,7 @@ public final class SimCluster {
   private final Map<String, Node> nodes = new HashMap<>();
   private final Map<String, Gateway> gateways = new HashMap<>();
   private BiConsumer<NodeContext, Node> onStart = (_, _) -> {};
+  private UnaryOperator<NodeContext> surroundings = UnaryOperator.identity();
 
   public SimCluster(long seed, Shape shape) {
     this(seed, shape, LogSettings.tiny());
@@ -93,6 +95,11 @@ public final class SimCluster {
     onStart = extra;
   }
 
+  /** Changes what the nodes that start from now on are given. */
+  void surround(UnaryOperator<NodeContext> change) {
+    surroundings = change;
+  }
+
   public SimWorld world() {
     return world;
   }
@@ -113,7 +120,7 @@ public final class SimCluster {
           host.id(),
           host.start(
               context -> {
-                Node node = build(host, context);
+                Node node = build(host, surroundings.apply(context));
                 onStart.accept(context, node);
                 return node;
               }));

@@ -21,9 +21,11 @@ import io.skerry.storage.StorageNode;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +36,9 @@ final class CutOffNodesTest {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
   private static final Setting<Long> SIZE = Setting.of("size", Long.class, 0L);
   private static final String STORE = "store";
+
+  /** The nodes that speak as 0.5.0 did. */
+  private final Set<String> old = new HashSet<>();
 
   private SimCluster cluster;
   private SimWorld world;
@@ -81,13 +86,66 @@ final class CutOffNodesTest {
   @Test
   void writesAndReadsGoOnWithoutTheControllerAndTheStoreAndALogNode() {
     start(1, 1, 0);
-    world.host("c1").kill();
-    world.hosts().forEach(host -> world.store().cutOff(host.id(), true));
-    world.host("l1").kill();
-    world.runFor(Duration.ofSeconds(30));
-    assertThat(gateway("g1").ready()).isTrue();
-    write(Duration.ZERO);
-    assertThat(read()).isEqualTo(1);
+    assertServesThroughOutage();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"l1 l2 l3", "l2", "c1", "l1 l2 l3 c1"})
+  void theyAlsoGoOnAfterSomeNodesAreRolledBack(String nodes) {
+    startUnfinalized();
+    old.addAll(List.of(nodes.split(" ", -1)));
+    world.runFor(Duration.ofSeconds(3));
+    assertServesThroughOutage();
+  }
+
+  @Test
+  void theyAlsoGoOnBeforeTheControllerIsUpgraded() {
+    old.add("c1");
+    startUnfinalized();
+    assertServesThroughOutage();
+  }
+
+  @Test
+  void theLeaseBindsOnceTheLastOldNodeIsUpgraded() {
+    old.addAll(List.of("l1", "c1"));
+    startUnfinalized();
+    old.clear();
+    world.runFor(Duration.ofSeconds(3));
+    cut("g2", "c1 l1 l2 l3 store");
+    assertThat(call(AdminRequest.Configure.of(SIZE, 7L))).isEqualTo(new AdminReply.Done());
+    assertThat(gateway("g2").ready()).isFalse();
+  }
+
+  @Test
+  void aChangeOutwaitsTheLeaseOfAGatewayThatWasForgotten() {
+    start(1, 2, 0);
+    cut("g2", "c1");
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(call(new AdminRequest.Forget("g2"))).isEqualTo(new AdminReply.Done());
+    for (long size = 1; size <= 5; size++) {
+      assertThat(call(AdminRequest.Configure.of(SIZE, size))).isEqualTo(new AdminReply.Done());
+      assertThat(gateway("g2").controlLink().settings().get(SIZE)).isEqualTo(size);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void logNodesThatTopic0HasLeftVouchForNothing(boolean drained) {
+    create(new Shape(5, 1, 2, 1, 1, 1, 0, 1 << 20, 0));
+    startAll();
+    assertThat(replicasOfTopic0()).containsExactlyInAnyOrder("l1", "l2", "l3");
+    cut("g2", "c1 l3");
+    for (String node : List.of("l1", "l2")) {
+      if (drained) {
+        assertThat(call(new AdminRequest.Drain(node))).isEqualTo(new AdminReply.Done());
+      }
+      cut(node, drained ? "c1" : "c1 l1 l2 l3 l4 l5 store");
+      world.runFor(Duration.ofSeconds(30));
+      assertThat(replicasOfTopic0()).doesNotContain(node);
+    }
+    assertThat(call(AdminRequest.Configure.of(SIZE, 7L))).isEqualTo(new AdminReply.Done());
+    assertThat(gateway("g2").controlLink().settings().get(SIZE)).isEqualTo(7);
+    assertThat(gateway("g2").ready()).isTrue();
   }
 
   @ParameterizedTest
@@ -134,6 +192,20 @@ final class CutOffNodesTest {
     assertThat(servesAsFollower(follower)).isTrue();
   }
 
+  private void assertServesThroughOutage() {
+    world.host("c1").kill();
+    world.hosts().forEach(host -> world.store().cutOff(host.id(), true));
+    world.host("l1").kill();
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(gateway("g1").ready()).isTrue();
+    write(Duration.ZERO);
+    assertThat(read()).isEqualTo(1);
+  }
+
+  private List<String> replicasOfTopic0() {
+    return ((AdminReply.Topics) call(new AdminRequest.ListTopics())).topics().getFirst().replicas();
+  }
+
   private void deleteAll() {
     Selector all = Selector.of(List.of(Matcher.metric("kw")));
     Deletion deletion = new Deletion(List.of(all), Long.MIN_VALUE, Long.MAX_VALUE);
@@ -142,10 +214,24 @@ final class CutOffNodesTest {
   }
 
   private void start(int storage, int gateways, int followers) {
-    Shape shape = new Shape(3, storage, gateways, 1, 1, 1, followers, 1 << 20, 0);
+    create(new Shape(3, storage, gateways, 1, 1, 1, followers, 1 << 20, 0));
+    startAll();
+  }
+
+  private void startUnfinalized() {
+    create(new Shape(3, 1, 2, 1, 1, 1, 0, 1 << 20, 0));
+    world.hosts().forEach(host -> host.setFormatLevel(2));
+    cluster.surround(context -> LeaselessNetwork.around(context, old::contains));
+    startAll();
+  }
+
+  private void create(Shape shape) {
     cluster = new SimCluster(1, shape, LogSettings.defaults());
     world = cluster.world();
     cluster.setFlushAge(Duration.ofSeconds(5));
+  }
+
+  private void startAll() {
     world.hosts().forEach(cluster::start);
     cluster.awaitReady(PATIENCE);
     world.runFor(Duration.ofSeconds(3));
