@@ -1,0 +1,51 @@
+package io.skerry.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.controller.process.Liveness;
+import io.skerry.controller.process.Ticks;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Three machines with three nodes each, tick by tick. */
+final class LivenessTest {
+  private final Ticks ticks = new Ticks();
+  private final Liveness liveness = new Liveness(ticks, Duration.ofSeconds(1));
+  private final List<NodeInfo> nodes =
+      IntStream.range(0, 9)
+          .mapToObj(
+              i -> new NodeInfo(Role.STORAGE, "s" + i, new Address("m" + i / 3, 7000 + i), ""))
+          .toList();
+
+  @Test
+  void aMachineThatIsHeardLastAsTheControllersOwnCutHealsIsNotBlamed() {
+    run(10, "m0", "m1", "m2");
+    run(6);
+    run(2, "m1", "m2");
+    assertThat(nodes).allMatch(node -> liveness.alive(node.id()));
+  }
+
+  @Test
+  void oneThatStaysSilentIsGivenUpOnceTheOthersHaveBeenBackForABeat() {
+    run(10, "m0", "m1", "m2");
+    run(4);
+    run(5, "m1", "m2");
+    assertThat(nodes.stream().map(NodeInfo::id).filter(id -> !liveness.alive(id)))
+        .containsExactly("s0", "s1", "s2");
+  }
+
+  private void run(int count, String... heardMachines) {
+    for (int i = 0; i < count; i++) {
+      ticks.advance();
+      nodes.stream()
+          .filter(node -> List.of(heardMachines).contains(node.address().host()))
+          .forEach(liveness::heard);
+      liveness.tick();
+    }
+  }
+}
