@@ -44,10 +44,9 @@ Only the last was built.
 
 ## What is left
 
-- A controller of 0.5.0 names no witnesses and waits for no lease. Under one, its acknowledgements extend a lease that is still held, so
-  that a store outage does not stop an upgrade, and a cut node learns from the store within about 2 s. The promise holds once all are upgraded.
-- A cut node keeps the witnesses that it last heard of. It could be misled if two of those were later replaced, and were then
-  themselves cut from the controller and the store.
+- Beside nodes of 0.5.0 the lease first [stopped service in a store outage](bug-rollback_store_outage_stops_writes.md), and is now waived.
+- Two holes were closed later, at a further cost: [replaced witnesses](bug-replaced_witnesses_vouch_for_old_settings.md) and
+  [forgotten nodes](bug-forgotten_gateway_misses_change.md).
 - `init --retention` on a running cluster writes to the store behind the controller, which spreads it within 10 s.
 
 ## A bug that it uncovered
