@@ -11,7 +11,6 @@ import io.skerry.sim.cluster.SimCluster;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
-import io.skerry.storage.backup.DataLossException;
 import io.skerry.storage.backup.Workforce;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimStore;
@@ -173,23 +172,10 @@ public final class CrossedChores {
               }
             });
     try {
-      Catalog catalog = finish(new Backup(new Copier(slow, backups, Workforce.SERIAL)));
+      Catalog catalog = new Backup(new Copier(slow, backups, Workforce.SERIAL)).run(0);
       backup = Optional.of(new Taken(beganNanos, catalog.settings()));
     } catch (Interrupted _) {
       LOG.info("BACKUP INTERRUPTED");
-    }
-  }
-
-  /**
-   * Unlike the command, this begins without a flush, and so may meet a region between its first
-   * file and its first manifest. After the flush it must succeed.
-   */
-  private Catalog finish(Backup begun) throws IOException {
-    try {
-      return begun.run(0);
-    } catch (DataLossException _) {
-      operator.flush(PATIENCE);
-      return begun.run(0);
     }
   }
 
