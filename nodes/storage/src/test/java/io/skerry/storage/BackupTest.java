@@ -31,8 +31,12 @@ import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import io.skerry.testkit.WatchedStore;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -387,6 +391,44 @@ class BackupTest {
   }
 
   @Test
+  void aLostAuditPageIsMissedUntilTheNextBackupCopiesItAgain() throws IOException {
+    backUp(source);
+    AuditLog.store(source, new AuditLog.Page(List.of(AuditLine.ofPurge(7, 8, ""))));
+    String page = source.list(AuditLog.PREFIX).getFirst();
+    backUp(source);
+    backups.delete(page);
+    assertThat(problems(1)).singleElement().asString().contains(page);
+
+    Restore restore =
+        new Restore(new Copier(backups, restored, Workforce.SERIAL), OptionalLong.of(1), false);
+    assertThat(restore.erasures().unreadPages()).containsExactly(page);
+    restore.erasures().learnFrom(source);
+    assertThat(restore.erasures().unreadPages()).isEmpty();
+
+    backUp(source);
+    assertThat(problems(1)).isEmpty();
+  }
+
+  @Test
+  void aDamagedClaimIsNamedAndOnlyItsOwnerMendsIt() throws IOException {
+    backUp(source);
+    restore(backups);
+    flipABit("cluster/claims/1");
+    assertThatThrownBy(() -> backUp(restored)).hasMessageContaining("use another store");
+    assertThat(problems(1)).containsExactly("cluster/claims/1 is damaged");
+    backUp(source);
+    assertThat(problems(2)).isEmpty();
+  }
+
+  @Test
+  void damageToTheOwnersNameStopsNoBackup() throws IOException {
+    backUp(source);
+    flipABit("backup/cluster-id");
+    backUp(source);
+    assertThat(problems(2)).isEmpty();
+  }
+
+  @Test
   void strayFilesStopNothing() throws Exception {
     LevelStore levels = new LevelStore(source);
     levels.format(new Levels(1, 2));
@@ -421,6 +463,32 @@ class BackupTest {
         .contains("regions/0/notes.txt", newestFile(1))
         .doesNotContain(merged);
     assertThat(problems(1)).isEmpty();
+  }
+
+  @Test
+  void pruningAndRestoringClearBrokenUploads() throws IOException {
+    Set<SimStore> cleared = new HashSet<>();
+    Backup backup = new Backup(new Copier(source, noting(backups, cleared), Workforce.SERIAL));
+    backup.run(0);
+    backup.prune(1);
+    assertThat(cleared).containsExactly(backups);
+
+    Copier copier = new Copier(backups, noting(restored, cleared), Workforce.SERIAL);
+    new Restore(copier, OptionalLong.empty(), false).run("new", rig.world.cluster().founders());
+    assertThat(cleared).contains(restored);
+  }
+
+  private static ObjectStore noting(SimStore store, Set<SimStore> cleared) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("clearUploads")) {
+            cleared.add(store);
+          }
+          return method.invoke(store, arguments);
+        };
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStore.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, handler);
   }
 
   @Test

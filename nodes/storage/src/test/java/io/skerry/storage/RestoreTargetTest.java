@@ -114,6 +114,61 @@ class RestoreTargetTest {
     assertThat(finished).isPositive();
   }
 
+  /**
+   * A run of this cluster's backup has stopped. One of another cluster's, whose files have the same
+   * names, takes over and stands still at each of its calls in turn, while the first is repeated.
+   */
+  @Test
+  void aRunFromAnotherClusterTakesOverAndSpoilsNothingIfItIsOvertaken() throws IOException {
+    Rig other = new Rig(2, 2);
+    other.world.cluster().format(other.world.store());
+    for (int region = 0; region < 2; region++) {
+      other.write(region, 5, 0);
+      other.flush(region);
+    }
+    SimStore clean = emptyStore();
+    restoreOther(other, clean);
+    assertThat(backups.list("regions/")).containsAnyElementsOf(clean.list("regions/"));
+
+    boolean[] stalled = {true};
+    for (int call = 1; stalled[0]; call++) {
+      SimStore target = emptyStore();
+      ObjectStore failing =
+          new WatchedStore(
+              target,
+              _ -> {
+                if (target.list("regions/").equals(backups.list("regions/"))) {
+                  throw new IOException("cut off");
+                }
+              });
+      assertThat(succeeds(failing, 2, "first")).isFalse();
+      stalled[0] = false;
+      boolean[] overtaken = {false};
+      ObjectStore stalling =
+          atCall(
+              call,
+              target,
+              _ -> {
+                stalled[0] = true;
+                overtaken[0] = succeeds(target, 2, "third");
+              });
+      try {
+        restoreOther(other, stalling);
+      } catch (IOException stopped) {
+        assertThat(overtaken[0]).as("call %d: %s", call, stopped).isTrue();
+      }
+      assertThat(contentOf(target))
+          .as("call %d", call)
+          .isEqualTo(overtaken[0] ? cleanRestore(2, "third") : contentOf(clean));
+    }
+  }
+
+  private static void restoreOther(Rig other, ObjectStore target) throws IOException {
+    new Restore(
+            new Copier(other.world.store(), target, Workforce.SERIAL), OptionalLong.empty(), false)
+        .run("other", other.world.cluster().founders());
+  }
+
   @Test
   void otherProgramsFilesStay() throws IOException {
     SimStore target = emptyStore();

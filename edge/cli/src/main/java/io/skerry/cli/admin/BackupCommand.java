@@ -46,7 +46,7 @@ public final class BackupCommand extends AdminCommand {
 
   @Option(
       names = "--verify",
-      description = "Only read a backup whole, and exit with 1 if it would not restore.")
+      description = "Only read a backup whole, and exit with 1 if any of it is damaged.")
   boolean verify;
 
   @Option(
@@ -123,7 +123,7 @@ public final class BackupCommand extends AdminCommand {
     return new Result(
         summary,
         damaged
-            ? "backup %d would not restore:%n  %s%ndelete the damaged files, and the next backup copies again those that the cluster still has"
+            ? "backup %d is not whole:%n  %s%ndelete the damaged files, and the next backup copies again those that the cluster still has"
                 .formatted(chosen, String.join("\n  ", verdict.problems()))
             : String.format(
                 Locale.ROOT,

@@ -93,10 +93,12 @@ public final class Backup {
       // After the manifests, so that no region has dropped what the settings would still show.
       ClusterSettings settings = SettingsStore.load(copier.source());
       accountForRegions(RegionLayout.of(cluster, settings), manifests, previous);
-      copyAuditLog();
+      List<String> pages = copyAuditLog();
       int level = new LevelStore(copier.source()).level();
       ClusterSettings noted =
-          settings.with(Catalog.SOURCE, new Catalog.Source(deletedThrough, origin));
+          settings
+              .with(Catalog.SOURCE, new Catalog.Source(deletedThrough, origin))
+              .with(Catalog.AUDIT, new Catalog.Audit(cluster.id(), pages));
       Catalog catalog = new Catalog(last + 1, startedMillis, cluster, noted, manifests, level);
       if (Catalog.numbers(target).equals(numbers) && catalog.store(target)) {
         superseded = found;
@@ -147,12 +149,12 @@ public final class Backup {
 
   /**
    * All backups share it, so that the older ones learn of erasures from the newer. Pages never
-   * change, so a sound copy stays.
+   * change, so a sound copy stays. Returns their keys.
    */
-  private void copyAuditLog() throws IOException {
+  private List<String> copyAuditLog() throws IOException {
     Set<String> pages = new TreeSet<>(AuditLog.pages(copier.source()));
     pages.addAll(AuditLog.pages(target));
-    copier
+    return copier
         .workforce()
         .map(
             List.copyOf(pages),
@@ -204,6 +206,7 @@ public final class Backup {
    * under way may need them.
    */
   public int prune(int keep) throws IOException {
+    target.clearUploads();
     List<Long> numbers = Catalog.numbers(target);
     List<Long> dropped = numbers.subList(0, Math.max(0, numbers.size() - keep));
     Set<String> garbage = new TreeSet<>(superseded);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -21,7 +22,7 @@ public final class Backups {
   /**
    * What reading a backup whole has shown.
    *
-   * @param problems none if it would restore
+   * @param problems none if it is whole
    */
   public record Verdict(long number, long files, long bytes, List<String> problems) {}
 
@@ -79,9 +80,12 @@ public final class Backups {
       return new Verdict(number, 0, 0, List.of("its catalog: " + damage.getMessage()));
     }
     List<String> problems = new ArrayList<>();
-    for (String page : AuditLog.pages(store)) {
+    Claim.damageToFirst(store).ifPresent(problems::add);
+    Set<String> pages = new TreeSet<>(AuditLog.pages(store));
+    latest().ifPresent(latest -> pages.addAll(latest.auditPages()));
+    for (String page : pages) {
       if (store.get(page).filter(AuditLog::isSound).isEmpty()) {
-        problems.add(page + " is damaged");
+        problems.add(page + " is missing or damaged");
       }
     }
     Set<FileInfo> read = ConcurrentHashMap.newKeySet();

@@ -7,6 +7,7 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Since;
 import io.skerry.logclient.ManifestKey;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -25,7 +26,7 @@ import java.util.TreeMap;
  *
  * @param number counts a store's backups from 1
  * @param manifests under their keys in the store of backups
- * @param settings the cluster's, and among them the backup's own {@link Source}
+ * @param settings the cluster's, and among them the backup's own {@link Source} and {@link Audit}
  */
 public record Catalog(
     long number,
@@ -45,6 +46,17 @@ public record Catalog(
 
   static final Setting<Source> SOURCE =
       Setting.of("backup-source", Source.class, new Source(0, ""));
+
+  /**
+   * The audit pages that the store of backups had when a backup finished.
+   *
+   * @param cluster whose they are, since a restore by an earlier release hands the setting on
+   */
+  @Since(3)
+  record Audit(String cluster, List<String> pages) {}
+
+  static final Setting<Audit> AUDIT =
+      Setting.of("backup-audit", Audit.class, new Audit("", List.of()));
 
   /** Holds all that is not a data file. */
   static final String FOLDER = "backup/";
@@ -81,10 +93,17 @@ public record Catalog(
     return settings.get(SOURCE);
   }
 
+  /** None if an earlier release made the backup. */
+  List<String> auditPages() {
+    Audit audit = settings.get(AUDIT);
+    return audit.cluster().equals(cluster.id()) ? audit.pages() : List.of();
+  }
+
   /** The settings as the cluster had them. */
   ClusterSettings clusterSettings() {
     Map<String, byte[]> values = new TreeMap<>(settings.values());
     values.remove(SOURCE.name());
+    values.remove(AUDIT.name());
     return new ClusterSettings(settings.version(), values);
   }
 

@@ -44,8 +44,24 @@ record Claim(long number, Purpose purpose, String owner) {
     try {
       return store.get(PREFIX + number).map(FORMAT::decode);
     } catch (MalformedException damage) {
-      throw new IOException(PREFIX + number + ": " + damage.getMessage(), damage);
+      throw new IOException(
+          PREFIX + number + ": " + damage.getMessage() + "; use another store", damage);
     }
+  }
+
+  /** Says so if the first claim cannot be read. A store of backups has no other. */
+  static Optional<String> damageToFirst(ObjectStore store) throws IOException {
+    try {
+      var _ = store.get(PREFIX + 1).map(FORMAT::decode);
+      return Optional.empty();
+    } catch (MalformedException _) {
+      return Optional.of(PREFIX + 1 + " is damaged");
+    }
+  }
+
+  /** Takes the place of a damaged copy of itself. */
+  void mend(ObjectStore store) throws IOException {
+    store.put(PREFIX + number, FORMAT.encode(this));
   }
 
   /** Returns false if the number is taken. */

@@ -31,6 +31,17 @@ final class ClaimedStore implements ObjectStore {
     claim = Claims.forDraft(store, checked(), draft.digest());
   }
 
+  boolean isForRestore() {
+    Claim held = claim;
+    return held != null && held.purpose() != Claim.Purpose.BACKUPS;
+  }
+
+  /** Whether some restore has settled what it will hold. */
+  boolean isBound() {
+    Claim held = claim;
+    return held != null && held.purpose() == Claim.Purpose.RESTORING;
+  }
+
   static IOException takenOver() {
     return new IOException("another command has taken over the target, so this one stops");
   }
@@ -59,6 +70,12 @@ final class ClaimedStore implements ObjectStore {
   public void delete(String key) throws IOException {
     checked();
     store.delete(key);
+  }
+
+  @Override
+  public void clearUploads() throws IOException {
+    checked();
+    store.clearUploads();
   }
 
   @Override

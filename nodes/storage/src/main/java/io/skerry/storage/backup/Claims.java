@@ -61,6 +61,11 @@ public final class Claims {
   static Claim forBackups(ObjectStore store, String cluster) throws IOException {
     String advice = "; back up to another place";
     Claim wanted = new Claim(1, Purpose.BACKUPS, cluster);
+    if (Claim.damageToFirst(store).isPresent()
+        && ClusterSpec.load(store).isEmpty()
+        && backedUp(store).equals(Optional.of(cluster))) {
+      wanted.mend(store);
+    }
     Optional<Claim> claim;
     do {
       claim = Claim.latest(store);
@@ -71,11 +76,7 @@ public final class Claims {
       } else if (!holdsBackups(store, claim)) {
         refuseRemains(store, advice);
       }
-      for (Optional<String> owner :
-          List.of(
-              claim.map(Claim::owner),
-              store.get(BACKED_UP).map(id -> new String(id, StandardCharsets.UTF_8)),
-              new Backups(store).latest().map(backup -> backup.cluster().id()))) {
+      for (Optional<String> owner : List.of(claim.map(Claim::owner), backedUp(store))) {
         if (owner.isPresent() && !owner.get().equals(cluster)) {
           throw new IOException(
               "the target holds backups of cluster %s, not of %s%s"
@@ -85,6 +86,14 @@ public final class Claims {
     } while (claim.isEmpty() && !wanted.store(store));
     store.putIfAbsent(BACKED_UP, Slice.of(cluster.getBytes(StandardCharsets.UTF_8)));
     return wanted;
+  }
+
+  /** The cluster whose backups these are. A catalog comes first, since it has a checksum. */
+  private static Optional<String> backedUp(ObjectStore store) throws IOException {
+    Optional<String> id = new Backups(store).latest().map(backup -> backup.cluster().id());
+    return id.isPresent()
+        ? id
+        : store.get(BACKED_UP).map(text -> new String(text, StandardCharsets.UTF_8));
   }
 
   /** Changes nothing. Returns the claim of an earlier run, if there was one. */

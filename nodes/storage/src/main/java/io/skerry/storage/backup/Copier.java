@@ -42,6 +42,13 @@ public final class Copier {
   /** The files that this run has written or checked. Regions share some, and attempts repeat. */
   private final Set<FileInfo> sound = ConcurrentHashMap.newKeySet();
 
+  /**
+   * By name, the files that a restore stores only once the target is bound to its own draft. Any
+   * sooner, one that takes another's place, or goes to a target that is bound already, could land
+   * in a cluster that another run has made.
+   */
+  private final Map<String, FileInfo> postponed = new ConcurrentHashMap<>();
+
   public Copier(ObjectStore source, ObjectStore target, Workforce workforce) {
     this.source = source;
     this.target = new ClaimedStore(target);
@@ -178,8 +185,8 @@ public final class Copier {
       if (rightSize && memory.damageIn(target, file).isEmpty()) {
         keep(file);
       } else {
-        if (exists && !listed.contains(file)) {
-          refuseAnother(file);
+        if (exists && !listed.contains(file) && !target.isForRestore()) {
+          checkNotAnother(file);
         }
         copy(manifest, file, exists, exists || listed.contains(file), onLoss);
       }
@@ -187,12 +194,33 @@ public final class Copier {
     }
   }
 
-  /** Two copies of one cluster give different files the same name, and a backup may list it. */
-  private void refuseAnother(FileInfo file) throws IOException {
+  /** Where a file that {@link #copyFiles} has taken can be read. */
+  ObjectStore holderOf(String name) {
+    return postponed.containsKey(name) ? source : target;
+  }
+
+  /** For a restore that has bound the target to its draft. */
+  void copyPostponed(Set<String> wanted) throws IOException {
+    workforce.map(
+        postponed.values().stream().filter(file -> wanted.contains(file.name())).toList(),
+        file ->
+            memory.with(
+                file,
+                _ -> {
+                  target.put(file.name(), FileCheck.readVerified(source, file));
+                  return file;
+                }));
+  }
+
+  /** Two clusters give different files the same name, and a backup may list the one it has. */
+  private void checkNotAnother(FileInfo file) throws IOException {
     if (memory.with(
         file, _ -> FileCheck.isAnother(target.get(file.name()).orElse(new byte[0]), file))) {
-      throw new IOException(
-          "the target holds another file under the name " + file.name() + "; use an empty store");
+      if (!target.isForRestore()) {
+        throw new IOException(
+            "the target holds another file under the name " + file.name() + "; use an empty store");
+      }
+      postponed.put(file.name(), file);
     }
   }
 
@@ -213,7 +241,10 @@ public final class Copier {
               file,
               _ -> {
                 Slice content = FileCheck.readVerified(source, file);
-                if (replaces) {
+                if (target.isBound() || (replaces && target.isForRestore())) {
+                  postponed.put(file.name(), file);
+                  return true;
+                } else if (replaces) {
                   target.put(file.name(), content);
                 }
                 return replaces || target.putIfAbsent(file.name(), content);
@@ -230,12 +261,12 @@ public final class Copier {
     }
     if (!stored) {
       // Another thread or run came first.
-      refuseAnother(file);
+      checkNotAnother(file);
     }
     if (sound.add(file)) {
       progress.filesCopied.incrementAndGet();
       progress.bytesCopied.addAndGet(file.bytes());
-      if (mends) {
+      if (mends && !target.isForRestore()) {
         progress.filesMended.incrementAndGet();
         LOG.warn("the copy of {} was missing or damaged, and is made again", file.name());
       }

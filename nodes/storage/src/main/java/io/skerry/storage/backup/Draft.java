@@ -15,14 +15,16 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * A restored cluster's manifests, settings and baselines, in memory until they are final. So each
- * is stored once, and never replaces anything. Data files are read from the target.
+ * is stored once, and never replaces anything. Data files are read from the copier's stores.
  */
 final class Draft implements ObjectStore {
   private final ObjectStore target;
+  private final Copier copier;
   private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
 
-  Draft(ObjectStore target) {
-    this.target = target;
+  Draft(Copier copier) {
+    this.copier = copier;
+    target = copier.target();
   }
 
   String digest() {
@@ -71,7 +73,7 @@ final class Draft implements ObjectStore {
 
   @Override
   public byte[] getRange(String key, long offset, int length) throws IOException {
-    return target.getRange(key, offset, length);
+    return copier.holderOf(key).getRange(key, offset, length);
   }
 
   @Override

@@ -39,7 +39,7 @@ public final class LaterErasures {
   private final Set<AuditLine> foreign = new LinkedHashSet<>();
 
   private final Set<String> soundPages = new HashSet<>();
-  private final Set<String> damagedPages = new TreeSet<>();
+  private final Set<String> knownPages = new TreeSet<>();
   private Set<Long> undone = Set.of();
 
   /** The deletes up to {@code afterId} had finished when the copy began, so none is later. */
@@ -55,10 +55,10 @@ public final class LaterErasures {
         new LaterErasures(
             backup.cluster().id(), backup.source().deletedThrough(), backup.startedMillis());
     erasures.own.addAll(erasures.read(backups));
+    Catalog latest = new Backups(backups).latest().orElse(backup);
     // The newest lines are in the settings, which a store of backups has in its catalogs.
-    new Backups(backups)
-        .latest()
-        .ifPresent(latest -> erasures.own.addAll(latest.settings().get(AuditLog.RECENT).lines()));
+    erasures.own.addAll(latest.settings().get(AuditLog.RECENT).lines());
+    erasures.knownPages.addAll(latest.auditPages());
     return erasures;
   }
 
@@ -106,7 +106,7 @@ public final class LaterErasures {
         lines.addAll(AuditLog.linesOf(store, page));
         soundPages.add(page);
       } catch (MalformedException _) {
-        damagedPages.add(page);
+        knownPages.add(page);
       }
     }
     return lines.stream().sorted(AuditLog.OLDEST_FIRST).toList();
@@ -114,7 +114,7 @@ public final class LaterErasures {
 
   /** The audit pages of which no store had a sound copy. They may hold erasures. */
   public List<String> unreadPages() {
-    return damagedPages.stream().filter(page -> !soundPages.contains(page)).toList();
+    return knownPages.stream().filter(page -> !soundPages.contains(page)).toList();
   }
 
   private NavigableMap<Long, AuditLine> ownErasures() {

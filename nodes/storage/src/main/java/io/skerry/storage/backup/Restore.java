@@ -64,7 +64,7 @@ public final class Restore {
     this.acceptLoss = acceptLoss;
     source = copier.source();
     target = copier.target();
-    draft = new Draft(target);
+    draft = new Draft(copier);
     Backups backups = new Backups(source);
     if (number.isEmpty() && backups.numbers().isEmpty()) {
       backup = null;
@@ -156,6 +156,8 @@ public final class Restore {
     Set<String> wanted = copier.filesListedBy(draft, manifests);
     copier.deleteFromTarget(
         copier.filesInTarget().stream().filter(key -> !wanted.contains(key)).toList());
+    target.clearUploads();
+    copier.copyPostponed(wanted);
     draft.publish(copier.workforce());
     if (!cluster.format(target)) {
       throw new IOException("another cluster was made in the target meanwhile");
