@@ -79,6 +79,27 @@ class IdentityTest {
   }
 
   @Test
+  void theIdOfAnotherRoleIsRefused() throws Exception {
+    Path store = cluster.dataDir().resolve("store");
+    for (String role : List.of("controller", "gateway")) {
+      assertThat(startSecond(role, "s1", store, dir.resolve(role + "-s1")).lastWords())
+          .contains("the id belongs to storage node s1");
+    }
+    writeAndReadAll("after-the-other-roles");
+  }
+
+  @Test
+  void aSecondProcessThatAdvertisesTheRunningNodesAddressIsRefused() throws Exception {
+    Path store = cluster.dataDir().resolve("store");
+    String refusal = startSecond("s1", store, dir.resolve("asks-s1")).lastWords();
+    String address = refusal.replaceFirst("(?s).*is already running at ([0-9.]+:[0-9]+).*", "$1");
+    Second twin =
+        startSecond("storage", "s1", store, dir.resolve("copied-s1"), "--advertise=" + address);
+    assertThat(twin.lastWords()).contains("is already running at " + address);
+    writeAndReadAll("after-the-copied-settings");
+  }
+
+  @Test
   void aPausedNodeThatWasStartedAgainElsewhereEndsWhenItWakes() throws Exception {
     writeAndReadAll("before-the-twins");
     List<Second> twins = new ArrayList<>();
@@ -185,11 +206,19 @@ class IdentityTest {
   }
 
   private Second startSecond(String id, Path store, Path directory) throws IOException {
+    return startSecond(cluster.node(id).role(), id, store, directory);
+  }
+
+  private Second startSecond(String role, String id, Path store, Path directory, String... options)
+      throws IOException {
     String listen = "127.0.0.1:" + Programs.freePort();
     Programs.Running program =
         Programs.start(
             Files.createTempFile(dir, id + "-", ".log"),
-            AddedNode.command(cluster.node(id).role(), id, store, directory, listen));
+            Stream.concat(
+                    AddedNode.command(role, id, store, directory, listen).stream(),
+                    Stream.of(options))
+                .toList());
     started.add(program);
     return new Second(program, new StoreClient(List.of(URI.create("http://" + listen)), null));
   }

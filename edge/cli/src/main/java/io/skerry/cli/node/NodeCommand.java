@@ -157,7 +157,7 @@ public abstract class NodeCommand implements Callable<Integer> {
             metrics);
     // Both ports are taken before the node makes itself known, so a failed start disturbs no one.
     NodeProcess process = new NodeProcess(loop, metrics, serving);
-    Incarnation incarnation = Registration.take(self, objects, loop, tls);
+    Incarnation incarnation = Registration.take(self, peers.resolve(), objects, loop);
     FormatLevel formats = Registration.joinFormatLevel(incarnation, objects, loop);
     folder.recordStart(incarnation);
     IdentityCheck check = new IdentityCheck(incarnation, loop, objects, Registration::yieldTo);

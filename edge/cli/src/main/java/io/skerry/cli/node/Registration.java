@@ -3,6 +3,8 @@ package io.skerry.cli.node;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.FormatLevel;
 import io.skerry.base.format.LevelException;
@@ -11,11 +13,12 @@ import io.skerry.base.format.Levels;
 import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.net.Greeting;
-import io.skerry.runtime.security.Tls;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.security.SecureRandom;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /** How a process comes by its node's id, and how it gives the id up. */
 final class Registration {
@@ -24,22 +27,55 @@ final class Registration {
   /**
    * Takes the node's next incarnation, which fences the last. A process that still answers keeps
    * the id, so that starting a second one by mistake disturbs nothing.
+   *
+   * @param bound where this process listens for its peers
    */
-  static Incarnation take(NodeInfo self, ObjectStore store, NettyLoop loop, @Nullable Tls tls)
+  static Incarnation take(NodeInfo self, InetSocketAddress bound, ObjectStore store, NettyLoop loop)
       throws IOException {
-    Optional<Incarnation> running =
-        NodeDirectory.newest(store, self)
-            .filter(last -> !last.node().address().equals(self.address()))
-            .filter(last -> Greeting.answers(last, loop, tls));
-    if (running.isPresent()) {
-      throw StartupException.passing(
-          ("%s is already running at %s. Stop it first, or choose another --id. To run a copy of a"
-                  + " running cluster, make it with skerry restore")
-              .formatted(name(self), running.get().node().address()));
+    List<Incarnation> namesakes = new ArrayList<>();
+    for (Role role : Role.values()) {
+      NodeDirectory.newest(store, new NodeInfo(role, self.id(), self.address(), self.zone()))
+          .ifPresent(namesakes::add);
+    }
+    refuseIdOfAnotherRole(self, namesakes.stream().map(Incarnation::node).toList());
+    for (Incarnation last : namesakes) {
+      if (!leadsTo(bound, last.node().address()) && Greeting.answers(last, loop)) {
+        throw StartupException.passing(
+            ("%s is already running at %s. Stop it first, or choose another --id. To run a copy of"
+                 + " a running cluster, make it with skerry restore")
+                .formatted(name(last.node()), last.node().address()));
+      }
     }
     return NodeDirectory.register(store, self, new SecureRandom().nextLong(1, Long.MAX_VALUE))
         .orElseThrow(
             () -> StartupException.passing(name(self) + " is being started twice at once"));
+  }
+
+  /**
+   * Earlier releases let two roles start under one id. Either may go on with it, but for a
+   * controller, which has nothing to lose by another id and would overwrite the other's record.
+   */
+  private static void refuseIdOfAnotherRole(NodeInfo self, List<NodeInfo> namesakes) {
+    boolean mayKeep =
+        self.role() != Role.CONTROLLER
+            && namesakes.stream().anyMatch(node -> node.role() == self.role());
+    for (NodeInfo node : namesakes) {
+      if (node.role() != self.role() && !mayKeep) {
+        throw new StartupException(
+            "the id belongs to %s, which last started at %s. Choose another --id, and an empty --dir"
+                .formatted(name(node), node.address()));
+      }
+    }
+  }
+
+  /** Whether an address is this process's own socket, where no other can be running. */
+  private static boolean leadsTo(InetSocketAddress bound, Address address) throws IOException {
+    InetSocketAddress dialled = new InetSocketAddress(address.host(), address.port());
+    return dialled.equals(bound)
+        || (bound.getAddress().isAnyLocalAddress()
+            && dialled.getPort() == bound.getPort()
+            && !dialled.isUnresolved()
+            && NetworkInterface.getByInetAddress(dialled.getAddress()) != null);
   }
 
   /** Records which formats this process reads, and refuses a cluster that may hold others. */

@@ -9,25 +9,51 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.env.Address;
 import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.Sockets;
-import io.skerry.runtime.security.Tls;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a process is running, from the hello that it sends on every connection. */
 public final class Greeting {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  /** A node without TLS speaks first, and one with it waits. */
+  private static final Duration HEAD_START = Duration.ofMillis(250);
+
   private Greeting() {}
 
-  /** Whether this very incarnation answers at its address. Blocks, so it is called off the loop. */
-  public static boolean answers(Incarnation process, NettyLoop loop, @Nullable Tls tls) {
+  /**
+   * Whether this very incarnation answers at its address, with TLS or without. The caller's own
+   * settings play no part, since they may be the mistake. Blocks, so it is called off the loop.
+   */
+  public static boolean answers(Incarnation process, NettyLoop loop) throws SSLException {
+    CompletableFuture<Boolean> plain = greet(process, loop, null);
+    boolean _ =
+        plain.copy().completeOnTimeout(false, HEAD_START.toMillis(), TimeUnit.MILLISECONDS).join();
+    if (plain.isDone()) {
+      return plain.join();
+    }
+    // Nothing is sent, and the answer can only stop this start, so any certificate will do.
+    SslContext tls =
+        SslContextBuilder.forClient()
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build();
+    return greet(process, loop, tls).join() || plain.join();
+  }
+
+  private static CompletableFuture<Boolean> greet(
+      Incarnation process, NettyLoop loop, @Nullable SslContext tls) {
     Address to = process.node().address();
     CompletableFuture<Boolean> answered = new CompletableFuture<>();
     SimpleChannelInboundHandler<ByteBuf> reader =
@@ -54,7 +80,7 @@ public final class Greeting {
                     if (tls != null) {
                       opened
                           .pipeline()
-                          .addLast(tls.client().newHandler(opened.alloc(), to.host(), to.port()));
+                          .addLast(tls.newHandler(opened.alloc(), to.host(), to.port()));
                     }
                     opened
                         .pipeline()
@@ -72,9 +98,11 @@ public final class Greeting {
             .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
             .channel();
     var _ = channel.closeFuture().addListener(_ -> answered.complete(false));
-    boolean running =
-        answered.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS).join();
-    var _ = channel.close();
-    return running;
+    return answered
+        .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .whenComplete(
+            (_, _) -> {
+              var _ = channel.close();
+            });
   }
 }

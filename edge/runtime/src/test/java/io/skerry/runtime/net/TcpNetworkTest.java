@@ -249,7 +249,7 @@ class TcpNetworkTest {
     End old = new End("l2", store);
     old.send(peer.address, HELLO);
     assertThat(peer.next()).isEqualTo(new Heard(old.address, HELLO));
-    assertThat(Greeting.answers(old.incarnation, peer.loop, null)).isTrue();
+    assertThat(Greeting.answers(old.incarnation, peer.loop)).isTrue();
 
     End successor = new End("l2", store);
     successor.send(peer.address, HELLO);
@@ -259,7 +259,7 @@ class TcpNetworkTest {
     assertThat(old.successors.poll(20, SECONDS)).isEqualTo(successor.incarnation);
 
     old.loop.close();
-    assertThat(Greeting.answers(old.incarnation, peer.loop, null)).isFalse();
+    assertThat(Greeting.answers(old.incarnation, peer.loop)).isFalse();
   }
 
   @Test
@@ -307,6 +307,18 @@ class TcpNetworkTest {
       assertThat(caller.next()).isEqualTo(new Lost(impostor.address));
     }
     assertThat(impostor.events).isEmpty();
+  }
+
+  @Test
+  void aNodeAnswersAGreetingWhateverItsCertificate(@TempDir Path directory) throws Exception {
+    End node = new End(free(), "c", SECRET, selfSigned(directory, "elsewhere"));
+    End twin = new End(free());
+    // On a loaded machine a JVM's first handshake can outlast a greeting's patience.
+    boolean answered = false;
+    for (int i = 0; i < 10 && !answered; i++) {
+      answered = Greeting.answers(node.incarnation, twin.loop);
+    }
+    assertThat(answered).isTrue();
   }
 
   private static Tls selfSigned(Path directory, String host) throws Exception {
