@@ -36,6 +36,23 @@ class FailoverTest {
   }
 
   @Test
+  void mendsARecordThatAControllerWithAStorageNodesIdHasOverwritten() {
+    var cluster = ModelCluster.running(2, 12, 2, STILL);
+    cluster.world.hosts(Role.CONTROLLER).forEach(host -> host.kill());
+    cluster.world.host("s1").kill();
+    cluster.start(cluster.world.addHostOn("elsewhere", Role.CONTROLLER, "s1"));
+    cluster.await("the takeover", 30_000, () -> cluster.activeController().id().equals("s1"));
+    cluster.run(3_000);
+    cluster.world.host("s1").kill();
+
+    cluster.start(cluster.world.host("c1"));
+    cluster.awaitServed(30_000);
+    cluster.start(cluster.world.addHost(Role.STORAGE, "s1"));
+    cluster.run(3_000);
+    assertThat(cluster.stateOf("s1")).isEqualTo("up");
+  }
+
+  @Test
   void replacesAFrozenNodeWhichClaimsNothingWhenItWakes() {
     var cluster = ModelCluster.running(3, 12, 3, STILL);
     cluster.world.host("s1").pause();

@@ -64,7 +64,9 @@ public final class Roster {
     for (int i = 0; i < Role.values().length; i++) {
       byRole.add(new ArrayList<>());
     }
-    state.nodes().forEach(record -> add(record).forgotten = state.forgotten(record.info().id()));
+    for (NodeRecord record : state.nodes()) {
+      add(mended(record, state)).forgotten = state.forgotten(record.info().id());
+    }
     self = enrol(around.context().self());
     self.presence = Presence.UP;
     for (Member member : members.values()) {
@@ -75,6 +77,25 @@ public final class Roster {
         around.link().send(member.address(), new ControlMessage.Probe());
       }
     }
+  }
+
+  /**
+   * Until 0.6.0 a controller could start with a storage node's id, and overwrite its record. Only
+   * storage nodes are given regions, and the node's next heartbeat mends the address.
+   */
+  private static NodeRecord mended(NodeRecord record, ControlState state) {
+    NodeInfo node = record.info();
+    boolean overwritten =
+        node.role() == Role.CONTROLLER
+            && state.placements().stream()
+                .anyMatch(
+                    placement ->
+                        placement.leader().equals(node.id())
+                            || placement.destination().equals(node.id())
+                            || placement.followers().contains(node.id()));
+    return overwritten
+        ? record.withInfo(new NodeInfo(Role.STORAGE, node.id(), node.address(), node.zone()))
+        : record;
   }
 
   public @Nullable Member find(String id) {
