@@ -42,7 +42,7 @@ final class Registration {
       if (!leadsTo(bound, last.node().address()) && Greeting.answers(last, loop)) {
         throw StartupException.passing(
             ("%s is already running at %s. Stop it first, or choose another --id. To run a copy of"
-                 + " a running cluster, make it with skerry restore")
+                    + " a running cluster, make it with skerry restore")
                 .formatted(name(last.node()), last.node().address()));
       }
     }
