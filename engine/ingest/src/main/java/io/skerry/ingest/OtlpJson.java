@@ -34,8 +34,8 @@ final class OtlpJson {
 
   private static final FieldDescriptor INT_VALUE =
       AnyValue.getDescriptor().findFieldByNumber(AnyValue.INT_VALUE_FIELD_NUMBER);
-  private static final FieldDescriptor DOUBLE_VALUE =
-      AnyValue.getDescriptor().findFieldByNumber(AnyValue.DOUBLE_VALUE_FIELD_NUMBER);
+  private static final FieldDescriptor STRING_VALUE =
+      AnyValue.getDescriptor().findFieldByNumber(AnyValue.STRING_VALUE_FIELD_NUMBER);
   private static final Slice NOT_UTF8 = Slice.of(new byte[] {(byte) 0xFF});
 
   /** A message's length is written after it, so it always takes this many bytes. */
@@ -122,7 +122,8 @@ final class OtlpJson {
   }
 
   private void value(Field field) throws Flaw {
-    FieldDescriptor descriptor = isHugeAttribute(field) ? DOUBLE_VALUE : field.descriptor;
+    boolean huge = isHugeAttribute(field);
+    FieldDescriptor descriptor = huge ? STRING_VALUE : field.descriptor;
     out.writeVarInt(descriptor.getNumber() << 3 | descriptor.getLiteType().getWireType());
     if (descriptor.getType() == FieldDescriptor.Type.MESSAGE) {
       nested(field.fields);
@@ -131,7 +132,7 @@ final class OtlpJson {
     expect(json.currentToken().isScalarValue(), "a single value");
     try {
       switch (descriptor.getType()) {
-        case STRING -> out.writeSized(text());
+        case STRING -> out.writeSized(huge ? digits() : text());
         case BYTES -> out.writeSized(Slice.of(bytes()));
         case DOUBLE -> out.writeLong(Double.doubleToRawLongBits(number()));
         case FIXED64, SFIXED64 -> out.writeLong(integer(descriptor));
@@ -145,12 +146,19 @@ final class OtlpJson {
   }
 
   /** JavaScript sends every whole number as an integer, however large. */
-  private boolean isHugeAttribute(Field field) {
-    return field.descriptor.equals(INT_VALUE)
-        && json.currentToken().isNumeric()
-        && (json.currentToken() == JsonToken.VALUE_NUMBER_INT
-            ? json.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-            : Math.abs(Double.parseDouble(json.getString())) > 0x1p63);
+  private boolean isHugeAttribute(Field field) throws Flaw {
+    if (!field.descriptor.equals(INT_VALUE) || !json.currentToken().isNumeric()) {
+      return false;
+    }
+    double size = Math.abs(Double.parseDouble(json.getString()));
+    return size >= 0x1p63
+        && Double.isFinite(size)
+        && decimal().toBigInteger().bitLength() >= Long.SIZE;
+  }
+
+  /** A float would round numbers that differ to the same label. */
+  private Slice digits() throws Flaw {
+    return Slice.of(decimal().stripTrailingZeros().toPlainString().getBytes(UTF_8));
   }
 
   /** Half a surrogate pair becomes bytes that are not UTF-8, which cost only what uses them. */

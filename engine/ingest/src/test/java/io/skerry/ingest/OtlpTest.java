@@ -145,6 +145,28 @@ class OtlpTest {
   }
 
   @Test
+  void hugeAttributesInJsonKeepEveryDigit() {
+    String point =
+        "{'timeUnixNano':1,'asInt':1,'attributes':[{'key':'v','value':{'intValue':%s}}]}";
+    Parsed parsed =
+        parse(
+            "",
+            String.join(
+                ",",
+                gauge("a", point.formatted("12123761665162461185")),
+                gauge("a", point.formatted("12123761665162461186")),
+                gauge("b", point.formatted("9.223372036854776e+18")),
+                gauge("c", point.formatted("-9223372036854775809"))));
+    assertThat(Point.all(parsed))
+        .extracting(each -> each.metric() + each.labels())
+        .containsExactlyInAnyOrder(
+            "a{v=12123761665162461185}",
+            "a{v=12123761665162461186}",
+            "b{v=9223372036854776000}",
+            "c{v=-9223372036854775809}");
+  }
+
+  @Test
   void pointsThatWouldBeMisreadAreCountedAndNamed() {
     Parsed parsed =
         parse(
