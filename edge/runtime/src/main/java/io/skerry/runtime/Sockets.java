@@ -38,6 +38,7 @@ public final class Sockets {
 
   private static final int RTT_AT = 68;
   private static final int TOTAL_RETRANS_AT = 100;
+  private static final int BYTES_RECEIVED_AT = 128;
   private static final int DATA_SEGS_OUT_AT = 156;
   private static final int DSACK_DUPS_AT = 216;
 
@@ -100,6 +101,11 @@ public final class Sockets {
   /** The kernel's smoothed round trip, or 0. */
   public static long roundTripNanos(Channel channel) {
     return info(channel).map(info -> 1_000L * info.getInt(RTT_AT)).orElse(0L);
+  }
+
+  /** How many bytes the kernel has received, read or not, or 0. */
+  public static long bytesReceived(Channel channel) {
+    return info(channel).map(info -> info.getLong(BYTES_RECEIVED_AT)).orElse(0L);
   }
 
   private static Optional<ByteBuffer> info(Channel channel) {

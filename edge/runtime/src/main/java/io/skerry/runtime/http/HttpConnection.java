@@ -87,6 +87,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.server = server;
     this.channel = channel;
     backlog = new SocketBacklog(channel);
+    channel.pipeline().addFirst(backlog);
     loops = new LoopChoice(channel.eventLoop(), server.batchingLoops());
   }
 

@@ -3,7 +3,9 @@ package io.skerry.runtime.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.epoll.Epoll;
 import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Tokens;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -34,6 +37,7 @@ class HttpServerTest {
   private final CompletableFuture<String> event = new CompletableFuture<>();
 
   private final CompletableFuture<HttpExchange> slow = new CompletableFuture<>();
+  private final BlockingQueue<HttpExchange> uploads = new LinkedBlockingQueue<>();
   private final BlockingQueue<Duration> held = new LinkedBlockingQueue<>();
 
   /** Its patience outlasts a test, so that no wait is ended by its giving up on a silent client. */
@@ -57,6 +61,7 @@ class HttpServerTest {
                 "/later",
                 Access.OPEN,
                 exchange -> Thread.startVirtualThread(() -> exchange.respond(204))),
+            Route.post("/upload", Access.OPEN, uploads::add),
             Route.get("/slow", Access.OPEN, slow::complete),
             Route.get(
                 "/held",
@@ -149,6 +154,7 @@ class HttpServerTest {
   @Test
   void aPipelinedRequestIsAsOldAsItsWaitWhetherReadOrNot() throws Exception {
     String request = "GET /held HTTP/1.1\r\n\r\n";
+    long openedNanos = System.nanoTime();
     try (Socket socket = send(server, "GET /slow HTTP/1.1\r\n\r\n" + request)) {
       HttpExchange first = slow.get();
       CompletableFuture<Boolean> polled = new CompletableFuture<>();
@@ -158,8 +164,8 @@ class HttpServerTest {
       socket.getOutputStream().write(request.getBytes(UTF_8));
       Duration waited = Duration.ofNanos(System.nanoTime() - sentNanos);
       first.respond(204);
-      assertThat(held.take()).isGreaterThan(waited);
-      assertThat(held.take()).isGreaterThan(waited);
+      assertThat(List.of(held.take(), held.take()))
+          .allSatisfy(age -> assertThat(age).isStrictlyBetween(waited, since(openedNanos)));
 
       // The connection is as new once its backlog is gone.
       do {
@@ -167,6 +173,44 @@ class HttpServerTest {
         socket.getOutputStream().write(request.getBytes(UTF_8));
       } while (!held.take().isZero());
     }
+  }
+
+  @Test
+  void aSteadyPipelineDoesNotAgeItsRequests() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    int depth = 6;
+    int size = 600_000;
+    byte[] request =
+        ("POST /upload HTTP/1.1\r\nContent-Length: " + size + "\r\n\r\n" + "x".repeat(size))
+            .getBytes(UTF_8);
+    try (var sender = Executors.newSingleThreadExecutor();
+        Socket socket = send(server, "")) {
+      Callable<Void> sendOne =
+          () -> {
+            socket.getOutputStream().write(request);
+            return null;
+          };
+      for (int sent = 0; sent < depth; sent++) {
+        var _ = sender.submit(sendOne);
+      }
+      long[] answeredNanos = new long[100];
+      for (int turn = 0; turn < answeredNanos.length; turn++) {
+        HttpExchange exchange = uploads.take();
+        // The socket was read after that answer, and before this request was sent.
+        int earlier = turn - depth - 1;
+        if (earlier >= 0) {
+          assertThat(exchange.held()).isLessThan(since(answeredNanos[earlier]));
+        }
+        Thread.sleep(2); // A slow handler lets the socket fill.
+        answeredNanos[turn] = System.nanoTime();
+        exchange.respond(204);
+        var _ = sender.submit(sendOne);
+      }
+    }
+  }
+
+  private static Duration since(long nanos) {
+    return Duration.ofNanos(System.nanoTime() - nanos);
   }
 
   @Test
