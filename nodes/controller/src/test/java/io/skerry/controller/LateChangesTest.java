@@ -138,6 +138,33 @@ class LateChangesTest {
   }
 
   @Test
+  void aWaitOnItsConnectionDoesNotHideThePauseBeforeIt() throws IOException {
+    second.pause();
+    cluster.run(35_000);
+    second.resume();
+    cluster.run(1_500);
+    var held = new Requester("held", Duration.ofMillis(1_500), onResult -> onResult.accept(true));
+    ModelCluster.Pending late = sendThroughSecond(DELETE, held);
+    cluster.run(12_000);
+    assertThat(late.reply).asString().contains("out of date");
+    assertThat(stored().get(Deletes.SETTING).list()).isEmpty();
+  }
+
+  @Test
+  void shortPausesWithTimeToReadBetweenThemRefuseNothing() throws IOException {
+    for (int pause = 0; pause < 10; pause++) {
+      cluster.run(700);
+      second.pause();
+      cluster.run(1_100);
+      second.resume();
+    }
+    ModelCluster.Pending change = sendThroughSecond(size(7), Requester.PATIENT);
+    cluster.run(12_000);
+    assertThat(change.reply).isEqualTo(new AdminReply.Done());
+    assertThat(stored().get(SIZE)).isEqualTo(7);
+  }
+
+  @Test
   void aPauseAloneRefusesNothing() throws IOException {
     second.pause();
     ModelCluster.Pending late = sendThroughSecond(size(7), Requester.PATIENT);

@@ -1,6 +1,7 @@
 package io.skerry.gateway;
 
 import io.skerry.base.env.Loop;
+import io.skerry.base.env.Standstills;
 import java.time.Duration;
 
 /**
@@ -10,75 +11,56 @@ import java.time.Duration;
 public final class Pauses {
   private static final Duration PULSE = Duration.ofMillis(500);
 
+  /** Just after a pause, so that little of the running time before another is taken for still. */
+  private static final Duration QUICK_PULSE = Duration.ofMillis(50);
+
   /** A shorter pause fits in what a write's deadlines leave of its 30 s. */
   private static final long NOTICED_NANOS = 3_000_000_000L;
 
-  /** A longer gap between pulses is a pause. Those with no time to read between them add up. */
-  private static final long PAUSE_NANOS = 1_000_000_000;
-
-  /** The process may not have run at all in a longer gap between pulses. */
-  private static final long LATE_NANOS = 600_000_000;
-
-  /** Every socket that had bytes waiting is read within this much running time after a pause. */
-  private static final long BACKLOG_NANOS = 1_000_000_000;
-
-  /**
-   * What the latest pulse knew.
-   *
-   * @param pausedNanos the pulse before the last run of pauses
-   * @param resumedNanos the pulse after it, put off by each late pulse while the backlog was read
-   * @param stillNanos the sum of those pauses
-   */
-  private record Pulse(long nanos, long pausedNanos, long resumedNanos, long stillNanos) {
-    Pulse at(long nowNanos) {
-      long gapNanos = nowNanos - nanos;
-      boolean backlog = inBacklog(nanos);
-      if (gapNanos > PAUSE_NANOS) {
-        return backlog
-            ? new Pulse(nowNanos, pausedNanos, nowNanos, stillNanos + gapNanos)
-            : new Pulse(nowNanos, nanos, nowNanos, gapNanos);
-      }
-      long lostNanos = backlog && gapNanos > LATE_NANOS ? gapNanos : 0;
-      return new Pulse(nowNanos, pausedNanos, resumedNanos + lostNanos, stillNanos);
-    }
-
-    boolean inBacklog(long readNanos) {
-      return readNanos - resumedNanos < BACKLOG_NANOS;
-    }
-  }
-
   private final Loop loop;
-  private volatile Pulse latest;
+  private volatile Standstills latest;
+  private boolean quickPulseDue;
 
   Pauses(Loop loop) {
     this.loop = loop;
-    long longAgo = loop.nowNanos() - Duration.ofDays(1).toNanos();
-    latest = new Pulse(loop.nowNanos(), longAgo, longAgo, 0);
+    latest = new Standstills(loop.nowNanos());
     loop.every(PULSE, this::pulse);
   }
 
   /**
    * The earliest that a request which is complete now may have been so. For any thread.
    *
-   * @param beganNanos when its first bytes were read
+   * @param beganNanos when its turn on its connection came
+   * @param held for how long it may have waited for that turn
    */
-  public long arrivalOf(long beganNanos) {
-    Pulse known = latest;
+  public long arrivalOf(long beganNanos, Duration held) {
+    Standstills known = latest;
     long nowNanos = loop.nowNanos();
-    Pulse pulse = known.at(nowNanos);
-    return pulse.stillNanos > NOTICED_NANOS && pulse.inBacklog(beganNanos)
-        ? pulse.pausedNanos
-        : nowNanos;
+    Standstills pauses = known.at(nowNanos);
+    long readNanos = beganNanos - held.toNanos();
+    return pauses.stillNanos(readNanos) > NOTICED_NANOS
+        ? pauses.earliestArrival(readNanos)
+        : nowNanos - held.toNanos();
   }
 
   /** Whether a request that began now would be taken for one that waited out a pause. */
   boolean justEnded() {
     long nowNanos = loop.nowNanos();
-    return nowNanos - arrivalOf(nowNanos) > NOTICED_NANOS;
+    return nowNanos - arrivalOf(nowNanos, Duration.ZERO) > NOTICED_NANOS;
   }
 
   private void pulse() {
-    Pulse last = latest;
-    latest = last.at(loop.nowNanos());
+    long nowNanos = loop.nowNanos();
+    Standstills pauses = latest.at(nowNanos);
+    latest = pauses;
+    if (!quickPulseDue && pauses.stillNanos(nowNanos) > 0) {
+      quickPulseDue = true;
+      loop.after(
+          QUICK_PULSE,
+          () -> {
+            quickPulseDue = false;
+            pulse();
+          });
+    }
   }
 }

@@ -361,6 +361,32 @@ class GatewayNodeTest {
     assertThat(rig.await(rig.write(0))).isInstanceOf(Refused.class);
   }
 
+  @Test
+  void shortPausesWithTimeToReadBetweenThemRefuseNothing() {
+    for (int pause = 0; pause < 10; pause++) {
+      pauseFor(ofMillis(1100));
+      Sent waiting = rig.write(0);
+      rig.world.runFor(ofMillis(900));
+      assertThat(rig.await(waiting)).isInstanceOf(Stored.class);
+    }
+  }
+
+  @Test
+  void aWaitOnItsConnectionDoesNotHideThePauseBeforeIt() {
+    pauseFor(ofSeconds(31));
+    rig.world.runFor(ofMillis(1500));
+    assertThat(ageOfWriteHeldFor(ofMillis(1500))).isGreaterThan(ofSeconds(31));
+    assertThat(ageOfWriteHeldFor(ofMillis(100))).isLessThan(ofSeconds(1));
+
+    pauseFor(ofMillis(1100));
+    assertThat(ageOfWriteHeldFor(ofMillis(1900))).isGreaterThan(ofSeconds(31));
+  }
+
+  private Duration ageOfWriteHeldFor(Duration held) {
+    long nowNanos = rig.context.loop().nowNanos();
+    return Duration.ofNanos(nowNanos - rig.gateway.pauses().arrivalOf(nowNanos, held));
+  }
+
   private void pauseFor(Duration time) {
     rig.host.pause();
     rig.world.runFor(time);

@@ -2,6 +2,7 @@ package io.skerry.control;
 
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
+import io.skerry.base.env.Standstills;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.admin.Problem;
@@ -25,12 +26,6 @@ final class AdminCalls {
   private static final int BEATS_UNTIL_UNAVAILABLE = 40;
 
   private static final int BEATS_PER_RESEND = 2;
-
-  /** A longer gap between two beats means that the process stood still. */
-  private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** Requests that came during a pause have been read this many beats after it. */
-  private static final int BEATS_TO_READ_BACKLOG = 4;
 
   /** A change that was held up for longer may have been given up, and followed by writes. */
   private static final long STALE_MILLIS = 5_000;
@@ -61,13 +56,13 @@ final class AdminCalls {
   private final ControlLink link;
   private final Map<Long, Pending> calls = new LinkedHashMap<>();
   private long awakeNanos;
-  private long pausedNanos;
-  private int backlogBeatsLeft;
+  private Standstills pauses;
 
   AdminCalls(Loop loop, ControlLink link) {
     this.loop = loop;
     this.link = link;
     awakeNanos = loop.nowNanos();
+    pauses = new Standstills(awakeNanos);
   }
 
   void call(AdminRequest request, Requester requester, Consumer<AdminReply> onReply) {
@@ -79,12 +74,12 @@ final class AdminCalls {
     noticePause();
     var message =
         new ControlMessage.Call(loop.random().nextLong(), request, true, requester.name());
-    OptionalLong unreadSince =
-        backlogBeatsLeft > 0 ? OptionalLong.of(pausedNanos) : OptionalLong.empty();
     long heldNanos = requester.held().toNanos();
-    if (heldNanos > PAUSE_NANOS) {
-      unreadSince = OptionalLong.of(unreadSince.orElse(loop.nowNanos()) - heldNanos);
-    }
+    long readNanos = loop.nowNanos() - heldNanos;
+    OptionalLong unreadSince =
+        heldNanos > Standstills.PAUSE_NANOS || pauses.stillNanos(readNanos) > 0
+            ? OptionalLong.of(pauses.earliestArrival(readNanos))
+            : OptionalLong.empty();
     calls.put(message.id(), new Pending(message, requester, onReply, unreadSince));
     link.sendToActive(message);
   }
@@ -139,7 +134,6 @@ final class AdminCalls {
   }
 
   void beat() {
-    backlogBeatsLeft = Math.max(0, backlogBeatsLeft - 1);
     noticePause();
     for (Pending call : List.copyOf(calls.values())) {
       if (++call.silentBeats >= BEATS_UNTIL_UNAVAILABLE) {
@@ -167,9 +161,8 @@ final class AdminCalls {
 
   private void noticePause() {
     long now = loop.nowNanos();
-    if (now - awakeNanos > PAUSE_NANOS) {
-      pausedNanos = backlogBeatsLeft > 0 ? pausedNanos : awakeNanos;
-      backlogBeatsLeft = BEATS_TO_READ_BACKLOG;
+    pauses = pauses.at(now);
+    if (now - awakeNanos > Standstills.PAUSE_NANOS) {
       for (Pending call : calls.values()) {
         call.unreadSinceNanos = OptionalLong.of(call.unreadSinceNanos.orElse(awakeNanos));
       }

@@ -176,7 +176,7 @@ public final class WriteApi {
       this.exchange = exchange;
       this.decoder = decoder;
       this.style = style;
-      arrivedNanos = pauses.arrivalOf(exchange.beganNanos()) - exchange.held().toNanos();
+      arrivedNanos = pauses.arrivalOf(exchange.beganNanos(), exchange.held());
     }
 
     @Override
