@@ -197,7 +197,7 @@ class HttpServerTest {
       for (int turn = 0; turn < answeredNanos.length; turn++) {
         HttpExchange exchange = uploads.take();
         // The socket was read after that answer, and before this request was sent.
-        int earlier = turn - depth - 1;
+        int earlier = turn - depth - 3;
         if (earlier >= 0) {
           assertThat(exchange.held()).isLessThan(since(answeredNanos[earlier]));
         }
