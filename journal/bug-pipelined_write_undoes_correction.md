@@ -17,3 +17,5 @@ a little slow. Counting until the connection is idle would refuse a healthy clie
 No format or protocol changed. Speed was not measured.
 
 A body that is sent slowly still counts from its last byte: until then the write has not reached the gateway.
+
+This fix [refused steady pipelines](bug-steady_pipeline_is_refused.md) and [missed a pause before the wait](bug-pipelined_in_pause_undoes_correction.md). Both are mended.

@@ -16,3 +16,5 @@ that is merely busy might then never take writes again.
 
 **Not covered** (by reading). The pulse is the gateway loop's, every 500 ms. It does not see an HTTP thread that alone is
 starved, or pauses that fall between pulses.
+
+Adding pauses up for good [refused too much](bug-stuttering_gateway_refuses_all.md), and has been replaced.
