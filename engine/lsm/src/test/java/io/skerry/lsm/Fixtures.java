@@ -51,6 +51,10 @@ final class Fixtures {
     return merge.outputs();
   }
 
+  Disk disk() {
+    return new LocalDisk();
+  }
+
   long diskBytes() {
     return diskFiles.values().stream().mapToLong(bytes -> bytes.length).sum();
   }

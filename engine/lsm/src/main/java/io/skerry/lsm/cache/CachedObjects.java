@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 
 /** Immutable objects in the store, read through the disk cache. Calls block. */
@@ -32,6 +35,11 @@ public final class CachedObjects {
   private final KeyedLocks fetches = new KeyedLocks();
   private final Metrics.Counter requests;
   private final Metrics.Counter fetchedBytes;
+
+  /** Held to keep a fetch, and alone to begin a sweep, which then sees all that was kept. */
+  private final ReadWriteLock keeping = new ReentrantReadWriteLock();
+
+  private final AtomicLong sweeps = new AtomicLong();
 
   public CachedObjects(ObjectStore store, DiskCache disk, Metrics metrics) {
     this.store = store;
@@ -83,6 +91,7 @@ public final class CachedObjects {
   }
 
   private <T> T fetch(Fetch range, int offset, byte[] into, Function<Slice, T> check) {
+    long sweepsBefore = sweeps.get();
     byte[] fetched;
     try {
       fetched = store.getRange(range.object, range.start, range.end - range.start);
@@ -93,7 +102,15 @@ public final class CachedObjects {
     fetchedBytes.add(fetched.length);
     System.arraycopy(fetched, offset - range.start, into, 0, into.length);
     T result = check.apply(Slice.of(into));
-    keep(range.object, range.start, Slice.of(fetched));
+    keeping.readLock().lock();
+    try {
+      // A sweep meanwhile may have been a purge's, after which no copy of the object may appear.
+      if (sweeps.get() == sweepsBefore) {
+        keep(range.object, range.start, Slice.of(fetched));
+      }
+    } finally {
+      keeping.readLock().unlock();
+    }
     return result;
   }
 
@@ -103,6 +120,12 @@ public final class CachedObjects {
 
   /** See {@link DiskCache#sweep}. */
   public void sweep(Set<String> wanted) {
+    keeping.writeLock().lock();
+    try {
+      sweeps.incrementAndGet();
+    } finally {
+      keeping.writeLock().unlock();
+    }
     disk.sweep(wanted);
   }
 
