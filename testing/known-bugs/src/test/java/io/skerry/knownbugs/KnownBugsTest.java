@@ -38,7 +38,9 @@ class KnownBugsTest {
         "faketime",
         "minio",
         "prometheus",
-        "openssl");
+        "openssl",
+        "chromium",
+        "chromedriver");
     Process probe = new ProcessBuilder(Script.FOLDER.resolve("probe").toString()).start();
     assumeTrue(probe.waitFor() == 0, "the scripts need root, namespaces and loop devices");
   }

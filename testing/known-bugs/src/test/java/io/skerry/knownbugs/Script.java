@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -13,6 +14,8 @@ import java.util.stream.Stream;
 record Script(String name) {
   static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
   static final Path FOLDER = ROOT.resolve("testing/known-bugs/scripts");
+
+  private static final Set<String> SHARED = Set.of("lib.py", "browser.py");
 
   /** The longest script takes about three minutes. */
   private static final int MAX_MINUTES = 7;
@@ -30,7 +33,7 @@ record Script(String name) {
     try (Stream<Path> files = Files.list(FOLDER)) {
       return files
           .map(file -> file.getFileName().toString())
-          .filter(file -> file.endsWith(".py") && !file.equals("lib.py"))
+          .filter(file -> file.endsWith(".py") && !SHARED.contains(file))
           .sorted()
           .map(file -> new Script(file.substring(0, file.length() - ".py".length())))
           .toList();
