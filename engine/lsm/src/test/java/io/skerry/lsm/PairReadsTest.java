@@ -92,6 +92,52 @@ final class PairReadsTest {
     assertThat(List.copyOf(shown().values())).isSorted().hasSizeBetween(38, 42);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, -12, 1", "-2, 20, 164"})
+  void aCounterThatSeldomRisesFakesNoResetAtEitherEnd(int offset, int skew, int risesAt) {
+    for (int second = 0; second <= 165; second += 15) {
+      write("a", second, second > risesAt ? 1001 : 1000);
+      write("b", second + offset + skew, second + offset > risesAt ? 1001 : 1000);
+    }
+    assertThat(List.copyOf(shown().values())).isSorted().hasSize(12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aShortReadOfAFastPairHoldsLittleAndShowsTheSamePoints(long seed) throws IOException {
+    Random random = new Random(seed);
+    long step = SECOND / 100;
+    for (int sample = 0; sample < 200_000; sample++) {
+      double value = random.nextInt(50) == 0 ? STALE : sample + random.nextInt(3);
+      if (sample / 20_000 % 3 != 1 && random.nextInt(5) > 0) {
+        writeAt(METER, "a", sample * step, value);
+      }
+      if (sample / 30_000 != 3 && random.nextInt(5) > 0) {
+        writeAt(METER, "b", sample * step + step / 3, value);
+      }
+      if (sample == 110_000) {
+        flush();
+      }
+    }
+    SeriesSnapshot view = view();
+    var whole = read(view, Selection.of(), ScanGuard.NONE).get(nameOf("m1"));
+    ScanGuard limited =
+        new ScanGuard() {
+          @Override
+          public void check() {}
+
+          @Override
+          public void admitPoints(int count) {
+            assertThat(count).isLessThan(100_000);
+          }
+        };
+    for (long from = 0; from < 2000 * SECOND; from += 50 * SECOND) {
+      var range = new Selection(List.of(), from, from + SECOND, Selection.Need.ALL_POINTS);
+      assertThat(read(view, range, limited).getOrDefault(nameOf("m1"), new TreeMap<>()))
+          .isEqualTo(whole.subMap(from, true, from + SECOND, true));
+    }
+  }
+
   @Test
   void aRealResetDuringAChangeOfReplicaShows() {
     for (int scrape = 0; scrape < 10; scrape++) {
@@ -216,13 +262,17 @@ final class PairReadsTest {
   }
 
   private void write(Map<String, String> labels, String replica, int second, double value) {
+    writeAt(labels, replica, second * SECOND, value);
+  }
+
+  private void writeAt(Map<String, String> labels, String replica, long nanos, double value) {
     Slice key = Keys.encode(labels);
     if (!replica.isEmpty()) {
       byte[] marked = Arrays.copyOf(key.toArray(), key.length() + 16);
       int end = ReplicaMarks.put(Slice.of(replica.getBytes(UTF_8)), marked, key.length());
       key = new Slice(marked, 0, end);
     }
-    batch.row(Schema.of("kw"), key, second * SECOND, value);
+    batch.row(Schema.of("kw"), key, nanos, value);
   }
 
   private void flush() throws IOException {

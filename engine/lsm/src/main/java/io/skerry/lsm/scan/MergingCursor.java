@@ -79,6 +79,7 @@ public final class MergingCursor implements SeriesCursor {
   private final IntList pieceMarks = new IntList();
 
   private final Reservation markMemory;
+  private final Margins margins;
 
   /** Opens a scan over sources given oldest first: a later source's point replaces an earlier's. */
   public static SeriesCursor open(List<Source> sources, Selection selection, ScanGuard guard) {
@@ -135,6 +136,7 @@ public final class MergingCursor implements SeriesCursor {
     need = selection.need();
     amongCopies = hasCopies ? selection : null;
     markMemory = new Reservation(guard);
+    margins = new Margins(guard);
     this.guard = guard;
     batches = new KeyBatches(scans, hasCopies, guard);
     nextMetrics = new Slice[scans.size()];
@@ -238,9 +240,11 @@ public final class MergingCursor implements SeriesCursor {
     }
     if (byMark.size() == 1) {
       return partsOf(
-          byMark.firstEntry().getValue().stream()
-              .flatMap(stretch -> stretch.within(asked.minNanos(), asked.maxNanos()).stream())
-              .toList());
+          Stretch.within(byMark.firstEntry().getValue(), asked.minNanos(), asked.maxNanos()));
+    }
+    // Among three, a point's shown neighbours may be any number of samples away.
+    if (byMark.values().stream().filter(copy -> !copy.isEmpty()).count() <= 2) {
+      byMark.replaceAll((_, copy) -> margins.narrow(copy, asked.minNanos(), asked.maxNanos()));
     }
     List<Parts> copies = byMark.values().stream().map(this::partsOf).toList();
     return new ChosenParts(copies, asked.minNanos(), asked.maxNanos(), guard);

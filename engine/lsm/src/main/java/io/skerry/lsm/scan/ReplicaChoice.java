@@ -20,6 +20,15 @@ final class ReplicaChoice {
   /** How many of its neighbours on each side tell a point's interval and trend. */
   private static final int NEIGHBOURS = 2;
 
+  /** Between two copies, no more of each one's samples on either side of a point bear on it. */
+  static final int REACH_SAMPLES = NEIGHBOURS + 2;
+
+  private enum Trend {
+    LEVEL,
+    RISING,
+    OTHER
+  }
+
   private ReplicaChoice() {}
 
   /**
@@ -92,13 +101,15 @@ final class ReplicaChoice {
   }
 
   /**
-   * Whether a point would make a counter fall that rises in both replicas, as when their clocks
+   * Whether a point would make a counter fall that falls in neither replica, as when their clocks
    * differ. The direction leads from the shown point at the {@code edge} into the gap.
    */
   private static boolean runsBackwards(Points copy, int at, Points shown, int edge, int direction) {
     long nanos = copy.timestamps()[at];
     int further = at + NEIGHBOURS * direction;
-    return rises(copy, at, nanos)
+    Trend trend = trend(copy, at, nanos);
+    return (trend == Trend.RISING
+            || (trend == Trend.LEVEL && trend(shown, edge, nanos) == Trend.RISING))
         && shown.kinds()[edge] != Points.STRING
         && direction * (shown.number(edge) - copy.number(at)) > 0
         && (distance(shown, edge - direction, nanos) == FAR
@@ -107,19 +118,22 @@ final class ReplicaChoice {
             || direction * (copy.number(further) - shown.number(edge)) >= 0);
   }
 
-  /** Whether a point and its neighbours are numbers that rise, and never fall. */
-  private static boolean rises(Points points, int at, long nanos) {
-    boolean rose = false;
+  /** Of a point and its neighbours: {@code OTHER} if it has none, or they are text, or fall. */
+  private static Trend trend(Points points, int at, long nanos) {
+    Trend trend = Trend.OTHER;
     for (int each = at - NEIGHBOURS; each < at + NEIGHBOURS; each++) {
       if (distance(points, each, nanos) != FAR && distance(points, each + 1, nanos) != FAR) {
         double step = points.number(each + 1) - points.number(each);
         if (points.kinds()[each] == Points.STRING || step < 0) {
-          return false;
+          return Trend.OTHER;
+        } else if (step > 0) {
+          trend = Trend.RISING;
+        } else if (step == 0 && trend == Trend.OTHER) {
+          trend = Trend.LEVEL;
         }
-        rose |= step > 0;
       }
     }
-    return rose;
+    return trend;
   }
 
   /** Whether a replica besides the one that wrote a stale marker was still sending then. */

@@ -1,6 +1,7 @@
 package io.skerry.lsm.scan;
 
 import io.skerry.lsm.coding.Column;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -20,5 +21,10 @@ public record Stretch(long minNanos, long maxNanos, Reader reader) {
   @FunctionalInterface
   public interface Reader {
     boolean read(long fromNanos, long toNanos, int weightMax, Column into);
+  }
+
+  /** What several stretches have within a range, in the same order. */
+  static List<Stretch> within(List<Stretch> stretches, long fromNanos, long toNanos) {
+    return stretches.stream().flatMap(each -> each.within(fromNanos, toNanos).stream()).toList();
   }
 }
