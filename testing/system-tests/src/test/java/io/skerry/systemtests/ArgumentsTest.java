@@ -118,7 +118,13 @@ class ArgumentsTest {
           "the launcher has become the JVM",
           () -> {
             node.checkAlive();
-            return node.process().info().command().orElse("").endsWith("/java");
+            // For a moment during the exec, a process has no arguments.
+            return node.process()
+                .info()
+                .arguments()
+                .map(List::of)
+                .orElse(List.of())
+                .contains("-jar");
           });
       assertThat(node.process().info().arguments().orElseThrow())
           .contains("-Xmx600m", "-XX:+ExitOnOutOfMemoryError");

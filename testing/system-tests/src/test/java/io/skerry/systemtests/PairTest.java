@@ -65,6 +65,7 @@ class PairTest {
         assertThat(points.get(next).get(0).asDouble() - points.get(next - 1).get(0).asDouble())
             .isLessThan(30);
       }
+      assertThatTheSecondOnlyFillsGaps(points);
       String url = "--url=" + cluster.url();
       assertThat(Programs.run(Programs.skerry(), "replica-label", "none", url))
           .contains("no replica label");
@@ -73,6 +74,28 @@ class PairTest {
     } finally {
       target.stop(0);
     }
+  }
+
+  /** On a busy machine the first may miss a scrape, so its points need not all come first. */
+  private static void assertThatTheSecondOnlyFillsGaps(List<JsonNode> points) {
+    List<Double> first = timesOf(points, 1);
+    for (double second : timesOf(points, 10)) {
+      assertThat(first)
+          .as("the first's scrapes beside the second's at %s", second)
+          .noneMatch(time -> Math.abs(time - second) < 0.4);
+      for (int next = 1; next < first.size(); next++) {
+        if (first.get(next - 1) < second && second < first.get(next)) {
+          assertThat(first.get(next) - first.get(next - 1)).isGreaterThan(1.2);
+        }
+      }
+    }
+  }
+
+  private static List<Double> timesOf(List<JsonNode> points, int value) {
+    return points.stream()
+        .filter(point -> point.get(1).asInt() == value)
+        .map(point -> point.get(0).asDouble())
+        .toList();
   }
 
   private Programs.Running prometheus(String replica, LocalCluster cluster, int gateway, int port)

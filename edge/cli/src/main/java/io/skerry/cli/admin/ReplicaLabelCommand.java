@@ -26,6 +26,6 @@ public final class ReplicaLabelCommand extends AdminCommand {
         setting,
         label.isEmpty()
             ? "there is no replica label"
-            : "of senders that differ only in " + label + ", one is stored at a time");
+            : "of senders that differ only in " + label + ", reads show one at a time");
   }
 }

@@ -58,7 +58,7 @@ final class FormatOptions {
       names = "--replica-label",
       paramLabel = "LABEL",
       description =
-          "Of senders that differ only in this label, store one at a time (at first none).")
+          "Of senders that differ only in this label, show one at a time (at first none).")
   @Nullable String replicaLabel;
 
   /** A command's own reasons to refuse a cluster. */
