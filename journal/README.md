@@ -142,3 +142,11 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The simulator, and how we know that it can fail](simulator.md)
 - [The fault suite on real processes](fault-suite.md)
 - [Finding the tests that fail only sometimes](flaky-tests.md)
+
+## Bugs
+
+Each bug has a file, `bug-NAME.md`, named after the script that showed it: who found it, its cause, the fix and its cost, what was tried in vain, and what is left.
+The README lists those that are [still open](../README.md#known-issues).
+
+- [HA pairs: store both replicas, and choose when reading](ha-pairs-at-read-time.md)
+- [What 0.6.0's fixes cost on the write path](write-path-cost-of-0.6.0.md)
