@@ -1,6 +1,6 @@
 # Open: `upgrade_puts_bucket_under_other_rule`
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/upgrade_puts_bucket_under_other_rule.py) shows it.
+Found by an independent test, whose note follows. The changelog now has the step, and the product still does nothing about it. [Its script](../testing/known-bugs/scripts/upgrade_puts_bucket_under_other_rule.py) shows it.
 
 - Kind: acknowledged points expire after an upgrade that follows the changelog. Needs `SKERRY_OLD_BIN`.
 - Trigger: under 0.4.0, a rule `{db="grid"}` and a bucket `grid/billing` that the longer default governs. Then the rolling upgrade. No fault.
