@@ -70,6 +70,12 @@ class CommandLineTest {
     assertThat(succeeds("init --store a --log-nodes l1@x,l2@y,l3@z")).startsWith("formatted");
     assertThat(succeeds("init --store a --log-nodes l1@x,l2@y,l3@z")).startsWith("kept");
     failsInOneLine("init --store a --log-nodes m1,m2,m3", "already holds a cluster");
+    String early =
+        "gateway --id l3 --store a --dir early --listen "
+            + Programs.freePort()
+            + " --peer-listen "
+            + Programs.freePort();
+    assertThat(failsInOneLine(early, "the id belongs to a founding log node")).isEqualTo(2);
     String log = "log --id l1 --store a --dir l1 ";
     assertThat(failsInOneLine(log + "--listen 0.0.0.0:9400", "--secret-file")).isEqualTo(2);
     Files.writeString(dir.resolve("tokens"), "# Sør", StandardCharsets.ISO_8859_1);

@@ -1,5 +1,6 @@
 package io.skerry.cli.node;
 
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
@@ -37,7 +38,11 @@ final class Registration {
       NodeDirectory.newest(store, new NodeInfo(role, self.id(), self.address(), self.zone()))
           .ifPresent(namesakes::add);
     }
-    refuseIdOfAnotherRole(self, namesakes.stream().map(Incarnation::node).toList());
+    boolean founder =
+        ClusterSpec.load(store).stream()
+            .flatMap(cluster -> cluster.founders().stream())
+            .anyMatch(founders -> founders.contains(self.id()));
+    refuseIdOfAnotherRole(self, namesakes.stream().map(Incarnation::node).toList(), founder);
     for (Incarnation last : namesakes) {
       if (!leadsTo(bound, last.node().address()) && Greeting.answers(last, loop)) {
         throw StartupException.passing(
@@ -53,12 +58,20 @@ final class Registration {
 
   /**
    * Earlier releases let two roles start under one id. Either may go on with it, but for a
-   * controller, which has nothing to lose by another id and would overwrite the other's record.
+   * controller, which has nothing to lose by another id and would overwrite the other's record. A
+   * founder's id is a log node's before its first start, since its topics cannot begin without it.
    */
-  private static void refuseIdOfAnotherRole(NodeInfo self, List<NodeInfo> namesakes) {
+  private static void refuseIdOfAnotherRole(
+      NodeInfo self, List<NodeInfo> namesakes, boolean founder) {
     boolean mayKeep =
         self.role() != Role.CONTROLLER
             && namesakes.stream().anyMatch(node -> node.role() == self.role());
+    if (founder && self.role() == Role.LOG) {
+      return;
+    } else if (founder && !mayKeep) {
+      throw new StartupException(
+          "the id belongs to a founding log node. Choose another --id, and an empty --dir");
+    }
     for (NodeInfo node : namesakes) {
       if (node.role() != self.role() && !mayKeep) {
         throw new StartupException(

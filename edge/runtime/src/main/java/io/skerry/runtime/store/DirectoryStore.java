@@ -224,7 +224,12 @@ public final class DirectoryStore implements ObjectStore {
     stage();
     List<Path> begun;
     try (Stream<Path> uploads = Files.list(staging)) {
-      begun = uploads.toList();
+      // File servers keep folders and hidden files of their own here, which may not be deletable.
+      begun =
+          uploads
+              .filter(Files::isRegularFile)
+              .filter(file -> !file.getFileName().toString().startsWith("."))
+              .toList();
     }
     long startNanos = System.nanoTime();
     while (begun.stream().anyMatch(Files::exists)

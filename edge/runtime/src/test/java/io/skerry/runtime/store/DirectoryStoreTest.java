@@ -38,6 +38,19 @@ class DirectoryStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void clearingUploadsLeavesOtherProgramsFilesAlone() throws IOException {
+    ObjectStore store = emptyStore();
+    store.put("a/key", ONE);
+    Path staging = directory.resolve("store/.staging");
+    Path index =
+        Files.createFile(Files.createDirectory(staging.resolve("@eaDir")).resolve("index"));
+    Path held = Files.createFile(staging.resolve(".nfs0001"));
+    store.clearUploads();
+    assertThat(index).exists();
+    assertThat(held).exists();
+  }
+
+  @Test
   void aMissingDirectoryNeverPassesForAnEmptyStore() throws IOException {
     ObjectStore store = emptyStore();
     store.put("a/key", ONE);
