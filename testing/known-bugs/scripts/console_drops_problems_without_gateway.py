@@ -14,7 +14,7 @@ before = until(lambda: page.text('#problems strong'))
 assert before
 if not CONTROL:
     c.kill('g1')
-until(lambda: 'cannot be reached' in page.text('#problem'), 6 if CONTROL else 30)
+assert until(lambda: 'cannot be reached' in page.text('#problem'), 6 if CONTROL else 60) or CONTROL
 time.sleep(1)
 after = page.text('#problems strong')
 verdict(not after, f'the page listed "{before}"; now it lists "{after}", under "{page.text("#problem")}"')
