@@ -3,6 +3,8 @@ package io.skerry.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.SimHost;
@@ -33,6 +35,30 @@ class FailoverTest {
     assertThat(cluster.awaitServed(2_000)).isLessThan(100);
     assertThat(cluster.counts()).allMatch(count -> count == 0 || (count >= 19 && count <= 21));
     assertThat(cluster.stateOf("s2")).isEqualTo("down");
+  }
+
+  @Test
+  void listsNoFailoverAsUnderWayToADeadNode() {
+    var cluster = ModelCluster.running(2, 4, 2, STILL);
+    cluster.world.host("s2").pause();
+    cluster.world.host("s1").kill();
+    cluster.await("both are down", 5_000, () -> cluster.stateOf("s2").equals("down"));
+    cluster.run(1_000);
+    var listed = (AdminReply.Moves) cluster.call(new AdminRequest.ListMoves());
+    assertThat(listed.moves()).isNotEmpty().allMatch(move -> move.phase().equals("aborted"));
+
+    cluster.world.host("s2").resume();
+    cluster.awaitServed(10_000);
+  }
+
+  @Test
+  void listsNoWritesForRegionsWhoseLeaderIsDead() {
+    var cluster = ModelCluster.running(2, 4, 1, STILL);
+    cluster.setRate(0, 100_000);
+    cluster.await("a rate", 60_000, () -> cluster.listRegions().getFirst().bytesPerSecond() > 0);
+    cluster.world.host("s1").kill();
+    cluster.run(2_000);
+    assertThat(cluster.listRegions()).allMatch(region -> region.bytesPerSecond() == 0);
   }
 
   @Test

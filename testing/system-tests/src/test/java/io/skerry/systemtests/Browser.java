@@ -159,6 +159,15 @@ final class Browser implements AutoCloseable {
         Map.of("type", "keyDown", "key", "Enter", "windowsVirtualKeyCode", 13, "text", "\r"));
   }
 
+  /** Presses a key that types nothing, such as ArrowLeft. */
+  void press(String key, int code, boolean control) {
+    int modifiers = control ? CONTROL : 0;
+    call(
+        "Input.dispatchKeyEvent",
+        Map.of(
+            "type", "keyDown", "key", key, "windowsVirtualKeyCode", code, "modifiers", modifiers));
+  }
+
   void choose(String selector, String option) {
     evaluate(
         find(selector)

@@ -23,12 +23,25 @@ function confirmed(question, verb, options = []) {
 // An outcome fades by itself, and an error stays until it is clicked.
 byId("action-note").onclick = () => getSelection().isCollapsed && note("action-note", "");
 
-async function change(path, doing, done) {
+/** The latest change's outcome, when it came, and whether a list of nodes bears it out. */
+let outcome = null;
+
+const withdraw = (text) => byId("action-note").textContent === text && note("action-note", "");
+
+/** Takes down an outcome that the nodes, as listed after it, contradict. */
+export function reviewOutcome(nodes, askedAt) {
+  if (outcome && outcome.at < askedAt && !outcome.holds(nodes)) withdraw(outcome.text);
+}
+
+const inState = (id, test) => (nodes) => nodes.some((node) => node.id === id && test(node.state));
+
+async function change(path, doing, done, holds = () => true) {
   note("action-note", `${doing}…`);
   try {
-    const outcome = done(await call(`admin/${path}`, { method: "POST" }));
-    note("action-note", outcome);
-    setTimeout(() => byId("action-note").textContent === outcome && note("action-note", ""), OUTCOME_MILLIS);
+    const text = done(await call(`admin/${path}`, { method: "POST" }));
+    outcome = { text, holds, at: performance.now() };
+    note("action-note", text);
+    setTimeout(withdraw, OUTCOME_MILLIS, text);
   } catch (error) {
     note("action-note", `${doing} failed: ${error.message}`, true);
   }
@@ -53,15 +66,18 @@ export async function move(id, { nodes, regions }) {
 
 export async function drain(id) {
   if (await confirmed(`Drain ${id}? All that it holds moves to other nodes, and it gets no work until it is undrained.`, "Drain") !== null) {
-    await change(`nodes/${encodeURIComponent(id)}/drain`, `Draining ${id}`, () => `${id} is drained, and may be stopped.`);
+    await change(`nodes/${encodeURIComponent(id)}/drain`, `Draining ${id}`, () => `${id} is drained, and may be stopped.`,
+      inState(id, (state) => state === "drained"));
   }
 }
 
 export const undrain = (id) =>
-  change(`nodes/${encodeURIComponent(id)}/undrain`, `Undraining ${id}`, () => `${id} takes work again.`);
+  change(`nodes/${encodeURIComponent(id)}/undrain`, `Undraining ${id}`, () => `${id} takes work again.`,
+    inState(id, (state) => !state.startsWith("drain")));
 
 /** The answer to the last search, while it is shown. */
 let located = null;
+let locating;
 
 /** Says where that region is now, since it may have moved or been split. */
 export function showLocated({ regions }) {
@@ -73,15 +89,19 @@ export function showLocated({ regions }) {
   note("locate-note", `Region ${id}${place}.${warning ? ` But ${warning}.` : ""}`, Boolean(warning));
 }
 
-/** Says where a series lives, and returns its region's id if that is known. */
-export async function locate(series, cluster) {
+/** Says where a series lives, and selects its region. A search that still waits is given up. */
+export async function locate(series, cluster, select) {
+  locating?.abort();
+  locating = new AbortController();
+  const { signal } = locating;
   located = null;
+  select("");
   note("locate-note", "Looking…");
   try {
-    located = await call(`admin/locate?${new URLSearchParams({ series })}`);
+    located = await call(`admin/locate?${new URLSearchParams({ series })}`, { signal });
     showLocated(cluster);
-    return located.region;
+    select(located.region);
   } catch (error) {
-    note("locate-note", error.message.replace('invalid parameter "series":', "Cannot place it:"), true);
+    if (!signal.aborted) note("locate-note", error.message.replace('invalid parameter "series":', "Cannot place it:"), true);
   }
 }

@@ -1,5 +1,6 @@
 // Offers what may come next in a PromQL query: metrics, functions, label names and label values.
 
+import { insertCompletionText } from "@codemirror/autocomplete";
 import { call } from "./client.js";
 
 const MAX_NAMES = 10000;
@@ -16,16 +17,44 @@ const FUNCTIONS = `abs absent absent_over_time acos acosh asin asinh atan atanh 
 const NAME = /[\w:]*$/;
 const STRING = String.raw`"(?:[^"\\]|\\.)*"`;
 const OPEN_SELECTOR = new RegExp(String.raw`([\w:]*)\s*\{((?:${STRING}|[^{}"])*)("(?:[^"\\]|\\.)*)?$`);
+const OPEN_MATCHER = new RegExp(String.raw`(?:^|,)\s*(${STRING}|\w+)\s*(=~?|![=~])\s*$`);
+const REST_OF_NAME = /^[\w:]*/;
+const REST_OF_VALUE = /^(?:[^"\\]|\\.)*(?="\s*(?:[,}]|$))/;
 
 /** A name as a query writes it: one with other characters goes in quotes. */
 const plain = (name) => /^[A-Za-z_:][\w:]*$/.test(name);
 export const selectorOf = (metric) => (plain(metric) ? metric : `{${JSON.stringify(metric)}}`);
 
-/** Lists label names or values, among the series of a time range that match a selector, if given. */
-export async function names(path, { start, end }, selector) {
-  const parameters = new URLSearchParams({ start, end, limit: MAX_NAMES, ...(selector && { "match[]": selector }) });
+/** The regular expression that matches just this text. */
+const literal = (text) => text.replace(/[\\.+*?()|[\]{}^$]/g, "\\$&");
+
+/** Lists label names or values, among the series of a time range that match the selectors that are given. */
+async function names(path, { start, end }, selector, filter) {
+  const parameters = new URLSearchParams({
+    start, end, limit: MAX_NAMES, ...(selector && { "match[]": selector }), ...(filter && { "extra_filters[]": filter }),
+  });
   return (await call(`api/v1/${path}?${parameters}`)).data;
 }
+
+/** Whether a list has reached the limit, so that the gateway may know of more. */
+export const cut = (list) => list.length >= MAX_NAMES;
+
+/** Lists a label's values that have each of the words, in any case. */
+export function valuesOf(label, range, selector, words = []) {
+  const escaped = label.replace(/[^A-Za-z]/gu, (each) => (each === "_" ? "__" : `_${each.codePointAt(0).toString(16)}_`));
+  const matchers = words.filter(Boolean).map((word) => `${JSON.stringify(label)}=~${JSON.stringify(`(?i).*${literal(word)}.*`)}`);
+  return names(`label/U__${escaped}/values`, range, selector, matchers.length > 0 && `{${matchers}}`);
+}
+
+/** An option that takes the place of what is typed on both sides of the cursor. */
+const replacing = (rest) => ({ text, ...option }) => ({
+  ...option,
+  apply: (view, _, from, to) => {
+    const tail = rest.exec(view.state.sliceDoc(to))?.[0] ?? "";
+    view.dispatch({ changes: { from: to, to: to + tail.length } });
+    view.dispatch(insertCompletionText(view.state, text ?? option.label, from, to));
+  },
+});
 
 /** A CodeMirror completion source. Suggestions are a help only, so a failure just gives none. */
 export const completeWithin = (range) => (context) => complete(context, range).catch(() => null);
@@ -33,17 +62,26 @@ export const completeWithin = (range) => (context) => complete(context, range).c
 async function complete(context, range) {
   const before = context.state.sliceDoc(0, context.pos);
   const word = NAME.exec(before)[0];
-  const offer = (options, typed = word, validFor = /^[\w:]*$/) => ({ from: context.pos - typed.length, options, validFor });
+  let whole = true;
+  const offer = (options, typed = word, validFor = /^[\w:]*$/, rest = REST_OF_NAME) =>
+    ({ from: context.pos - typed.length, options: options.map(replacing(rest)), ...(whole && { validFor }) });
+  const candidates = async (label, typed, metric) => {
+    const values = await valuesOf(label, range(), metric);
+    whole = !cut(values);
+    return whole || !typed ? values : valuesOf(label, range(), metric, [typed]);
+  };
   const labelsOf = async (metric) => (await names("labels", range(), metric))
     .filter((label) => label !== "__name__")
-    .map((label) => ({ label, type: "property", apply: plain(label) ? label : JSON.stringify(label) }));
+    .map((label) => ({ label, type: "property", text: plain(label) ? label : JSON.stringify(label) }));
 
   const [, metric, matchers, openString] = OPEN_SELECTOR.exec(before) ?? [];
   if (openString) {
-    const label = /(\w+)\s*(?:=~?|![=~])\s*$/.exec(matchers)?.[1];
-    const values = label ? await names(`label/${label}/values`, range(), metric) : [];
-    return offer(values.map((value) => ({ label: value, type: "text", apply: JSON.stringify(value).slice(1, -1) })),
-      openString.slice(1), /^[^"]*$/);
+    const [, label, operator] = OPEN_MATCHER.exec(matchers) ?? [];
+    if (!label) return null;
+    const typed = openString.slice(1);
+    const values = await candidates(label.startsWith('"') ? JSON.parse(label) : label, typed, metric);
+    const written = (value) => JSON.stringify(operator.endsWith("~") ? literal(value) : value).slice(1, -1);
+    return offer(values.map((value) => ({ label: value, type: "text", text: written(value) })), typed, /^[^"]*$/, REST_OF_VALUE);
   } else if (matchers !== undefined) {
     return /(^|,)\s*\w*$/.test(matchers) ? offer(await labelsOf(metric)) : null;
   } else if (/\b(by|without|on|ignoring)\s*\([\w\s,]*$/.test(before)) {
@@ -51,9 +89,9 @@ async function complete(context, range) {
   } else if (/\[[^\]]*$/.test(before) || /^\d/.test(word) || (!word && !context.explicit)) {
     return null;
   }
-  const metrics = await names("label/__name__/values", range());
+  const metrics = await candidates("__name__", word);
   return offer([
-    ...metrics.map((label) => ({ label, type: "variable", apply: selectorOf(label), boost: 1 })),
+    ...metrics.map((label) => ({ label, type: "variable", text: selectorOf(label), boost: 1 })),
     ...FUNCTIONS.map((label) => ({ label, type: "function" })),
     ...KEYWORDS.map((label) => ({ label, type: "keyword" })),
   ]);

@@ -29,17 +29,18 @@ export function clearGraph() {
   byId("tip").hidden = true;
 }
 
+/** A sentence for each value that the series have and that no line can show. */
+export const undrawn = (series) => ["+Inf", "-Inf", "NaN"]
+  .map((odd) => [odd, series.filter(({ values }) => values.some(([, value]) => value === odd)).length])
+  .filter(([, having]) => having > 0)
+  .map(([odd, having]) => `${odd} in ${having} series is drawn as a gap, and shown in the legend`);
+
 /** Draws the series. Dragging across them calls onZoom(start, end). */
 export function drawGraph(series, { start, end, step, zone }, onZoom) {
   clearGraph();
   const times = Array.from({ length: Math.floor((end - start) / step) + 1 }, (_, i) => start + i * step);
-  const columns = series.map(({ values }) => {
-    const column = times.map(() => null);
-    for (const [time, value] of values) {
-      column[Math.round((time - start) / step)] = Number.isFinite(Number(value)) ? Number(value) : null;
-    }
-    return column;
-  });
+  const texts = series.map(({ values }) => new Map(values.map(([time, value]) => [Math.round((time - start) / step), value])));
+  const columns = texts.map((text) => times.map((_, at) => Number(text.get(at))).map((value) => (Number.isFinite(value) ? value : null)));
   const faint = () => getComputedStyle(byId("query-help")).color;
   const lines = { stroke: "#8884", width: 1 };
   const axis = { font: FONT, stroke: faint, grid: lines, ticks: lines };
@@ -57,7 +58,7 @@ export function drawGraph(series, { start, end, step, zone }, onZoom) {
         label: name(metric),
         stroke: color(i),
         width: 1.5,
-        value: (_, value) => value ?? "",
+        value: (_, value, __, at) => value ?? texts[i].get(at) ?? "",
         points: { size: 4, fill: color(i), filter: () => lonePoints(columns[i]) },
       })),
     ],

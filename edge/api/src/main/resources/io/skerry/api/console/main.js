@@ -1,12 +1,13 @@
 // Refreshes the cluster's state and wires up its half of the page.
 
-import { drain, locate, move, showLocated, undrain } from "./actions.js";
+import { drain, locate, move, reviewOutcome, showLocated, undrain } from "./actions.js";
 import { Refused, call, hasToken, setToken } from "./client.js";
 import { byId, note, onSubmit } from "./dom.js";
 import { showStorage } from "./nodes.js";
 import { showMoves, showOthers, showProblems, showRegions, showSummary, showTopics } from "./tables.js";
 
 const REFRESH_MILLIS = 2000;
+const LATE_MILLIS = 4000;
 const TIMEOUT_MILLIS = 15000;
 
 // Listing regions asks every storage node, so a large cluster is asked less often.
@@ -37,7 +38,12 @@ function select(filter) {
   showRegions(cluster.regions);
 }
 
+const shown = () =>
+  (freshAt ? `Showing the cluster as of ${freshAt.toLocaleTimeString("en-GB")}.` : "The cluster cannot be shown.");
+
 async function refresh() {
+  const askedAt = performance.now();
+  const late = setTimeout(() => byId("problem").textContent || report(`${shown()} The gateway has not answered yet.`), LATE_MILLIS);
   const signal = AbortSignal.timeout(TIMEOUT_MILLIS);
   const list = (name) => call(`admin/${name}`, { signal });
   let problems = [];
@@ -55,17 +61,17 @@ async function refresh() {
     }
     Object.assign(cluster, { nodes, topics, moves });
     freshAt = new Date();
+    reviewOutcome(nodes, askedAt);
     report("");
   } catch (error) {
-    cluster.problems = problems;
     if (error instanceof Refused) {
       byId("token-form").hidden = false;
       report(`The cluster's state needs an admin token, and queries a read token: ${error.message}`);
     } else {
-      const shown = freshAt ? `Showing the cluster as of ${freshAt.toLocaleTimeString("en-GB")}.` : "The cluster cannot be shown.";
-      report(problems.length ? shown : `${shown} ${error.message}`);
+      report(problems.length ? shown() : `${shown()} ${error.message}`);
     }
   }
+  clearTimeout(late);
   render();
 }
 
@@ -96,7 +102,7 @@ onSubmit("token-form", () => {
   byId("token").value = "";
   refresh();
 });
-onSubmit("locate-form", async () => select(await locate(byId("locate").value.trim(), cluster) ?? ""));
+onSubmit("locate-form", () => locate(byId("locate").value.trim(), cluster, select));
 byId("node-filter").oninput = render;
 byId("region-filter").oninput = render;
 byId("token-form").hidden = !hasToken();

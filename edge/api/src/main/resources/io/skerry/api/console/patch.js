@@ -1,12 +1,13 @@
 // Brings the page up to date in place, so that a refresh keeps focus, selected text and clicks.
 
-/** Rows keep their order for this long after the pointer moved over them, since it may be aiming. */
+/** Rows keep their places for this long after the pointer moved over them, and while it rests on a button. */
 const AIMING_MILLIS = 2500;
 
 let pointer = { target: null, at: 0 };
 addEventListener("pointermove", (event) => { pointer = { target: event.target, at: performance.now() }; });
 
-const aimedAt = (node) => node.contains(pointer.target) && performance.now() - pointer.at < AIMING_MILLIS;
+export const aimedAt = (node) => node.querySelector("button:hover") !== null
+  || (node.contains(pointer.target) && performance.now() - pointer.at < AIMING_MILLIS);
 
 function selected(node) {
   const selection = getSelection();

@@ -1,11 +1,11 @@
 // The query's half of the page: its time range, its link, the metric finder and the run itself.
 
 import { call } from "./client.js";
-import { names, selectorOf } from "./completion.js";
+import { cut, selectorOf, valuesOf } from "./completion.js";
 import { byId, count, element, note, onSubmit } from "./dom.js";
 import { createEditor } from "./editor.js";
-import { clearGraph, drawGraph } from "./graph.js";
-import { explainNothing } from "./misspelling.js";
+import { clearGraph, drawGraph, undrawn } from "./graph.js";
+import { explainNothing } from "./no-series.js";
 import { LOCAL_ZONE, ZONES, formatTime, parseTime } from "./times.js";
 
 const SERIES_SHOWN = 50;
@@ -27,12 +27,15 @@ function range() {
   return { start, end };
 }
 
+function setTime(id, time) {
+  // In the hour that a change of clocks repeats, only UTC names every moment.
+  const local = formatTime(time, zone);
+  byId(id).value = parseTime(local, zone) === time ? local : `${formatTime(time, "UTC")}Z`;
+}
+
 function setRange(start, end) {
-  for (const [id, time] of [["from", Math.floor(start)], ["to", Math.ceil(end)]]) {
-    // In the hour that a change of clocks repeats, only UTC names every moment.
-    const local = formatTime(time, zone);
-    byId(id).value = parseTime(local, zone) === time ? local : `${formatTime(time, "UTC")}Z`;
-  }
+  setTime("from", Math.floor(start));
+  setTime("to", Math.ceil(end));
   byId("range").value = "";
 }
 
@@ -59,9 +62,11 @@ async function run() {
     const body = new URLSearchParams({ query, ...steps });
     const { data: { result }, warnings = [] } = await call("api/v1/query_range", { method: "POST", body, signal });
     const shown = result.length > SERIES_SHOWN ? `, the first ${SERIES_SHOWN} shown` : "";
-    note("query-note", [`${count(result.length)} series in ${Math.round(performance.now() - began)} ms${shown}`, ...warnings].join(". "));
-    drawGraph(result.slice(0, SERIES_SHOWN), { ...steps, zone }, (from, to) => { setRange(from, to); run(); });
-    const why = result.length ? "" : await explainNothing(query, { start, end });
+    const drawn = result.slice(0, SERIES_SHOWN);
+    const took = `${count(result.length)} series in ${Math.round(performance.now() - began)} ms${shown}`;
+    note("query-note", [took, ...undrawn(drawn), ...warnings].join(". "));
+    drawGraph(drawn, { ...steps, zone }, (from, to) => { setRange(from, to); run(); });
+    const why = result.length ? "" : await explainNothing(query, { start, end, step });
     if (why && !signal.aborted) note("query-note", `0 series. ${why}`, true);
   } catch (error) {
     if (!signal.aborted) {
@@ -106,14 +111,15 @@ const setLast = (span) => setTyped({ from: `now-${span}`, to: "now" });
 
 /** The same moments, written in another zone. */
 function changeZone() {
-  let fixed = null;
-  try {
-    fixed = /now/i.test(byId("from").value + byId("to").value) ? null : range();
-  } catch {
-    // The run below names what is wrong with them.
-  }
+  const before = zone;
   zone = byId("zone").value;
-  if (fixed) setRange(fixed.start, fixed.end);
+  for (const id of ["from", "to"].filter((each) => !/now/i.test(byId(each).value))) {
+    try {
+      setTime(id, Math.round(parseTime(byId(id).value.trim(), before)));
+    } catch {
+      // The run below names what is wrong with it.
+    }
+  }
   run();
 }
 
@@ -122,19 +128,27 @@ async function findMetric() {
   byId("metrics").replaceChildren();
   byId("finder").showModal();
   note("metric-note", "Looking…");
+  const fail = (error) => note("metric-note", error.message, true);
   try {
-    const all = await names("label/__name__/values", range());
-    filter.oninput = () => {
-      const words = filter.value.toLowerCase().split(/\s+/);
-      const found = all.filter((name) => words.every((word) => name.toLowerCase().includes(word)));
-      note("metric-note", `${count(found.length)} of ${count(all.length)} metrics with points in the time range`);
-      byId("metrics").replaceChildren(...found.slice(0, METRICS_SHOWN).map((name) =>
-        element("button", { onclick: () => pickMetric(name) }, name)));
-    };
+    const all = await valuesOf("__name__", range());
+    filter.oninput = () => filterMetrics(all).catch(fail);
     filter.oninput();
   } catch (error) {
-    note("metric-note", error.message, true);
+    fail(error);
   }
+}
+
+/** Searches the list here if it is whole, and otherwise asks the gateway. */
+async function filterMetrics(all) {
+  const typed = byId("metric-filter").value;
+  const words = typed.toLowerCase().split(/\s+/);
+  const found = cut(all) && typed ? await valuesOf("__name__", range(), "", words)
+    : all.filter((name) => words.every((word) => name.toLowerCase().includes(word)));
+  if (byId("metric-filter").value !== typed) return;
+  const many = (list) => `${count(list.length)}${cut(list) ? " or more" : ""}`;
+  note("metric-note", `${many(found)} of ${many(all)} metrics with points in the time range`);
+  byId("metrics").replaceChildren(...found.slice(0, METRICS_SHOWN).map((name) =>
+    element("button", { onclick: () => pickMetric(name) }, name)));
 }
 
 function pickMetric(name) {

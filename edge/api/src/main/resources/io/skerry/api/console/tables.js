@@ -2,7 +2,7 @@
 
 import { action, byId, bytes, count, element, fillTable, millis, note, state, sum, urgency, wait } from "./dom.js";
 import { drainButton, fullness } from "./nodes.js";
-import { patch } from "./patch.js";
+import { aimedAt, patch } from "./patch.js";
 
 const REGIONS_SHOWN = 200;
 const REPLICAS = 3;
@@ -46,6 +46,9 @@ export function showRegions(regions) {
     .sort((a, b) => urgency(b.state) - urgency(a.state) || b.bytes_per_second - a.bytes_per_second);
   note("region-note",
     rows.length > REGIONS_SHOWN ? `busiest ${REGIONS_SHOWN} of ${count(rows.length)}` : count(rows.length));
+  // A row that made way for a busier one would shift those below it.
+  const held = new Set(aimedAt(byId("regions")) ? [...byId("regions").rows].map((row) => Number(row.dataset.key)) : []);
+  rows.sort((a, b) => held.has(b.id) - held.has(a.id));
   fillTable("regions", [
     ["Region", (region) => String(region.id), "number"],
     ["State", (region) => state(region.state, region.reason)],

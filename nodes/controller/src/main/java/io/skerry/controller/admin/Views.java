@@ -260,7 +260,7 @@ public final class Views {
         region.topic,
         state,
         region.bufferBytes,
-        blocked ? 0 : Math.max(0, region.bytesPerSecond),
+        blocked || !region.served() ? 0 : Math.max(0, region.bytesPerSecond),
         blocked ? "its log topic commits nothing" : Quarantine.cause(region));
   }
 

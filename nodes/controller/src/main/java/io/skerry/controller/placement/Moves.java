@@ -157,6 +157,8 @@ public final class Moves {
     if (placement.move().isEmpty()) {
       if (arrived) {
         end(region, move, pauseMicros, "");
+      } else if (move.to.down()) {
+        abortAny(region);
       }
     } else if (arrived) {
       Placement next = placement.ledBy(move.to.id());

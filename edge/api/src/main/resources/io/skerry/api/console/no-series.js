@@ -1,20 +1,30 @@
-// Says why a query found nothing, when the cause is a metric that does not exist.
+// Says why a query found nothing, when the cause is a metric that does not exist, or points between the steps.
 
 import { call } from "./client.js";
-import { names, selectorOf } from "./completion.js";
+import { selectorOf, valuesOf } from "./completion.js";
 
 const MAX_CHECKED = 5;
 const MAX_EDITS = 3;
 const MAX_SUGGESTED = 3;
+const USUAL_LOOKBACK_SECONDS = 300;
 
-/** A sentence, or "" if every metric that the query names has points in the range. It is a help only, so a failure gives "". */
-export const explainNothing = (query, range) => explain(query, range).catch(() => "");
+/** A sentence, or "" if neither is the cause. It is a help only, so a failure gives "". */
+export const explainNothing = (query, steps) =>
+  unknownMetric(query, steps).then((why) => why || betweenSteps(query, steps)).catch(() => "");
 
-async function explain(query, range) {
+async function betweenSteps(query, { start, end, step }) {
+  if (step <= USUAL_LOOKBACK_SECONDS) return "";
+  const body = new URLSearchParams({ query, start, end, step, lookback_delta: step, limit: 1 });
+  const { data: { result } } = await call("api/v1/query_range", { method: "POST", body });
+  return result.length === 0 ? "" : `Its points lie between the graph's steps, which are ${Math.round(step / 60)} minutes apart. `
+    + `Pick a shorter range, or use last_over_time(…[${step}s]).`;
+}
+
+async function unknownMetric(query, range) {
   const { data: tree } = await call("api/v1/parse_query", { method: "POST", body: new URLSearchParams({ query }) });
   for (const metric of [...new Set(metricsIn(tree))].slice(0, MAX_CHECKED)) {
-    if ((await names("label/__name__/values", range, selectorOf(metric))).length === 0) {
-      const near = (await names("label/__name__/values", range))
+    if ((await valuesOf("__name__", range, selectorOf(metric))).length === 0) {
+      const near = (await valuesOf("__name__", range))
         .map((name) => ({ name, edits: editsBetween(metric.toLowerCase(), name.toLowerCase()) }))
         .filter(({ edits }) => edits <= MAX_EDITS)
         .sort((a, b) => a.edits - b.edits)

@@ -1,0 +1,156 @@
+package io.skerry.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.api.console.ConsoleApi;
+import io.skerry.control.admin.AdminReply.NodeView;
+import io.skerry.control.admin.AdminReply.RegionView;
+import io.skerry.control.admin.Problem;
+import io.skerry.runtime.http.HttpExchange;
+import io.skerry.runtime.http.HttpServer;
+import io.skerry.runtime.http.Route;
+import io.skerry.runtime.security.Access;
+import io.skerry.systemtests.harness.Await;
+import io.skerry.testkit.Installed;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The console against a made-up gateway, whose answers change, come late or fail. */
+class ConsoleStateTest {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  private final BlockingQueue<HttpExchange> searches = new LinkedBlockingQueue<>();
+  private volatile Consumer<HttpExchange> problems = http -> answer(http, List.of());
+  private volatile String nodeState = "up";
+  private volatile int busiest = 0;
+  private HttpServer server;
+  private Browser browser;
+
+  @BeforeAll
+  static void needsChromium() {
+    Installed.require("chromium");
+  }
+
+  @BeforeEach
+  void openTheConsole(@TempDir Path dir) throws Exception {
+    List<Route> routes = new ArrayList<>(ConsoleApi.routes());
+    routes.add(admin("problems", http -> problems.accept(http)));
+    routes.add(admin("nodes", http -> answer(http, List.of(node()))));
+    routes.add(
+        admin(
+            "regions",
+            http -> answer(http, IntStream.range(0, 201).mapToObj(this::region).toList())));
+    routes.add(admin("topics", http -> answer(http, List.of())));
+    routes.add(admin("moves", http -> answer(http, List.of())));
+    routes.add(admin("locate", searches::add));
+    routes.add(
+        Route.post(
+            "/admin/nodes/s1/drain",
+            Access.ADMIN,
+            http -> {
+              nodeState = "drained";
+              answer(http, Map.of());
+            }));
+    server = new HttpServer(HttpServer.Options.local(), routes);
+    browser = new Browser(dir);
+    browser.open(URI.create("http://127.0.0.1:" + server.port() + "/"));
+    browser.awaitText("#summary", "201 of 201");
+  }
+
+  @AfterEach
+  void close() {
+    browser.close();
+    server.close();
+    assertThat(browser.exceptions()).isEmpty();
+  }
+
+  @Test
+  void aLateAnswerDoesNotReplaceANewerSearch() throws Exception {
+    browser.type("#locate", "first");
+    HttpExchange first = searches.take();
+    browser.type("#locate", "second");
+    answer(searches.take(), Map.of("region", 2));
+    browser.awaitText("#locate-note", "Region 2,");
+    answer(first, Map.of("region", 1));
+    browser.awaitRequests("admin/nodes", 2);
+    assertThat(browser.text("#locate-note")).startsWith("Region 2,");
+    assertThat(browser.value("#region-filter")).isEqualTo("2");
+  }
+
+  @Test
+  void rowsStayUnderAPointerThatRestsOnAButton() throws Exception {
+    browser.mouse("mouseMoved", "#regions tbody tr:nth-child(2) button", 0.5);
+    browser.awaitRequests("admin/nodes", 3);
+    // The first row drops out of the 200 busiest.
+    busiest = 1;
+    browser.awaitRequests("admin/regions", 2);
+    assertThat(browser.text("#regions tbody tr:nth-child(2) td")).isEqualTo("1");
+
+    browser.mouse("mouseMoved", "h1", 0.5);
+    Await.until("the rows follow", () -> browser.text("#regions tbody td").equals("1"));
+  }
+
+  @Test
+  void saysThatItIsOldBeforeASilentGatewayTimesOut() throws Exception {
+    problems = _ -> {};
+    browser.awaitText("#problem", "The gateway has not answered yet");
+    assertThat(browser.text("#problem")).startsWith("Showing the cluster as of");
+    assertThat(browser.count("body.stale")).isOne();
+  }
+
+  @Test
+  void keepsTheProblemsWithTheTablesWhenTheGatewayFails() throws Exception {
+    problems = http -> answer(http, List.of(new Problem(true, "Writes wait.", "why", "remedy")));
+    browser.awaitText("#problems", "Writes wait.");
+    problems = http -> http.respond(502);
+    browser.awaitText("#problem", "status 502");
+    assertThat(browser.text("#problems")).contains("Writes wait.");
+  }
+
+  @Test
+  void stopsSayingThatANodeMayStopOnceItIsUndrained() throws Exception {
+    browser.click("[data-action=drain]");
+    // The note would fade by itself.
+    browser.evaluate(
+        "const later = setTimeout; window.setTimeout = (...all) => all[1] < 20000 &&"
+            + " later(...all)");
+    browser.click("#confirm-yes");
+    browser.awaitText("#storage", "s1drained");
+    browser.awaitText("#action-note", "may be stopped");
+    nodeState = "up";
+    browser.awaitText("#storage", "s1up");
+    assertThat(browser.text("#action-note")).isEmpty();
+  }
+
+  private NodeView node() {
+    return new NodeView("s1", "storage", nodeState, "", "host:1", 201, 0, 0, 0, 1 << 20, "", 0);
+  }
+
+  private RegionView region(int id) {
+    long rate = 1000L - Math.floorMod(id - busiest, 201);
+    return new RegionView(id, "s1", List.of(), 1, 0, "active", 0, rate, "");
+  }
+
+  private static Route admin(String name, Consumer<HttpExchange> handler) {
+    return Route.get("/admin/" + name, Access.ADMIN, handler::accept);
+  }
+
+  private static void answer(HttpExchange http, Object body) {
+    http.respond(200, HttpExchange.JSON, JSON.writeValueAsString(body));
+  }
+}
