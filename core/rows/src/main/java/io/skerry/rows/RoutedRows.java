@@ -76,6 +76,19 @@ public record RoutedRows(
     return offsets[row + 1] - offsets[row];
   }
 
+  /**
+   * What a row counts for on its way to a storage node: at least a third of its body and schema
+   * together. Rows mostly share their schemas, so one of ordinary size adds nothing to the body.
+   */
+  public int weight(int row) {
+    return Math.max(bytes(row), schema(row).bytes().length() - bytes(row));
+  }
+
+  /** The size of a row with its schema spelled out. It takes no more in a frame or an entry. */
+  public int spelledBytes(int row) {
+    return Builder.FRAMING_BYTES + bytes(row) + schema(row).bytes().length();
+  }
+
   /** A copy of some rows, by ascending index. It keeps the whole request's count of points. */
   public RoutedRows only(int[] rows) {
     int[] starts = new int[rows.length + 1];

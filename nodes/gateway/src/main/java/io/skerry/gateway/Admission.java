@@ -164,7 +164,7 @@ final class Admission {
       } else if (limitOf(region) != null) {
         shares
             .computeIfAbsent(region, _ -> new RegionLimit.Share(write))
-            .add(rows.partitions()[row], rows.bytes(row));
+            .add(rows.partitions()[row], rows.weight(row));
       }
     }
     for (Map.Entry<Integer, RegionLimit.Share> share : shares.entrySet()) {
@@ -237,7 +237,7 @@ final class Admission {
     rowsInTick += write.rows.count();
     RoutedRows rows = write.rows;
     for (int row = 0; row < rows.count(); row++) {
-      destinations.hold(tree.regionOf(rows.partitions()[row]), rows.bytes(row));
+      destinations.hold(tree.regionOf(rows.partitions()[row]), rows.weight(row));
     }
     shares.forEach(
         (region, share) -> Objects.requireNonNull(limitOf(region)).charge(share, nowNanos));

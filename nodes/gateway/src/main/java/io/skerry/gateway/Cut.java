@@ -46,7 +46,7 @@ final class Cut {
   private int[] bytes;
   private int openParts;
 
-  /** Each part's {@code bytes} are those of its rows' bodies. */
+  /** Each part's {@code bytes} are the sum of its rows' {@link RoutedRows#weight}. */
   Cut(
       long number,
       long nanos,
@@ -261,7 +261,7 @@ final class Cut {
     for (int part = 0, next = 0; part < openParts; firstRows[++part] = next) {
       for (int row : Objects.requireNonNull(rowsByRegion.get(regions[part]))) {
         System.arraycopy(rows, row * ROW_INTS, divided, next++ * ROW_INTS, ROW_INTS);
-        bytes[part] += write(row).rows.bytes(indexInWrite(row));
+        bytes[part] += write(row).rows.weight(indexInWrite(row));
       }
     }
     rows = divided;

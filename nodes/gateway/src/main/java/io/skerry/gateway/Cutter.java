@@ -54,7 +54,7 @@ final class Cutter {
       if (rowsOfRegion[region]++ == 0) {
         touched.set(region);
       }
-      bytesOfRegion[region] += rows.bytes(row);
+      bytesOfRegion[region] += rows.weight(row);
       largest = Math.max(largest, bytesOfRegion[region]);
     }
     return largest;

@@ -33,6 +33,40 @@ class GatewayNodeTest {
     assertThat(rig.regions.getFirst().timestamps).hasSize(100).isSorted();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void namesCountTowardsTheSizeOfAPartAndOfAFrame(int regions) {
+    Rig roomy = new Rig(1, GatewaySettings.defaults(), node -> node.setRoom(1 << 30));
+    List<Integer> sizes = new ArrayList<>();
+    roomy
+        .world
+        .network()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof WriteMessage.Frame frame) {
+                sizes.add(frame.schemas().length() + frame.parts().length());
+              }
+              return true;
+            });
+    List<Sent> all =
+        IntStream.range(0, 60)
+            .mapToObj(write -> roomy.writeNamed(write + "x".repeat(100_000), write % regions * 2))
+            .toList();
+    all.forEach(sent -> assertThat(roomy.await(sent)).isInstanceOf(Stored.class));
+    assertThat(sizes).isNotEmpty().allMatch(bytes -> bytes < 2 << 20);
+  }
+
+  @Test
+  void namesCountAgainstANodesCredit() {
+    Rig roomy = new Rig(1, GatewaySettings.defaults(), node -> node.logStalls = true);
+    List<Sent> all =
+        IntStream.range(0, 60)
+            .mapToObj(write -> roomy.writeNamed(write + "x".repeat(100_000), 0))
+            .toList();
+    assertThat(roomy.await(all.getLast())).isInstanceOf(Refused.class);
+    assertThat(roomy.regions.getFirst().timestamps).hasSize(2);
+  }
+
   @Test
   void aSlowNodeThatKeepsAnsweringGetsNothingTwice() {
     rig.nodes.getFirst().nanosPerMessage = ofMillis(100).toNanos();

@@ -92,13 +92,17 @@ final class Rig {
 
   /** Writes a row to each region listed. */
   Sent write(int... targets) {
+    return writeNamed("m" + (writes + 1) % 3, targets);
+  }
+
+  Sent writeNamed(String metric, int... targets) {
     Sent sent = new Sent();
     sent.number = ++writes;
     sent.regions = targets;
     sent.startedNanos = world.nowNanos();
     BatchBuilder batch = new BatchBuilder();
     for (int region : targets) {
-      batch.point("m" + sent.number % 3, labels.get(region), sent.number, 1.5);
+      batch.point(metric, labels.get(region), sent.number, 1.5);
     }
     WriteListener listener =
         result -> {
