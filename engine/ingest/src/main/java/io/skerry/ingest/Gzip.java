@@ -28,6 +28,7 @@ public final class Gzip {
   private final DeflateDecompressor deflate = DeflateDecompressor.create();
 
   private final IntConsumer expect;
+  private int memberCount;
 
   /** Tells {@code expect} how large the output is about to be. */
   Gzip(IntConsumer expect) {
@@ -39,10 +40,13 @@ public final class Gzip {
    * not a sound header for the end of the data.
    */
   public static InputStream open(InputStream packed) throws IOException {
+    return members(packed).get();
+  }
+
+  private static GzipCompressorInputStream.Builder members(InputStream packed) {
     return GzipCompressorInputStream.builder()
         .setInputStream(packed)
-        .setDecompressConcatenated(true)
-        .get();
+        .setDecompressConcatenated(true);
   }
 
   /** Fills an empty writer. */
@@ -85,9 +89,16 @@ public final class Gzip {
     }
   }
 
+  private void countMember() {
+    if (++memberCount > Limits.GZIP_MEMBERS) {
+      throw BodyException.overLimit("the gzip body", Limits.GZIP_MEMBERS, "members");
+    }
+  }
+
   private void decompressStream(Slice body, ByteWriter out) {
     InputStream packed = new ByteArrayInputStream(body.array(), body.offset(), body.length());
-    try (InputStream in = open(packed)) {
+    memberCount = 0;
+    try (InputStream in = members(packed).setOnMemberStart(_ -> countMember()).get()) {
       for (int read = 0; read >= 0; ) {
         out.setSize(out.size() + read);
         expect.accept(out.size());

@@ -56,6 +56,7 @@ final class JsonLinesParser {
       for (end = start; text[end] != '\n'; ) {
         end++;
       }
+      points.effort().step();
       new BareInfinities().respell(text, start, end);
       try (JsonParser json =
           JSON.createParser(ObjectReadContext.empty(), text, start, end - start)) {

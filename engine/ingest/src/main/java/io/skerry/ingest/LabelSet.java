@@ -51,6 +51,16 @@ final class LabelSet {
     return labels.size();
   }
 
+  /** The size of a key with these labels. */
+  int keyLength() {
+    int length = 0;
+    for (Label label : labels) {
+      length += Bytes.varLongSize(label.name.length) + label.name.length;
+      length += Bytes.varLongSize(label.value.length()) + label.value.length();
+    }
+    return length;
+  }
+
   /**
    * These labels together with others. One of the others that has a name of these and another value
    * is kept as {@code exported_NAME}, so that series which differ in it stay apart.
@@ -87,14 +97,12 @@ final class LabelSet {
 
   /** The key of a row with these labels, as {@link Keys#encode(Map)} gives it. */
   Slice key() throws Flaw {
-    int length = 0;
     for (Label label : labels) {
       if (label.name.length > Limits.NAME_BYTES) {
         throw new Flaw(Output.NAME_TOO_LONG);
       }
-      length += Bytes.varLongSize(label.name.length) + label.name.length;
-      length += Bytes.varLongSize(label.value.length()) + label.value.length();
     }
+    int length = keyLength();
     if (length > Rows.MAX_KEY_BYTES) {
       throw new Flaw(Output.KEY_TOO_LARGE);
     }

@@ -8,8 +8,17 @@ public final class Limits {
   /** An OTLP body after decompression, in which a point can take as little as two bytes. */
   public static final int OTLP_BODY_BYTES = 8 << 20;
 
-  /** A request's rows, with labels and names spelled out in each. */
+  /**
+   * A request's rows, with labels and names spelled out in each. Of OTLP it is the rows for one
+   * region, which become one log entry.
+   */
   public static final int ROWS_BYTES = 48 << 20;
+
+  /** The labels and names that a request has spelled out, whether or not they make a row. */
+  public static final int SPELLED_BYTES = 512 << 20;
+
+  /** Each takes as long to start as kilobytes take to decompress. */
+  public static final int GZIP_MEMBERS = 1 << 16;
 
   /**
    * A measurement, field, label or metric name, and the value of a label that a parameter gives.
@@ -33,4 +42,12 @@ public final class Limits {
   static final long TIMESTAMP = Long.MAX_VALUE;
 
   private Limits() {}
+
+  /**
+   * All rows of an OTLP request, at a gateway with this much memory for writes. Each bucket of a
+   * histogram repeats the whole resource, so a collector's usual batch comes to over 100 MiB.
+   */
+  public static int otlpRowsBytes(long bufferBytes) {
+    return (int) Math.min((64 << 20) + bufferBytes / 4, 256 << 20);
+  }
 }

@@ -198,6 +198,7 @@ final class LineParser {
   /** Returns why the row was not added, or null. */
   private @Nullable String addRow(
       Token measurement, Token last, int count, byte[] out, int from, int to) {
+    output.effort().spell(count * measurement.length);
     Schema schema = last.schema == null ? makeSchema(measurement, last, count) : last.schema;
     if (last.replaced != null) {
       to = dropFields(last.replaced, out, from);

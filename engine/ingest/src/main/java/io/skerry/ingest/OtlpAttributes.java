@@ -20,7 +20,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
@@ -47,12 +46,15 @@ final class OtlpAttributes {
 
   private final byte[] text;
   private final String prefix;
+  private final Effort effort;
+  private final StringBuilder spelled = new StringBuilder();
   private final Protobuf in = new Protobuf();
   private final Map<Slice, byte[]> names = new HashMap<>();
   private final List<Attribute> attributes = new ArrayList<>();
 
   /** The prefix goes before the name of each label. */
-  OtlpAttributes(byte[] text, String prefix) {
+  OtlpAttributes(byte[] text, String prefix, Effort effort) {
+    this.effort = effort;
     this.text = text;
     this.prefix = prefix;
     in.reset(text);
@@ -136,6 +138,8 @@ final class OtlpAttributes {
     }
     if (attributes.size() == Limits.LABELS) {
       throw new Flaw(Output.TOO_MANY_LABELS);
+    } else if (value.length() > Rows.MAX_KEY_BYTES) {
+      throw new Flaw(Output.KEY_TOO_LARGE);
     } else if (value.length() > 0) {
       attributes.add(new Attribute(key, new Label(labelName(key), value)));
     }
@@ -154,7 +158,10 @@ final class OtlpAttributes {
     }
     in.position = end;
     try {
-      return Slice.of(text(AnyValue.parser().parseFrom(text, start, end - start)).getBytes(UTF_8));
+      spelled.setLength(0);
+      spell(AnyValue.parser().parseFrom(text, start, end - start));
+      effort.spell(spelled.length());
+      return Slice.of(spelled.toString().getBytes(UTF_8));
     } catch (InvalidProtocolBufferException broken) {
       throw new Flaw("an attribute's value cannot be decoded: " + broken.getMessage());
     }
@@ -179,31 +186,56 @@ final class OtlpAttributes {
     return name;
   }
 
-  private static String text(AnyValue value) {
-    return switch (value.getValueCase()) {
-      case STRING_VALUE -> value.getStringValue();
-      case BOOL_VALUE -> Boolean.toString(value.getBoolValue());
-      case INT_VALUE -> Long.toString(value.getIntValue());
-      case DOUBLE_VALUE -> text(value.getDoubleValue());
-      case BYTES_VALUE -> Base64.getEncoder().encodeToString(value.getBytesValue().toByteArray());
-      case ARRAY_VALUE ->
-          value.getArrayValue().getValuesList().stream()
-              .map(OtlpAttributes::json)
-              .collect(Collectors.joining(",", "[", "]"));
-      case KVLIST_VALUE ->
-          value.getKvlistValue().getValuesList().stream()
-              .sorted(Comparator.comparing(KeyValue::getKey))
-              .map(entry -> quote(entry.getKey()) + ":" + json(entry.getValue()))
-              .collect(Collectors.joining(",", "{", "}"));
-      default -> "";
-    };
+  private void spell(AnyValue value) throws Flaw {
+    switch (value.getValueCase()) {
+      case STRING_VALUE -> spelled.append(value.getStringValue());
+      case BOOL_VALUE -> spelled.append(value.getBoolValue());
+      case INT_VALUE -> spelled.append(value.getIntValue());
+      case DOUBLE_VALUE -> spelled.append(text(value.getDoubleValue()));
+      case BYTES_VALUE -> spelled.append(base64(value));
+      case ARRAY_VALUE -> {
+        String comma = "";
+        spelled.append('[');
+        for (AnyValue element : value.getArrayValue().getValuesList()) {
+          spelled.append(comma);
+          spellAsJson(element);
+          comma = ",";
+        }
+        spelled.append(']');
+      }
+      case KVLIST_VALUE -> {
+        List<KeyValue> entries = new ArrayList<>(value.getKvlistValue().getValuesList());
+        entries.sort(Comparator.comparing(KeyValue::getKey));
+        String comma = "";
+        spelled.append('{');
+        for (KeyValue entry : entries) {
+          spelled.append(comma).append(quote(entry.getKey())).append(':');
+          spellAsJson(entry.getValue());
+          comma = ",";
+        }
+        spelled.append('}');
+      }
+      default -> {}
+    }
   }
 
-  private static String json(AnyValue value) {
-    String text = text(value);
-    return value.hasStringValue() || value.hasBytesValue()
-        ? quote(text)
-        : text.isEmpty() ? "null" : text;
+  /** Stops a list as soon as it is too long: a float of 11 bytes can have 326 digits. */
+  private void spellAsJson(AnyValue value) throws Flaw {
+    int start = spelled.length();
+    if (value.hasStringValue() || value.hasBytesValue()) {
+      spelled.append(quote(value.hasStringValue() ? value.getStringValue() : base64(value)));
+    } else {
+      spell(value);
+      spelled.append(spelled.length() == start ? "null" : "");
+    }
+    if (spelled.length() > Rows.MAX_KEY_BYTES) {
+      effort.spell(spelled.length());
+      throw new Flaw(Output.KEY_TOO_LARGE);
+    }
+  }
+
+  private static String base64(AnyValue value) {
+    return Base64.getEncoder().encodeToString(value.getBytesValue().toByteArray());
   }
 
   static String quote(String text) {

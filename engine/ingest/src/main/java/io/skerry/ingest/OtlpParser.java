@@ -81,8 +81,8 @@ final class OtlpParser {
     this.input = input;
     this.points = points;
     in.reset(input.array());
-    attributes = new OtlpAttributes(input.array(), "");
-    scopeAttributes = new OtlpAttributes(input.array(), "otel_scope_");
+    attributes = new OtlpAttributes(input.array(), "", points.effort());
+    scopeAttributes = new OtlpAttributes(input.array(), "otel_scope_", points.effort());
     point = new OtlpPoint(input.array());
     this.rows = rows;
     rows.clear();
@@ -102,6 +102,7 @@ final class OtlpParser {
   }
 
   private void readResource(int end) {
+    points.effort().step();
     String resourceRefusal = null;
     try {
       beginResource(in.find(RESOURCE, in.position, end));
@@ -127,6 +128,7 @@ final class OtlpParser {
   }
 
   private void readScope(int end) {
+    points.effort().step();
     try {
       if (refusal == null) {
         beginScope(in.find(SCOPE, in.position, end), in.find(SCHEMA_URL, in.position, end));

@@ -202,6 +202,7 @@ final class OtlpSeries {
     spelling.writeByte(bound == null ? 0 : 1);
     spelling.writeLong(bound == null ? 0 : Double.doubleToLongBits(bound.number));
     spelling.write(pointAttributes);
+    points.effort().spell(pointAttributes.length());
     TextTable known = rows.spellings();
     int entry = known.entryOf(spelling.slice());
     if (known.get(entry) == TextTable.ABSENT) {
@@ -221,6 +222,7 @@ final class OtlpSeries {
 
   private int groupOf(LabelSet labels) throws Flaw {
     LabelSet own = service.over(labels);
+    points.effort().spell(Math.min(own.keyLength(), Rows.MAX_KEY_BYTES));
     if (own.size() > Limits.LABELS) {
       throw new Flaw(Output.TOO_MANY_LABELS);
     }

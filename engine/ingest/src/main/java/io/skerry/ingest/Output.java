@@ -31,6 +31,9 @@ final class Output {
   private final Runnable onLarge;
   private final List<String> causes = new ArrayList<>();
 
+  private final Effort effort = new Effort();
+
+  private int rowsBytesMax = Limits.ROWS_BYTES;
   private int rejected;
   private boolean hasUntimedLines;
   private SeriesCutoffs cutoffs = new SeriesCutoffs(Expiry.NONE);
@@ -51,6 +54,15 @@ final class Output {
     return rows.reserve(ROW_ROOM_BYTES);
   }
 
+  Effort effort() {
+    return effort;
+  }
+
+  /** Lets this request's rows pass {@link Limits#ROWS_BYTES}, if no region's do. */
+  void allowRows(int bytes) {
+    rowsBytesMax = bytes;
+  }
+
   int end() {
     return rows.end();
   }
@@ -67,9 +79,9 @@ final class Output {
   /** See {@link RoutedRows.Builder#add}. */
   void addRow(Schema schema, int values, int beforePartitionLabels) {
     rows.add(schema, values, beforePartitionLabels);
-    if (rows.batchBytes() > Limits.ROWS_BYTES) {
+    if (rows.batchBytes() > rowsBytesMax) {
       throw BodyException.overLimit(
-          "the request, with each row's labels and names spelled out,", Limits.ROWS_BYTES, "bytes");
+          "the request, with each row's labels and names spelled out,", rowsBytesMax, "bytes");
     }
   }
 
@@ -113,6 +125,7 @@ final class Output {
 
   /** Counts a rejection, and says whether {@link #explain} should follow. */
   boolean reject() {
+    effort.step();
     return ++rejected <= CAUSES_KEPT;
   }
 
@@ -126,6 +139,9 @@ final class Output {
 
   Parsed build() {
     RoutedRows built = rows.build();
+    if (rows.batchBytes() > Limits.ROWS_BYTES) {
+      checkShares(built);
+    }
     return new Parsed(
         built,
         rejected,
@@ -135,7 +151,24 @@ final class Output {
         "");
   }
 
+  /** A split only divides a share, so the regions that the cluster began with are enough. */
+  private void checkShares(RoutedRows built) {
+    int[] shares = new int[partitioner.regions()];
+    for (int row = 0; row < built.count(); row++) {
+      int region = partitioner.regionOf(built.partitions()[row]);
+      shares[region] += built.spelledBytes(row);
+      if (shares[region] > Limits.ROWS_BYTES) {
+        throw BodyException.overLimit(
+            "one region's share of the request, with each row's labels and names spelled out,",
+            Limits.ROWS_BYTES,
+            "bytes");
+      }
+    }
+  }
+
   void reset() {
+    effort.reset();
+    rowsBytesMax = Limits.ROWS_BYTES;
     rows.reset();
     causes.clear();
     rejected = 0;

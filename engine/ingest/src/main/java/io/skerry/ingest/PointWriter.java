@@ -37,12 +37,17 @@ final class PointWriter {
     this.requestLabels = requestLabels;
   }
 
+  Effort effort() {
+    return output.effort();
+  }
+
   private Schema schema(String metric) throws Flaw {
     Schema schema = schemas.get(metric);
     if (schema == null) {
       if (metric.isEmpty()) {
         throw new Flaw("the series has no metric name");
       }
+      effort().spell(metric.length());
       checkName(metric);
       if (schemas.size() == SCHEMAS_KEPT) {
         schemas.clear();
@@ -82,6 +87,7 @@ final class PointWriter {
     if (output.mayBeUntimely(nanos)) {
       String why = output.whyUntimely(metric, key.array(), key.offset(), key.length(), nanos);
       if (why != null) {
+        effort().spell(key.length());
         throw new Flaw(why);
       }
     }

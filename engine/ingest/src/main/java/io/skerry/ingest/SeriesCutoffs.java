@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SeriesCutoffs {
   private static final int SCHEMAS_KEPT = 64;
+  private static final int NAME_CHARACTERS_KEPT = 1 << 20;
 
   /** A schema's names, which are costly to spell out, and whether a rule singles out any. */
   private record Names(List<String> list, boolean singledOut) {}
@@ -20,6 +21,7 @@ final class SeriesCutoffs {
   private final Expiry expiry;
   private final Map<Schema, Names> namesOf = new HashMap<>();
 
+  private int nameCharacters;
   private byte[] key = {};
 
   /** Negative before the first key. */
@@ -80,10 +82,12 @@ final class SeriesCutoffs {
   private Names namesOf(Schema schema) {
     Names names = namesOf.get(schema);
     if (names == null) {
-      if (namesOf.size() == SCHEMAS_KEPT) {
+      if (namesOf.size() == SCHEMAS_KEPT || nameCharacters > NAME_CHARACTERS_KEPT) {
         namesOf.clear();
+        nameCharacters = 0;
       }
       List<String> list = schema.names();
+      nameCharacters += list.stream().mapToInt(String::length).sum();
       names = new Names(list, list.stream().anyMatch(expiry::singlesOutMetric));
       namesOf.put(schema, names);
     }

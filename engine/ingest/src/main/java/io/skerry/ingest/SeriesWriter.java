@@ -91,6 +91,7 @@ final class SeriesWriter {
   /** Says whether the labels are sound, so that samples may follow. */
   boolean endLabels() {
     key.addRequestLabels(input);
+    output.effort().spell(key.length());
     if (flaw == null) {
       flaw = metricLength == 0 ? "the series has no __name__" : key.finish();
     }
@@ -105,10 +106,12 @@ final class SeriesWriter {
     }
     if (output.mayBeUntimely(timestamp)) {
       if (metricText == null) {
+        output.effort().spell(metricLength);
         metricText = new String(text, metricOffset, metricLength, UTF_8);
       }
       String why = output.whyUntimely(metricText, key.array(), 0, key.length(), timestamp);
       if (why != null) {
+        output.effort().spell(key.length());
         flaw = why;
         return;
       }
@@ -118,6 +121,7 @@ final class SeriesWriter {
       closeRow();
       name = nameAfter(tokens.root());
       if (name == null) {
+        output.effort().spell(Math.min(metricLength, Limits.NAME_BYTES));
         flaw = metricLength > Limits.NAME_BYTES ? Output.NAME_TOO_LONG : Output.NOT_UTF8;
         return;
       }

@@ -19,6 +19,7 @@ public final class WriteParser {
   private final OtlpRows otlpRows = new OtlpRows();
   private final LineParser lines;
   private final RemoteWriteParser remoteWrite;
+  private int otlpRowsBytes = Limits.ROWS_BYTES;
 
   public WriteParser(Partitioner partitioner) {
     this(partitioner, () -> {});
@@ -40,6 +41,16 @@ public final class WriteParser {
   /** From now on, points that are past retention are left out as bad data. */
   public void setExpiry(Expiry expiry) {
     output.setExpiry(expiry);
+  }
+
+  /** From now on this runs many times a second while a request is parsed. It may throw. */
+  public void setWatch(Runnable watch) {
+    output.effort().setWatch(watch);
+  }
+
+  /** See {@link Limits#otlpRowsBytes}. */
+  public void setOtlpRowsBytes(int bytes) {
+    otlpRowsBytes = bytes;
   }
 
   /** Parses InfluxDB line protocol. A line with no timestamp gets {@code nowNanos}. */
@@ -81,6 +92,7 @@ public final class WriteParser {
     } else if (encoding == OtlpEncoding.JSON) {
       load(OtlpJson.toProtobuf(input), false, labels);
     }
+    output.allowRows(otlpRowsBytes);
     var parser =
         new OtlpParser(input, new PointWriter(output, labels), otlpRows, lookback.toNanos());
     parser.parse();

@@ -35,6 +35,9 @@ final class Parsers {
   /** Leaves half of the time for admission to a request that is parsed after its wait. */
   private static final long QUEUE_NANOS = 2_000_000_000;
 
+  /** The gateway admits no older request, so parsing it further would only hold up the others. */
+  private static final long LATE_NANOS = 2 * QUEUE_NANOS;
+
   /** Parsing this much takes a few milliseconds, once the parser has been compiled. */
   private static final int QUICK_BYTES = 1 << 20;
 
@@ -54,6 +57,13 @@ final class Parsers {
   /** Breaks off a request that proves to be large, on a thread that does not take those. */
   private static final class LargeException extends RuntimeException {
     LargeException() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** Breaks off a request that is too old to be admitted. */
+  private static final class LateException extends RuntimeException {
+    LateException() {
       super(null, null, false, false);
     }
   }
@@ -189,6 +199,12 @@ final class Parsers {
       job.refuse(OVERLOADED + ", or has been paused");
       return;
     }
+    worker.parser.setWatch(
+        () -> {
+          if (System.nanoTime() - arrivedNanos >= LATE_NANOS) {
+            throw new LateException();
+          }
+        });
     try {
       job.parse(worker.parser, body);
       if (expectedBytes > SMALL_BYTES) {
@@ -198,11 +214,13 @@ final class Parsers {
       }
     } catch (LargeException _) {
       large.add(job, body, expectedBytes, arrivedNanos);
+    } catch (LateException _) {
+      job.refuse(OVERLOADED + ", and could not parse the request in time");
     }
   }
 
-  /** Whether a parser threw this to move a request to another thread. It must be passed on. */
-  static boolean movesRequest(RuntimeException thrown) {
-    return thrown instanceof LargeException;
+  /** Whether a parser threw this to break a request off. It must be passed on. */
+  static boolean breaksOff(RuntimeException thrown) {
+    return thrown instanceof LargeException || thrown instanceof LateException;
   }
 }

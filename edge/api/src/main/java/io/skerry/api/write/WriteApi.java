@@ -49,6 +49,7 @@ public final class WriteApi {
 
   private final Pauses pauses;
   private final Parsers parsers;
+  private final int otlpRowsBytes;
   private final Mailbox mailbox;
   private final Partitioner partitioner;
   private final IntSupplier formatLevel;
@@ -66,6 +67,7 @@ public final class WriteApi {
     mailbox = new Mailbox(context.loop(), gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
     pauses = gateway.pauses();
+    otlpRowsBytes = Limits.otlpRowsBytes(gateway.settings().memoryBytes());
     partitioner = gateway.partitioner();
     formatLevel = context.formats()::level;
     parsers =
@@ -188,7 +190,7 @@ public final class WriteApi {
       } catch (HttpException bad) {
         reject(bad.status(), bad);
       } catch (RuntimeException | Error thrown) {
-        if (thrown instanceof RuntimeException exception && Parsers.movesRequest(exception)) {
+        if (thrown instanceof RuntimeException exception && Parsers.breaksOff(exception)) {
           throw thrown;
         }
         LOG.error("{} failed", exchange.path(), thrown);
@@ -200,6 +202,7 @@ public final class WriteApi {
       WriteParameters parameters = new WriteParameters(exchange);
       boolean acceptsPartial = parameters.acceptsPartial();
       parser.setExpiry(expiry.current());
+      parser.setOtlpRowsBytes(otlpRowsBytes);
       Parsed parsed = decoder.decode(parser, parameters, body);
       rejectedLines.add(parsed.rejected());
       Answer answer = new Answer(exchange, parsed, style, link);

@@ -1,8 +1,11 @@
 package io.skerry.api.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.Precision;
+import io.skerry.ingest.RequestLabels;
 import io.skerry.ingest.WriteParser;
 import io.skerry.rows.Partitioner;
 import java.time.Duration;
@@ -107,6 +110,36 @@ class ParsersTest {
     assertThat(handover.isLong()).isTrue();
     handover.setSaturated(false);
     assertThat(waiting.get()).isEqualTo("short");
+  }
+
+  @Test
+  void parsingEndsOnceTheRequestIsTooOldToBeAdmitted() throws Exception {
+    var outcome = new CompletableFuture<String>();
+    long arrived = System.nanoTime();
+    Parsers.Job job =
+        new Parsers.Job() {
+          @Override
+          public void parse(WriteParser parser, Slice body) {
+            for (long end = arrived + 4_000_000_000L; System.nanoTime() - end < 0; ) {
+              LockSupport.parkNanos(end - System.nanoTime());
+            }
+            parser.jsonLines(body, false, Precision.MILLISECONDS, RequestLabels.NONE);
+            outcome.complete("parsed");
+          }
+
+          @Override
+          public void refuse(String cause) {
+            outcome.complete("refused");
+          }
+
+          @Override
+          public String kind() {
+            return "any";
+          }
+        };
+    Slice blankLines = Slice.of("\n".repeat(ORDINARY_BYTES).getBytes(UTF_8));
+    parsers.submit(job, blankLines, ORDINARY_BYTES, arrived);
+    assertThat(outcome.get()).isEqualTo("refused");
   }
 
   @Test

@@ -1,0 +1,146 @@
+package io.skerry.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.ThreadMXBean;
+import io.opentelemetry.proto.collector.metrics.v1.ExportMetricsServiceRequest;
+import io.opentelemetry.proto.common.v1.AnyValue;
+import io.opentelemetry.proto.metrics.v1.AggregationTemporality;
+import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
+import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.RemoteWrites.Series;
+import io.skerry.rows.Partitioner;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** Requests that are small as they are sent, and large once they are decoded. */
+class DecodedCostTest {
+  private static final String SPELLED = Limits.SPELLED_BYTES + " bytes";
+
+  private WriteParser parser = new WriteParser(Point.PARTITIONER);
+
+  @Test
+  void attributesAreNotSpelledOutPastTheSizeOfAKey() {
+    var floats = AnyValue.newBuilder();
+    for (int index = 0; index < 23_000; index++) {
+      floats.getArrayValueBuilder().addValuesBuilder().setDoubleValue(Double.MIN_VALUE);
+    }
+    var resource = gauges(1);
+    for (int index = 0; index < 16; index++) {
+      resource.getResourceBuilder().addAttributesBuilder().setKey("a" + index).setValue(floats);
+    }
+    Slice body = request(resource);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    Parsed parsed = otlp(body);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(32 << 20);
+    assertThat(parsed.causes()).singleElement().asString().contains(Output.KEY_TOO_LARGE);
+  }
+
+  @Test
+  void seriesWithoutSamplesCount() {
+    Series empty = new Series(List.of("__name__", "m", "k", "v".repeat(16_000)), List.of(), false);
+    Slice body = RemoteWrites.snappy(RemoteWrites.encode(true, Collections.nCopies(40_000, empty)));
+    assertTooLarge(() -> parser.remoteWrite(body, true, RequestLabels.NONE), SPELLED);
+  }
+
+  @Test
+  void pointsWhoseLabelsAreRefusedCount() {
+    var resource = gauges(40_000);
+    addAttribute(resource, "a", "v".repeat(10_000));
+    addAttribute(resource, "b", "v".repeat(10_000));
+    assertTooLarge(() -> otlp(request(resource)), SPELLED);
+  }
+
+  @Test
+  void aMeasurementCountsForEachOfItsFields() {
+    String fields =
+        IntStream.range(0, 1000).mapToObj("f%d=1"::formatted).collect(Collectors.joining(","));
+    byte[] body = ("m".repeat(1000) + " " + fields + "\n").repeat(600).getBytes(UTF_8);
+    assertTooLarge(() -> lines(body, false), SPELLED);
+  }
+
+  @Test
+  void gzipMembersCountThoughTheyAreEmpty() throws IOException {
+    var member = new ByteArrayOutputStream();
+    new GZIPOutputStream(member).close();
+    var body = new ByteArrayOutputStream();
+    for (int index = 0; index < Limits.GZIP_MEMBERS; index++) {
+      member.writeTo(body);
+    }
+    assertThat(lines(body.toByteArray(), true).rejected()).isZero();
+    member.writeTo(body);
+    assertTooLarge(() -> lines(body.toByteArray(), true), "65536 members");
+  }
+
+  @Test
+  void aCollectorsBatchOfHistogramsIsTakenUnlessOneRegionWouldGetItAll() {
+    var resource = ResourceMetrics.newBuilder();
+    addAttribute(resource, "process.command_args", "x".repeat(900));
+    var histogram =
+        resource.addScopeMetricsBuilder().addMetricsBuilder().setName("h").getHistogramBuilder();
+    histogram.setAggregationTemporality(AggregationTemporality.AGGREGATION_TEMPORALITY_CUMULATIVE);
+    for (int route = 0; route < 4096; route++) {
+      var point = histogram.addDataPointsBuilder().setTimeUnixNano(1);
+      point.addAttributesBuilder().setKey("route").getValueBuilder().setStringValue("r" + route);
+      IntStream.range(0, 14).forEach(bound -> point.addExplicitBounds(bound).addBucketCounts(1));
+    }
+    Slice body = request(resource);
+    parser.setOtlpRowsBytes(Limits.otlpRowsBytes(0));
+    assertTooLarge(() -> otlp(body), "one region's share");
+
+    parser = new WriteParser(new Partitioner(4, List.of()));
+    parser.setOtlpRowsBytes(Limits.otlpRowsBytes(0));
+    assertThat(otlp(body).rows().points()).isEqualTo(4096 * 16);
+    parser.setOtlpRowsBytes(50 << 20);
+    assertTooLarge(() -> otlp(body), (50 << 20) + " bytes");
+  }
+
+  private static ResourceMetrics.Builder gauges(int points) {
+    var resource = ResourceMetrics.newBuilder();
+    var gauge = resource.addScopeMetricsBuilder().addMetricsBuilder().setName("g");
+    for (int point = 1; point <= points; point++) {
+      gauge.getGaugeBuilder().addDataPointsBuilder().setTimeUnixNano(point).setAsInt(1);
+    }
+    return resource;
+  }
+
+  private static void addAttribute(ResourceMetrics.Builder resource, String key, String value) {
+    var attribute = resource.getResourceBuilder().addAttributesBuilder();
+    attribute.setKey(key).getValueBuilder().setStringValue(value);
+  }
+
+  private static Slice request(ResourceMetrics.Builder resource) {
+    return Slice.of(
+        ExportMetricsServiceRequest.newBuilder()
+            .addResourceMetrics(resource)
+            .build()
+            .toByteArray());
+  }
+
+  private static void assertTooLarge(ThrowingCallable parse, String limit) {
+    assertThatThrownBy(parse)
+        .isInstanceOfSatisfying(BodyException.class, bad -> assertThat(bad.tooLarge()).isTrue())
+        .hasMessageContaining(limit);
+  }
+
+  private Parsed otlp(Slice body) {
+    return parser.otlp(
+        body, false, OtlpEncoding.PROTOBUF, RequestLabels.NONE, Duration.ofMinutes(5));
+  }
+
+  private Parsed lines(byte[] body, boolean gzip) {
+    return parser.lineProtocol(Slice.of(body), gzip, Precision.NANOSECONDS, RequestLabels.NONE, 1);
+  }
+}
