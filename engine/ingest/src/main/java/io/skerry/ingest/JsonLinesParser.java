@@ -41,6 +41,7 @@ final class JsonLinesParser {
   private final ValueReader reader = new ValueReader();
   private int valueCount;
   private boolean wholeIsInteger;
+  private boolean mayBeSeconds;
 
   JsonLinesParser(PointWriter points, Precision precision) {
     this.points = points;
@@ -92,9 +93,11 @@ final class JsonLinesParser {
     int parts = 0;
     int valuesOffset = 0;
     wholeIsInteger = false;
+    mayBeSeconds = false;
+    boolean milliseconds = false;
     for (String name; (name = json.nextName()) != null; ) {
       json.nextToken();
-      parts += name.equals("integers") ? 0 : 1;
+      parts += name.equals("integers") || name.equals("milliseconds") ? 0 : 1;
       switch (name) {
         case "metric" -> readLabels(json);
         case "integers" -> {
@@ -103,6 +106,10 @@ final class JsonLinesParser {
           if (wholeIsInteger && valueCount > 0) {
             readValuesAgain(line.slice(valuesOffset, line.length() - valuesOffset));
           }
+        }
+        case "milliseconds" -> {
+          expect(json.currentToken().isBoolean(), "milliseconds is not true or false");
+          milliseconds = json.getBooleanValue();
         }
         case "values" -> {
           valuesOffset = (int) json.currentTokenLocation().getByteOffset();
@@ -113,6 +120,13 @@ final class JsonLinesParser {
       }
     }
     expect(parts == 3, "it needs each of metric, values and timestamps");
+    expect(
+        milliseconds
+            ? precision.nanos() == Precision.MILLISECONDS.nanos()
+            : precision != Precision.PRESUMED_MILLISECONDS || !mayBeSeconds,
+        milliseconds
+            ? "it says that it has milliseconds, but the precision is another"
+            : "a timestamp looks like seconds; give the precision as s, or as ms if it is in 1970");
     int timestampCount = timestamps.size() / Long.BYTES;
     if (valueCount != timestampCount) {
       throw new Flaw("it has " + valueCount + " values and " + timestampCount + " timestamps");
@@ -124,7 +138,7 @@ final class JsonLinesParser {
     for (String name; (name = json.nextName()) != null; ) {
       expect(json.nextToken() == JsonToken.VALUE_STRING, "a label's value is not a string");
       labels.put(name, json.getString());
-      expect(labels.size() <= Limits.LABELS + 1, Output.TOO_MANY_LABELS);
+      expect(labels.size() <= PointWriter.STORED_LABELS + 1, PointWriter.TOO_MANY_STORED_LABELS);
     }
   }
 
@@ -159,9 +173,7 @@ final class JsonLinesParser {
       long time = isWhole ? json.getLongValue() : json.getDecimalValue().longValue();
       long unit =
           precision == Precision.AUTO ? Precision.guessNanos(Math.abs(time)) : precision.nanos();
-      expect(
-          precision != Precision.PRESUMED_MILLISECONDS || !Precision.looksLikeSeconds(time),
-          "a timestamp looks like seconds; give the precision as s, or as ms if it is in 1970");
+      mayBeSeconds |= Precision.looksLikeSeconds(time);
       long bound = (Limits.TIMESTAMP - 1) / unit;
       expect(time >= -bound && time <= bound, Output.TIME_OUT_OF_RANGE);
       timestamps.writeLong(isWhole ? time * unit : toNanos(json.getDecimalValue(), unit));

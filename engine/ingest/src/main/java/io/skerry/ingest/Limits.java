@@ -25,10 +25,16 @@ public final class Limits {
    */
   public static final int NAME_BYTES = 1024;
 
+  /** The longest metric name that can be stored: a measurement joined to a field. */
+  public static final int JOINED_NAME_BYTES = 2 * NAME_BYTES + 1;
+
   public static final int LABELS = 256;
 
   /** The labels that a request's parameters give, which come on top of a series' own. */
   public static final int REQUEST_LABELS = 32;
+
+  /** An answer names this many bad JSON lines, so a request of no more has each named. */
+  public static final int NAMED_JSON_LINES = 10_000;
 
   public static final int FIELDS = 10_000;
 

@@ -25,6 +25,7 @@ final class Output {
       2 * Rows.MAX_KEY_BYTES + Rows.MAX_VALUES_BYTES + Limits.FIELDS * Values.MAX_NUMBER_BYTES;
 
   private static final int CAUSES_KEPT = 100;
+  private static final int BRIEF_CAUSE_CHARACTERS = 120;
 
   private final Partitioner partitioner;
   private final RoutedRows.Builder rows;
@@ -34,6 +35,7 @@ final class Output {
   private final Effort effort = new Effort();
 
   private int rowsBytesMax = Limits.ROWS_BYTES;
+  private int causesMax = CAUSES_KEPT;
   private int rejected;
   private boolean hasUntimedLines;
   private SeriesCutoffs cutoffs = new SeriesCutoffs(Expiry.NONE);
@@ -61,6 +63,11 @@ final class Output {
   /** Lets this request's rows pass {@link Limits#ROWS_BYTES}, if no region's do. */
   void allowRows(int bytes) {
     rowsBytesMax = bytes;
+  }
+
+  /** Lets this request have more causes. Those past the usual number are kept brief. */
+  void allowCauses(int count) {
+    causesMax = count;
   }
 
   int end() {
@@ -116,7 +123,7 @@ final class Output {
     if (nanos >= cutoff) {
       return null;
     }
-    // Only the first causes are shown, and a body may hold millions of such points.
+    // Only the first causes are shown in full, and a body may hold millions of such points.
     return rejected >= CAUSES_KEPT
         ? "past retention"
         : "%s at %s is past retention, which keeps it from %s"
@@ -126,11 +133,13 @@ final class Output {
   /** Counts a rejection, and says whether {@link #explain} should follow. */
   boolean reject() {
     effort.step();
-    return ++rejected <= CAUSES_KEPT;
+    return ++rejected <= causesMax;
   }
 
   void explain(String cause) {
-    causes.add(cause);
+    boolean cut = causes.size() >= CAUSES_KEPT && cause.length() > BRIEF_CAUSE_CHARACTERS;
+    causes.add(
+        cut ? cause.substring(0, cause.offsetByCodePoints(BRIEF_CAUSE_CHARACTERS + 1, -1)) : cause);
   }
 
   void noteUntimedLine() {
@@ -168,6 +177,7 @@ final class Output {
 
   void reset() {
     effort.reset();
+    causesMax = CAUSES_KEPT;
     rowsBytesMax = Limits.ROWS_BYTES;
     rows.reset();
     causes.clear();

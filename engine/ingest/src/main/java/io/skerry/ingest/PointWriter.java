@@ -26,6 +26,9 @@ final class PointWriter {
   /** Prometheus' marker for a series that has ended. */
   static final double STALE = Double.longBitsToDouble(0x7FF0000000000002L);
 
+  static final int STORED_LABELS = Limits.LABELS + Limits.REQUEST_LABELS;
+  static final String TOO_MANY_STORED_LABELS = "there are over " + STORED_LABELS + " labels";
+
   private static final int SCHEMAS_KEPT = 10_000;
 
   private final Output output;
@@ -48,7 +51,9 @@ final class PointWriter {
         throw new Flaw("the series has no metric name");
       }
       effort().spell(metric.length());
-      checkName(metric);
+      if (utf8(metric).length > Limits.JOINED_NAME_BYTES) {
+        throw new Flaw("the metric name is over " + Limits.JOINED_NAME_BYTES + " bytes");
+      }
       if (schemas.size() == SCHEMAS_KEPT) {
         schemas.clear();
       }
@@ -58,19 +63,25 @@ final class PointWriter {
     return schema;
   }
 
-  /** The key of a series' own labels, without its metric name, and the request's. */
+  /**
+   * The key of a series' own labels, without its metric name, and the request's. It takes whatever
+   * an export can hold, where the labels of the first request are among the series' own and a name
+   * may have grown by {@code exported_}.
+   */
   Slice key(Map<String, String> own) throws Flaw {
-    if (own.size() > Limits.LABELS) {
-      throw new Flaw(Output.TOO_MANY_LABELS);
-    }
     for (Map.Entry<String, String> label : own.entrySet()) {
       if (label.getKey().isEmpty() || label.getKey().equals("__name__")) {
         throw new Flaw("a label cannot have the name '" + label.getKey() + "'");
       }
-      checkName(label.getKey());
+      utf8(label.getKey());
       utf8(label.getValue());
     }
-    Slice key = Keys.encode(requestLabels.addTo(own));
+    Map<String, String> all = requestLabels.addTo(own);
+    if (all.size() > STORED_LABELS) {
+      throw new Flaw(TOO_MANY_STORED_LABELS);
+    }
+    Slice key = Keys.encode(all);
+    effort().spell(key.length());
     if (key.length() > Rows.MAX_KEY_BYTES) {
       throw new Flaw(Output.KEY_TOO_LARGE);
     }
@@ -117,11 +128,5 @@ final class PointWriter {
       throw new Flaw(Output.NOT_UTF8);
     }
     return bytes;
-  }
-
-  private static void checkName(String name) throws Flaw {
-    if (utf8(name).length > Limits.NAME_BYTES) {
-      throw new Flaw(Output.NAME_TOO_LONG);
-    }
   }
 }

@@ -47,7 +47,7 @@ public enum Precision {
   }
 
   /** Whether a timestamp would be from 2001 to 2128 in seconds. */
-  static boolean looksLikeSeconds(long time) {
+  public static boolean looksLikeSeconds(long time) {
     return time >= 1_000_000_000 && time < AUTO_BOUND;
   }
 

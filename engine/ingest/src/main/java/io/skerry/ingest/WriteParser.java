@@ -75,6 +75,7 @@ public final class WriteParser {
   /** Parses the JSON lines of an export. */
   public Parsed jsonLines(Slice body, boolean gzip, Precision precision, RequestLabels labels) {
     load(body, gzip, labels);
+    output.allowCauses(Limits.NAMED_JSON_LINES);
     new JsonLinesParser(new PointWriter(output, labels), precision).parse(input);
     return output.build();
   }

@@ -1,15 +1,19 @@
 package io.skerry.systemtests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
+import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -146,6 +150,45 @@ class ArgumentsTest {
     assertThat(dir.resolve("by-name"))
         .isNotEmptyFile()
         .hasSameBinaryContentAs(dir.resolve("plain"));
+  }
+
+  @Test
+  void anImportTakesWhateverAnExportWrote() throws Exception {
+    Installed.require("curl");
+    String tags = IntStream.range(0, 255).mapToObj(",t%d=x"::formatted).collect(joining());
+    String longName = "n".repeat(1024);
+    Files.write(
+        dir.resolve("odd.lp"),
+        List.of(
+            "unset_clock v=0 1728000000000000",
+            "m".repeat(1024) + " " + "f".repeat(1024) + "=1",
+            "many," + longName + "=own" + tags + " v=1"));
+    String export = "skerry export '{db=\"odd\"}'";
+    succeeds(
+        "curl -sSf --data-binary @odd.lp \"$SKERRY_URL/write?db=odd&extra_label=%s=x\" && %s -o odd"
+            .formatted(longName, export));
+    succeeds("skerry delete --yes --match '{db=\"odd\"}' && skerry import odd");
+    succeeds(export + " -o copy");
+    assertThat(Files.readAllLines(dir.resolve("copy")))
+        .hasSize(3)
+        .containsExactlyInAnyOrderElementsOf(Files.readAllLines(dir.resolve("odd")));
+  }
+
+  @Test
+  void anImportNamesEachLineThatItLeftOut() throws Exception {
+    int lines = 25_000;
+    String bad = "{\"metric\":{\"__name__\":\"bad\"},\"values\":[\"1\"],\"timestamps\":[1]}\n";
+    Files.writeString(dir.resolve("bad"), bad.repeat(lines));
+    Outcome outcome = shell("skerry import bad");
+    assertThat(outcome.code()).isOne();
+    assertThat(
+            Pattern.compile("bad, line (\\d+): ")
+                .matcher(outcome.output())
+                .results()
+                .map(line -> line.group(1))
+                .distinct()
+                .count())
+        .isEqualTo(lines);
   }
 
   private static void write(String lines) throws Exception {

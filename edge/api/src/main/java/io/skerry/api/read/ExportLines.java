@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.JsonValues;
+import io.skerry.ingest.Precision;
 import io.skerry.promql.model.Grid;
 import io.skerry.query.protocol.SeriesStreamReader;
 import io.skerry.series.Points;
@@ -19,6 +20,7 @@ final class ExportLines implements SeriesStreamReader.Listener {
   private static final Slice BEFORE_VALUES = ascii(",\"values\":[");
   private static final Slice BEFORE_TIMESTAMPS = ascii("],\"timestamps\":[");
   private static final Slice LINE_END = ascii("]}\n");
+  private static final Slice MILLISECONDS_END = ascii("],\"milliseconds\":true}\n");
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   private final JsonWriter out;
@@ -34,6 +36,13 @@ final class ExportLines implements SeriesStreamReader.Listener {
 
   /** Whether the line says that its whole numbers are integers, as its first value is one. */
   private boolean wholeIsInteger;
+
+  /**
+   * Whether an import would take one of the latest timestamps for seconds, or one of the line's.
+   */
+  private boolean latestLookLikeSeconds;
+
+  private boolean looksLikeSeconds;
 
   ExportLines(JsonWriter out, boolean inNanos, boolean exact) {
     this.exact = exact;
@@ -51,6 +60,7 @@ final class ExportLines implements SeriesStreamReader.Listener {
     out.labels(key);
     hasValues = false;
     hasTimestamps = false;
+    looksLikeSeconds = false;
   }
 
   @Override
@@ -135,15 +145,18 @@ final class ExportLines implements SeriesStreamReader.Listener {
       out.bytes().write(BEFORE_TIMESTAMPS);
     }
     hasTimestamps = true;
+    looksLikeSeconds |= latestLookLikeSeconds;
     out.bytes().write(timestampText.array(), 0, timestampText.size());
   }
 
   private void spellTimestamps(long[] nanos, int count) {
     shown = shown.length < count ? new long[nanos.length] : shown;
     boolean whole = true;
+    latestLookLikeSeconds = false;
     for (int i = 0; i < count; i++) {
       shown[i] = inNanos ? nanos[i] : Grid.toMillis(nanos[i]);
       whole &= !exact || inNanos || shown[i] * NANOS_PER_MILLI == nanos[i];
+      latestLookLikeSeconds |= exact && !inNanos && Precision.looksLikeSeconds(shown[i]);
     }
     timestampText.reset();
     byte[] text = timestampText.reserve(count * Digits.ROOM);
@@ -157,6 +170,6 @@ final class ExportLines implements SeriesStreamReader.Listener {
 
   @Override
   public void end() {
-    out.bytes().write(LINE_END);
+    out.bytes().write(looksLikeSeconds ? MILLISECONDS_END : LINE_END);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.Limits;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -33,8 +34,9 @@ final class ImportLane {
   private static final int ROW_OVERHEAD_BYTES = 24;
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration RETRY_GAP = Duration.ofSeconds(1);
-  private static final Pattern LINE =
-      Pattern.compile("(?<=^partial write: |; )line (\\d{1,9})(?=: )");
+  private static final String PARTIAL = "partial write: ";
+  private static final Pattern BETWEEN_CAUSES = Pattern.compile("; (?=line \\d{1,9}: )");
+  private static final Pattern LINE = Pattern.compile("line (\\d{1,9})(?=: )");
 
   private final ClusterClient client;
   private final String url;
@@ -57,7 +59,7 @@ final class ImportLane {
   void add(SeriesReader.Series series) throws IOException {
     for (long left = series.values().count(); left > 0; ) {
       left -= addLine(series, left);
-      if (rowsBytes >= ROWS_BYTES) {
+      if (rowsBytes >= ROWS_BYTES || origins.size() == Limits.NAMED_JSON_LINES) {
         flush();
       }
     }
@@ -99,6 +101,7 @@ final class ImportLane {
     origins.add(series.where());
     append("{\"metric\":").write(Slice.of(series.labelsJson()));
     append(series.integers() ? ",\"integers\":true" : "");
+    append(series.milliseconds() ? ",\"milliseconds\":true" : "");
     int count = 0;
     for (; count < left && rowsBytes < ROWS_BYTES; count++) {
       int before = append(count == 0 ? ",\"values\":[" : ",").size();
@@ -147,19 +150,27 @@ final class ImportLane {
       throws IOException {
     JsonNode problem = answer.json();
     String error = problem.path("error").asString("");
-    if (!error.startsWith("partial write: ")) {
+    if (!error.startsWith(PARTIAL)) {
       ClusterClient.check(url, answer);
       return totals.stored().addAndGet(count);
     }
-    System.err.println(
-        LINE.matcher(error)
-            .replaceAll(
-                line ->
-                    Matcher.quoteReplacement(
-                        lines.get(
-                            Math.clamp(Integer.parseInt(line.group(1)), 1, lines.size()) - 1))));
+    System.err.println(describe(error.substring(PARTIAL.length()), lines));
     long stored = problem.path("stored").asLong(0);
     totals.rejected().addAndGet(count - stored);
     return totals.stored().addAndGet(stored);
+  }
+
+  /** One cause to a line, with its place in the files. A token's limit names no line of its own. */
+  private static String describe(String causes, List<String> lines) {
+    List<String> described = new ArrayList<>();
+    for (String cause : BETWEEN_CAUSES.split(causes, -1)) {
+      Matcher line = LINE.matcher(cause);
+      described.add(
+          line.lookingAt()
+              ? lines.get(Math.clamp(Integer.parseInt(line.group(1)), 1, lines.size()) - 1)
+                  + cause.substring(line.end())
+              : "from %s to %s: %s".formatted(lines.getFirst(), lines.getLast(), cause));
+    }
+    return String.join(System.lineSeparator(), described);
   }
 }

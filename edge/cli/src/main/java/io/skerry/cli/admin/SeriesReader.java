@@ -36,6 +36,7 @@ final class SeriesReader implements Closeable {
       JsonNode labels,
       byte[] labelsJson,
       boolean integers,
+      boolean milliseconds,
       Spool values,
       Spool timestamps) {}
 
@@ -82,12 +83,14 @@ final class SeriesReader implements Closeable {
     JsonNode labels = JSON.missingNode();
     int parts = 0;
     boolean integers = false;
+    boolean milliseconds = false;
     for (String name; (name = json.nextName()) != null; ) {
       json.nextToken();
-      parts += name.equals("integers") ? 0 : 1;
+      parts += name.equals("integers") || name.equals("milliseconds") ? 0 : 1;
       switch (name) {
         case "metric" -> labels = JSON.readTree(json);
         case "integers" -> integers = json.getBooleanValue();
+        case "milliseconds" -> milliseconds = json.getBooleanValue();
         case "values" -> readArray(values);
         case "timestamps" -> readArray(timestamps);
         default -> expect(false);
@@ -105,7 +108,8 @@ final class SeriesReader implements Closeable {
     }
     values.startReading();
     timestamps.startReading();
-    return new Series(where, labels, JSON.writeValueAsBytes(labels), integers, values, timestamps);
+    return new Series(
+        where, labels, JSON.writeValueAsBytes(labels), integers, milliseconds, values, timestamps);
   }
 
   private void readArray(Spool spool) throws IOException {
