@@ -1,13 +1,15 @@
-# Open: `console_completion_keeps_tail`
+# Completion kept the tail of the old value
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/console_completion_keeps_tail.py) shows it.
+Found by an independent test of the console in a browser.
 
-Inside a label's value, the console's completion keeps the old value's tail.
+**How it showed.** With the cursor in `no|rth`, picking `nook` gave `nookrth`. Metrics' and labels' names had the same mistake.
 
-- Kind: Console. Already admitted.
-- Promise, and so expected: The console's suggestions write a query that selects what was picked.
-- Trigger: With the cursor inside a label's value, a suggestion replaces only what is before the cursor. --control has nothing after the cursor.
-- Got: BUG: picking nook gives m_v{k="nookrth"}
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: completion.js gives no `to`.
-- 0.5.0: not run.
+**Cause.** A suggestion replaced only what was before the cursor.
+
+**Fix** (970801a0). Each suggestion also removes the rest of the name, or of the value if its closing quote ends a matcher.
+
+**Test.** `ConsoleQueryTest.aSuggestionSelectsWhatWasPicked`, seen to fail without the fix.
+
+**Cost.** None.
+
+**Wrong turns.** Giving CodeMirror a `to` was the note's guess. It filters the suggestions by all the text up to `to`, so `nook` would no longer be offered; not tried.

@@ -1,13 +1,15 @@
-# Open: `console_completion_not_escaped`
+# Completion after `=~` did not escape the value
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/console_completion_not_escaped.py) shows it.
+Found by an independent test of the console in a browser.
 
-The console's completion does not escape a value after `=~`, so picking `a+b` selects `aab`.
+**How it showed.** Picking `a+b` wrote `k=~"a+b"`, which graphed `aab`.
 
-- Kind: Console. Already admitted.
-- Promise, and so expected: The console's suggestions write a query that selects what was picked.
-- Trigger: After `=~` a value is put in as it is, so picking `a+b` graphs the series `aab` in its place. --control uses `=`.
-- Got: BUG: picking a+b gives m_v{k=~"a+b"}, which graphs ['m_v{k="aab"}']
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: completion.js escapes only for the string.
-- 0.5.0: not run.
+**Cause.** The value was escaped for the string, and not for the expression.
+
+**Fix** (970801a0). It is escaped for both.
+
+**Test.** `ConsoleQueryTest.aSuggestionSelectsWhatWasPicked`, seen to fail without the fix.
+
+**Cost.** None.
+
+**Wrong turns.** A first version of the test focused the editor's host, which hands the focus to the scroller, so no key arrived. It clicks now.

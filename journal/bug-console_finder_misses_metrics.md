@@ -1,13 +1,13 @@
-# Open: `console_finder_misses_metrics`
+# The console searched only the first 10,000 names
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/console_finder_misses_metrics.py) shows it.
+Found by an independent test of the console in a browser.
 
-The console's "Find a metric" searches only the first 10,000 names, and does not say so.
+**How it showed.** Among 12,000 metrics, "Find a metric" said that a later one did not exist. Completion missed later metrics and label values alike.
 
-- Kind: Console. Already admitted.
-- Promise, and so expected: The console's "Find a metric" lists the metrics with points in the time range.
-- Trigger: It fetches the first 10,000 names and searches among those. Of 12,000, a later one is said not to be there, with no word of the limit. --control has 2,000 metrics.
-- Got: BUG: a search for zebra_v, which has points, says "0 of 10,000 metrics with points in the time range"
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: completion.js `names` has a limit, and query.js filters in the page.
-- 0.5.0: not run.
+**Cause.** The page fetched one list, with a limit, and filtered it itself.
+
+**Fix** (970801a0). When the list is at its limit, the gateway is asked for the names that hold what was typed, and the count says "or more".
+
+**Test.** `ConsoleQueryTest.findsAMetricPastTheFirstTenThousand`, and the last two cases of `aSuggestionSelectsWhatWasPicked`, seen to fail without the fix.
+
+**Cost.** With over 10,000 names, a look-up for each keystroke. "Did you mean" still compares only with the first 10,000.

@@ -1,13 +1,15 @@
-# Open: `console_long_range_misses_points`
+# A long range said "0 series" with no reason
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/console_long_range_misses_points.py) shows it.
+Found by an independent test of the console in a browser.
 
-Over a long range the console can say "0 series" for a metric whose points lie between two steps.
+**How it showed.** "Last week" found nothing of a metric with 14 minutes of points.
 
-- Kind: Console. Already admitted.
-- Promise, and so expected: the graph shows the series that have points in its window.
-- Trigger: "Last week" looks at 5 minutes of each 34, so a metric with 14 minutes of points between two steps gives "0 series", with no reason. --control picks "Last hour".
-- Got: BUG: of a metric with points from 22 to 8 minutes ago, the page says "0 series in 34 ms"
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: query.js takes 300 steps, each with a lookback of 5 minutes.
-- 0.5.0: not run.
+**Cause.** The graph has 300 steps, each with PromQL's lookback, so it looks at 5 minutes in every 34. The answer is PromQL's, and right; the page let it pass for an absence of data.
+
+**Fix** (970801a0). After an empty answer, the page asks again with a lookback of one step. If that finds a series, it says so, and what to ask instead.
+
+**Test.** `ConsoleQueryTest.saysWhenThePointsLieBetweenTheSteps`, seen to fail without the fix.
+
+**Cost.** One more query after an empty answer over more than 25 hours. An answer that lacks only some short series is not explained.
+
+**Wrong turns.** Always looking back a whole step was considered and dropped: the graph would differ from the same query anywhere else, and sums would count series that had ended.

@@ -1,13 +1,15 @@
-# Open: `console_looks_live_without_gateway`
+# The console looked live while its gateway was silent
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/console_looks_live_without_gateway.py) shows it.
+Found by an independent test of the console in a browser.
 
-The console looks live and healthy for about 16 s after its gateway stops answering.
+**How it showed.** For 17 s after the gateway was paused, it showed a healthy cluster.
 
-- Kind: Console. Already admitted.
-- Promise, and so expected: the console says what is blocked, and why. It refreshes every 2 s.
-- Trigger: Its gateway is paused, and the only storage node is killed. For 15 s or more the page shows a healthy cluster, with no sign that it is old. --control leaves the gateway running.
-- Got: BUG: the page looked healthy for 17 s, and then said: Showing the cluster as of 11:58:51. The gateway at 127.0.0.1:9400 did not answer in time. It may be overloaded; try another gateway.
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: main.js shows nothing until a refresh's timeout of 15 s. The script's limit of 10 s is the tester's own.
-- 0.5.0: not run.
+**Cause.** Nothing was said until a refresh timed out, at 15 s.
+
+**Fix** (970801a0). A refresh that has taken 4 s marks the page as old, and goes on waiting.
+
+**Test.** `ConsoleStateTest.saysThatItIsOldBeforeASilentGatewayTimesOut`, seen to fail without the fix.
+
+**Cost.** None.
+
+**Wrong turns.** A shorter timeout was considered and dropped: a slow cluster would never be shown at all.

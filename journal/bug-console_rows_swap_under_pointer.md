@@ -1,13 +1,13 @@
-# Open: `console_rows_swap_under_pointer`
+# Rows swapped under a resting pointer
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/console_rows_swap_under_pointer.py) shows it.
+Found by an independent test of the console in a browser.
 
-The console's rows can swap under a resting pointer, so a click asks to move another region.
+**How it showed.** After 2.5 s on a Move button, the click asked to move another region.
 
-- Kind: Console. Already admitted.
-- Promise, and so expected: the console moves the region that the operator aims at.
-- Trigger: The pointer rests on the first region's Move button for over 2.5 s. Another region becomes busier, the rows are sorted again, and the click asks to move that one. --control keeps the pointer moving by a pixel.
-- Got: BUG: the pointer was put on the Move button of region 0, and the click asks "Move region 1 from s2 to which node? The least busy is first."
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: patch.js holds the order only for 2.5 s after the pointer last moved.
-- 0.5.0: not run.
+**Cause.** The order was held only while the pointer moved. With over 200 regions, rows also shifted when one left the busiest 200.
+
+**Fix** (970801a0). Rows keep their places while the pointer is on one of their buttons, and the regions that are shown stay shown.
+
+**Test.** `ConsoleStateTest.rowsStayUnderAPointerThatRestsOnAButton`, seen to fail without the fix.
+
+**Cost.** A table's order is old for as long as the pointer rests on a button; its figures are not. A problem that appears above still shifts the page, and the question before a move names the region.

@@ -1,13 +1,15 @@
-# Open: `console_shows_moves_of_dead_nodes`
+# Failovers to a dead node were listed as under way
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/console_shows_moves_of_dead_nodes.py) shows it.
+Found by an independent test of the console in a browser.
 
-With every storage node dead, the console counts failovers to a dead node as moves under way.
+**How it showed.** With every storage node dead, the console and `/admin/moves` showed them for good.
 
-- Kind: Console. Already admitted.
-- Promise, and so expected: the console shows the cluster as it is.
-- Trigger: Both storage nodes are killed, one just after the other. Long after, the page still counts moves to a dead node as under way. --control leaves the second node running.
-- Got: BUG: the page counts 3 moves under way: 12:10:47 3 s1 s2 failover taking over 25 s 12:10:47 2 s1 s2 failover taking over 25 s 12:10:47 0 s1 s2 failover taking over 25 s 12:10:47 0 s2 s1 operator done 41.0 ms 10.3 ms 12:10:42 2 s2 s1 balance
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: Not traced.
-- 0.5.0: not run.
+**Cause.** The controller ended a failover only when it arrived or another replaced it, and with no node left there was no other.
+
+**Fix** (970801a0). `Moves.advance` aborts a failover whose target is down.
+
+**Test.** `FailoverTest.listsNoFailoverAsUnderWayToADeadNode`, seen to fail without the fix.
+
+**Cost.** None.
+
+**Wrong turns.** The bug was first put down to the page's script. The page showed what the controller said.

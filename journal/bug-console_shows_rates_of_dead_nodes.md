@@ -1,13 +1,15 @@
-# Open: `console_shows_rates_of_dead_nodes`
+# Regions without a leader showed their last write rates
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/console_shows_rates_of_dead_nodes.py) shows it.
+Found by an independent test of the console in a browser.
 
-With every storage node dead, the console shows the regions' last write rates as current.
+**How it showed.** With every storage node dead, each region kept its rate in the console and in `/admin/regions`.
 
-- Kind: Console. Already admitted.
-- Promise, and so expected: the console shows the cluster as it is.
-- Trigger: Every storage node is killed. The page says that they are down, and goes on showing their last write rates as current. --control only stops the writer.
-- Got: BUG: the total and the regions' rates went from ['0 B/s', '6.7 KiB/s', '6.6 KiB/s', '5.8 KiB/s', '5.3 KiB/s'] to ['0 B/s', '6.7 KiB/s', '6.6 KiB/s', '5.8 KiB/s', '5.3 KiB/s'] without a write; {'Busiest node to mean': 'idle', 'Fullest buffer': '0%', 'Moves under way': '2', 'Nodes running': '5 of 7', 'Regions served': '0 of 4', 'Topics in sync': '1 of 1', 'Writes': '0 B/s'}
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: Not traced. The total does fall to 0.
-- 0.5.0: not run.
+**Cause.** The controller keeps a region's last rate to place it by, and listed that.
+
+**Fix** (970801a0). A region that no live node serves is listed with a rate of 0.
+
+**Test.** `FailoverTest.listsNoWritesForRegionsWhoseLeaderIsDead`, seen to fail without the fix.
+
+**Cost.** None.
+
+**Wrong turns.** The bug was first put down to the page's script. The page showed what the controller said.

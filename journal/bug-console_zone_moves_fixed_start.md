@@ -1,13 +1,13 @@
-# Open: `console_zone_moves_fixed_start`
+# A change of time zone moved a fixed start
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/console_zone_moves_fixed_start.py) shows it.
+Found by an independent test of the console in a browser.
 
-A change of time zone in the console moves a fixed start when the end is `now`.
+**How it showed.** With the end at `now`, going from UTC to Tokyo moved the start by 9 hours.
 
-- Kind: Console. Already admitted.
-- Promise, and so expected: a change of time zone shows the same moments, written in another zone.
-- Trigger: If the end is `now`, a fixed start keeps its text and is read in the new zone, so the window moves by hours. --control fixes the end too.
-- Got: BUG: a change from UTC to Tokyo moved the start by -9 hours
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: query.js `changeZone` converts neither time if either has `now`.
-- 0.5.0: not run.
+**Cause.** Neither time was converted if either held `now`.
+
+**Fix** (970801a0). Each is converted by itself.
+
+**Test.** `ConsoleQueryTest.aChangeOfZoneKeepsAFixedStartBesideAMovingEnd`, seen to fail without the fix.
+
+**Cost.** None.
