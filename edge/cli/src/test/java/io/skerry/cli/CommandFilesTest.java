@@ -41,6 +41,7 @@ class CommandFilesTest {
 
   private final CompletableFuture<Void> goOn = new CompletableFuture<>();
   private HttpServer gateway;
+  private volatile boolean isOld;
 
   @AfterEach
   void stop() {
@@ -57,6 +58,18 @@ class CommandFilesTest {
     List<Path> synced = syncedBy(() -> assertThat(export("quick", folder.resolve("f"))).isZero());
     assertThat(synced).hasSize(2).endsWith(folder);
     assertThat(synced.getFirst().getFileName().toString()).startsWith("f.");
+  }
+
+  @Test
+  void noCopyGoesThroughAGatewayThatWouldChangeItsPoints() throws IOException {
+    isOld = true;
+    serve();
+    String url = " --url 127.0.0.1:" + gateway.getAddress().getPort();
+    assertThat(complaint("export quick -o DIR/f" + url)).contains("upgraded gateway");
+    assertThat(dir.resolve("f")).doesNotExist();
+    Files.createFile(dir.resolve("f"));
+    assertThat(complaint("import DIR/f" + url)).contains("upgraded gateway");
+    assertThat(export("quick", dir.resolve("f.csv"))).isZero();
   }
 
   @Test
@@ -153,6 +166,17 @@ class CommandFilesTest {
             if (!letter.equals("b")) {
               out.write(letter.repeat(HALF).getBytes(UTF_8));
             }
+          }
+        });
+    gateway.createContext(
+        "/admin/deletes/dry-run",
+        exchange -> {
+          byte[] body =
+              (isOld ? "{\"error\":\"no such endpoint\"}" : "{\"error\":\"it takes POST\"}")
+                  .getBytes(UTF_8);
+          exchange.sendResponseHeaders(isOld ? 404 : 405, body.length);
+          try (OutputStream out = exchange.getResponseBody()) {
+            out.write(body);
           }
         });
     gateway.start();

@@ -136,6 +136,7 @@ public final class RestoreCommand extends AdminCommand {
     ObjectStore source = s3.open(from);
     try (PointRestore restore = new PointRestore()) {
       BackupScan scan = restore.open(source, chosen);
+      client.requireExactLines(gateway());
       Importer importer =
           new Importer(client, gateway() + "/api/v1/import?precision=ns", List.of());
       ObjectStore running = GatewayStore.connect(client, admin);
