@@ -151,7 +151,8 @@ final class Admission {
       write.blocker = Write.NO_REGION;
       return false;
     }
-    if (write.blocker != Write.NO_REGION && (!isOpen(write.blocker, small) || staysHeavy(write))) {
+    if (write.blocker != Write.NO_REGION
+        && (!isOpen(write.blocker, write, small) || staysHeavy(write))) {
       return block(write, write.blocker, write.heavy);
     }
     shares.clear();
@@ -159,7 +160,7 @@ final class Admission {
     RoutedRows rows = write.rows;
     for (int row = 0; row < rows.count(); row++) {
       int region = tree.regionOf(rows.partitions()[row]);
-      if (!isOpen(region, small)) {
+      if (!isOpen(region, write, small)) {
         fits = block(write, region, false);
       } else if (limitOf(region) != null) {
         shares
@@ -177,10 +178,11 @@ final class Admission {
     return fits;
   }
 
-  private boolean isOpen(int region, boolean small) {
+  private boolean isOpen(int region, Write write, boolean small) {
     Peer peer = destinations.leader(region);
     return peer != null
         && peer.reachable
+        && !peer.clock.doubts(write.arrivedNanos)
         && !destinations.stalled[region]
         && hasRoom(peer, small)
         && hasRoom(
@@ -267,6 +269,10 @@ final class Admission {
     String region = "region " + write.blocker;
     if (peer == null) {
       return region + " has no leader";
+    } else if (peer.clock.doubts(write.arrivedNanos)) {
+      return "the gateway's clock has stood still, by that of "
+          + peer.address
+          + ", so the write may be out of date";
     } else if (!peer.reachable
         || destinations.stalled[write.blocker]
         || peer.isUnconfirmed(write.blocker)) {

@@ -150,7 +150,7 @@ final class Frames {
             identity.slot(),
             identity.generation(),
             cut.number,
-            peer.clock.noLaterThan(cut.nanos + lifetimeNanos),
+            peer.clock.noLaterThan(cut.nanos + lifetimeNanos - peer.clock.leapSince(cut.nanos)),
             frame.schemas(),
             packed,
             timing != TickTimer.Timing.AT_ONCE,

@@ -33,6 +33,9 @@ public final class GatewayNode implements Node {
   /** Nodes are counted over several ticks, so that all gateways choose the same period. */
   private static final long FAN_OUT_WINDOW_NANOS = 200_000_000;
 
+  /** An idle gateway reads one node's clock this often, to see a leap before a write meets it. */
+  private static final Duration CLOCK_ROUND = Duration.ofSeconds(5);
+
   private static final int SWEEPS_UNTIL_COMPLAINT = 10;
 
   private static final String SUPERSEDED = "a newer process has taken this gateway's id";
@@ -61,6 +64,7 @@ public final class GatewayNode implements Node {
   private boolean sweeping;
   private boolean gathering;
 
+  private long clockRounds;
   private long writesBegun;
   private long writesOpen;
 
@@ -94,6 +98,7 @@ public final class GatewayNode implements Node {
     unconfirmedRoutes = new UnconfirmedRoutes(loop, routes(), this::probe);
     link.routes().onChange(this::rerouted);
     link.routes().onSplit(this::onSplit);
+    loop.every(CLOCK_ROUND, this::readNextClock);
   }
 
   public RouteTable routes() {
@@ -315,6 +320,21 @@ public final class GatewayNode implements Node {
     }
   }
 
+  private void readNextClock() {
+    long sinceNanos = loop.nowNanos() - CLOCK_ROUND.toNanos();
+    List<Peer> unread =
+        destinations.peers().stream().filter(peer -> peer.clock.isUnreadSince(sinceNanos)).toList();
+    if (!unread.isEmpty()) {
+      readClock(unread.get(Math.floorMod(clockRounds++, unread.size())));
+    }
+  }
+
+  private void readClock(Peer peer) {
+    if (sender != null) {
+      sender.frames.probe(peer);
+    }
+  }
+
   private void rerouted(int region) {
     resize();
     unconfirmedRoutes.watch(region);
@@ -353,7 +373,10 @@ public final class GatewayNode implements Node {
       node.heard(reply.room());
       node.takesNumbers = reply.takesNumbers();
       node.takesInquiries = reply.takesInquiries();
-      node.clock.heard(reply, loop.nowNanos());
+      if (node.clock.heard(reply, loop.nowNanos())) {
+        LOG.warn("the clock of {} has leapt ahead: this machine may have been suspended", from);
+        destinations.peers().forEach(this::readClock);
+      }
     }
     if (from.equals(routes().leader(routes().tree().regionOf(0)))) {
       ticks.readClock(reply.room().incarnation(), reply.clockNanos(), reply.periods());

@@ -273,7 +273,8 @@ final class Retransmitter {
         continue;
       }
       for (int part = 0; part < cut.parts(); part++) {
-        if (cut.isOpen(part) && ageNanos >= doubtNanos) {
+        if (cut.isOpen(part)
+            && ageNanos + leaderOf(cut.region(part)).clock.leapSince(cut.nanos) >= doubtNanos) {
           close(cut, part, "region " + cut.region(part) + " did not answer in time");
         } else if (cut.isOpen(part)) {
           onOverdue(cut, cut.region(part), nowNanos);

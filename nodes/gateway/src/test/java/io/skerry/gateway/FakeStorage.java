@@ -38,6 +38,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   boolean logStalls;
 
   boolean supersedes;
+  boolean keepsDeadlines;
 
   /** False for a node of 0.4.0. */
   boolean takesInquiries = true;
@@ -113,7 +114,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
         notices.add(new WriteMessage.Superseded(id));
       } else if (region.opening || !region.leader.equals(context.self().address())) {
         notices.add(whoLeads(id));
-      } else if (parts.previousCut(part) > region.mark) {
+      } else if (parts.previousCut(part) > region.mark || isLate(frame)) {
         notices.add(new WriteMessage.Wait(id));
       } else {
         apply(region, frame.cut(), parts, part);
@@ -121,6 +122,10 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
       }
     }
     reply(from, frame.slot(), frame.generation(), logStalls ? Slice.EMPTY : done.slice(), notices);
+  }
+
+  private boolean isLate(WriteMessage.Frame frame) {
+    return keepsDeadlines && frame.deadline().hasPassed(context);
   }
 
   private void reply(

@@ -416,6 +416,44 @@ class GatewayNodeTest {
     assertThat(ageOfWriteHeldFor(ofMillis(1900))).isGreaterThan(ofSeconds(31));
   }
 
+  @Test
+  void aWriteThatLayInASuspendedGatewayIsNeverStored() {
+    suspendGateway();
+    Sent sentAtOnce = rig.write(0);
+    rig.world.runFor(ofMillis(200));
+    Sent readLater = rig.write(1);
+
+    assertThat(rig.await(sentAtOnce)).isInstanceOf(InDoubt.class);
+    assertThat(sentAtOnce.took).isLessThan(ofSeconds(1));
+    assertThat(rig.await(readLater)).isInstanceOf(Refused.class);
+    assertThat(rig.await(rig.write(0, 1))).isInstanceOf(Stored.class);
+    assertThat(rig.rowsStored(sentAtOnce, 0) + rig.rowsStored(readLater, 1)).isZero();
+  }
+
+  @Test
+  void anIdleGatewayLearnsOfItsSuspensionBeforeTheNextWrite() {
+    suspendGateway();
+    rig.world.runFor(ofSeconds(12));
+    assertThat(rig.await(rig.write(0, 1))).isInstanceOf(Stored.class);
+  }
+
+  @Test
+  void aReplyThatWaitedOutAPauseIsNoSignOfASuspension() {
+    Sent answeredLate = rig.write(0);
+    rig.world.await("a frame", ofSeconds(1), () -> rig.rowsStored(answeredLate, 0) > 0);
+    pauseFor(ofSeconds(10));
+    rig.world.runFor(ofSeconds(2));
+    for (int write = 0; write < 2; write++) {
+      assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
+    }
+  }
+
+  /** To the gateway, it looks as if all other clocks had leapt. */
+  private void suspendGateway() {
+    rig.nodes.forEach(node -> node.keepsDeadlines = true);
+    rig.hosts.forEach(host -> host.jumpClock(ofSeconds(33)));
+  }
+
   private Duration ageOfWriteHeldFor(Duration held) {
     long nowNanos = rig.context.loop().nowNanos();
     return Duration.ofNanos(nowNanos - rig.gateway.pauses().arrivalOf(nowNanos, held));
