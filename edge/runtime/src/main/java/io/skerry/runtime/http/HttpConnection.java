@@ -80,6 +80,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> deadlineCheck;
   private long deadlineNanos;
   private boolean resuming;
+  private int pipelinedRequests;
+
+  /** Whether requests were dropped. The answer to the last one before them ends the connection. */
+  private boolean overflowed;
+
+  /** When it was opened, or last had no request in hand or waiting. */
+  private long idleSinceNanos = System.nanoTime();
 
   private boolean moving;
 
@@ -110,7 +117,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (channel.eventLoop() instanceof BatchingLoop loop) {
       loop.noteRead();
     }
-    if ((call != null && call.received) || !pipelined.isEmpty() || moving) {
+    overflowed |= message instanceof HttpRequest && pipelinedRequests == HttpLimits.PIPELINED;
+    if (overflowed) {
+      ReferenceCountUtil.release(message);
+    } else if ((call != null && call.received) || !pipelined.isEmpty() || moving) {
+      pipelinedRequests += message instanceof HttpRequest ? 1 : 0;
       pipelined.add(new Parked((HttpObject) message, System.nanoTime() - backlog.ageNanos()));
       backlog.stopReading();
     } else {
@@ -152,14 +163,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     if (part instanceof HttpRequest request) {
-      call = new Call(new HttpExchange(this, request), request);
+      var exchange = new HttpExchange(this, request, Duration.ofNanos(heldNanos), idleSinceNanos);
+      call = new Call(exchange, request);
       server.requestBegan();
       allow(server.limits().transfer());
     }
     Call current = call;
     try {
       if (current != null) {
-        current.exchange.setHeld(Duration.ofNanos(heldNanos));
         advance(current, part);
       }
     } catch (HttpException refusal) {
@@ -308,7 +319,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void markKeepAlive(HttpResponse head) {
     if (call != null) {
-      call.keepAlive &= !server.closing();
+      call.keepAlive &= !server.closing() && !(overflowed && pipelinedRequests == 0);
       HttpUtil.setKeepAlive(head.headers(), call.version, call.keepAlive);
     }
   }
@@ -350,6 +361,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       resuming = true;
       channel.eventLoop().execute(this::resume);
     } else if (!resuming && !backlog.exists()) {
+      idleSinceNanos = System.nanoTime();
       moveTo(loops.next());
     }
   }
@@ -389,10 +401,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void resume() {
     while (!pipelined.isEmpty() && (call == null || !call.received)) {
       Parked next = pipelined.remove();
+      pipelinedRequests -= next.part instanceof HttpRequest ? 1 : 0;
       accept(next.part, System.nanoTime() - next.arrivedNanos);
     }
     resuming = false;
-    if (pipelined.isEmpty()) {
+    if (pipelined.isEmpty() && !overflowed) {
       backlog.resumeReading();
     }
   }

@@ -52,13 +52,16 @@ public final class HttpExchange {
   private final AtomicBoolean answered = new AtomicBoolean();
   private final CompletableFuture<Boolean> left = new CompletableFuture<>();
   private final long beganNanos = System.nanoTime();
-  private volatile Duration held = Duration.ZERO;
+  private final Duration held;
+  private final long idleSinceNanos;
   private String path = "";
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
   private Caller caller = Caller.ANONYMOUS;
 
-  HttpExchange(HttpConnection connection, HttpRequest request) {
+  HttpExchange(HttpConnection connection, HttpRequest request, Duration held, long idleSinceNanos) {
+    this.held = held;
+    this.idleSinceNanos = idleSinceNanos;
     this.connection = connection;
     this.request = request;
   }
@@ -72,13 +75,14 @@ public final class HttpExchange {
     return beganNanos;
   }
 
-  /** For how long it may have lain whole behind earlier requests on its connection. */
+  /** For how long its head may have lain behind earlier requests on its connection. */
   public Duration held() {
     return held;
   }
 
-  void setHeld(Duration time) {
-    held = time;
+  /** How long ago it can have been sent, if the network has held it up on its connection. */
+  public Duration greatestAge() {
+    return Duration.ofNanos(System.nanoTime() - idleSinceNanos);
   }
 
   /** Who sent it, as far as can be told: the same for one program on one host with one token. */

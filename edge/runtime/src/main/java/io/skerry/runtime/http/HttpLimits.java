@@ -17,6 +17,9 @@ public record HttpLimits(
   /** The longest request line, and the most bytes of headers. */
   static final int HEAD_BYTES = 16 << 10;
 
+  /** The most requests that one read of a connection may leave waiting for their turn. */
+  static final int PIPELINED = 1024;
+
   /**
    * The standard limits. The idle time is longer than the five minutes for which Prometheus keeps a
    * connection, so that the client closes first and no request meets a closing socket.

@@ -154,7 +154,8 @@ public final class HttpServer implements AutoCloseable {
             .setMaxHeaderSize(HttpLimits.HEAD_BYTES)
             .setMaxChunkSize(MAX_READ_BYTES);
     HttpConnection connection = new HttpConnection(this, channel);
-    channel.pipeline().addLast(new HttpServerCodec(decoding), connection);
+    // The codec would drop a deep pipeline unanswered. The connection bounds it instead.
+    channel.pipeline().addLast(new HttpServerCodec(decoding, Integer.MAX_VALUE), connection);
     served.add(connection);
     var _ = channel.closeFuture().addListener(_ -> served.remove(connection));
   }

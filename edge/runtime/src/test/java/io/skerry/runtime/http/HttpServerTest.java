@@ -209,6 +209,74 @@ class HttpServerTest {
     }
   }
 
+  @Test
+  void aPipelinedRequestIsAsOldAsItsHead() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    String head = post("/upload", 1) + "Expect: 100-continue\r\n\r\n";
+    try (Socket socket = send(server, "GET /slow HTTP/1.1\r\n\r\n" + head)) {
+      HttpExchange first = slow.get();
+      CompletableFuture<Boolean> polled = new CompletableFuture<>();
+      first.checkClientWaits(polled::complete);
+      polled.get();
+      long parkedNanos = System.nanoTime();
+      Thread.sleep(300); // Time for the head to age.
+      Duration waited = since(parkedNanos);
+      first.respond(204);
+      readUntil(socket, " 100 ");
+      socket.getOutputStream().write('x');
+      assertThat(uploads.take().held()).isGreaterThan(waited);
+    }
+  }
+
+  @Test
+  void aRequestCanBeAsOldAsTheSilenceOfItsConnection() throws Exception {
+    byte[] request = (post("/upload", 0) + "\r\n").getBytes(UTF_8);
+    try (Socket socket = send(server, "GET /slow HTTP/1.1\r\n\r\n")) {
+      HttpExchange first = slow.get();
+      long answeredNanos = System.nanoTime();
+      first.respond(204);
+      CompletableFuture<Boolean> polled = new CompletableFuture<>();
+      first.checkClientWaits(polled::complete);
+      polled.get();
+      long silentNanos = System.nanoTime();
+      socket.getOutputStream().write(request);
+      HttpExchange next = uploads.take();
+      Duration silence = since(silentNanos);
+      assertThat(next.greatestAge()).isBetween(silence, since(answeredNanos));
+    }
+  }
+
+  @Test
+  void answersEveryRequestOfADeepPipeline() throws IOException {
+    String request = "GET /later HTTP/1.1\r\n";
+    String answers = ask(server, (request + "\r\n").repeat(999) + request + CLOSE);
+    assertThat(answers.split(" 204 ", -1)).hasSize(1001);
+  }
+
+  @Test
+  void aPipelinePastTheLimitIsToldWhereItEnds() throws Exception {
+    // A large body makes the reads large, so that one of them has more requests than may wait.
+    String request = "GET /later HTTP/1.1\r\n";
+    String upload = post("/echo", 200_000) + "\r\n" + "x".repeat(200_000);
+    try (Socket socket = send(server, upload)) {
+      readUntil(socket, "\r\n\r\n");
+      socket.getInputStream().skipNBytes(200_000);
+      socket
+          .getOutputStream()
+          .write(((request + "\r\n").repeat(1199) + request + CLOSE).getBytes(UTF_8));
+      String answers = new String(socket.getInputStream().readAllBytes(), UTF_8);
+      assertThat(answers.split(" 204 ", -1)).hasSizeGreaterThan(HttpLimits.PIPELINED);
+      assertThat(answers).endsWith("connection: close\r\n\r\n");
+    }
+  }
+
+  private static void readUntil(Socket socket, String text) throws IOException {
+    var read = new StringBuilder();
+    while (read.indexOf(text) < 0) {
+      read.append(new String(socket.getInputStream().readNBytes(1), UTF_8));
+    }
+  }
+
   private static Duration since(long nanos) {
     return Duration.ofNanos(System.nanoTime() - nanos);
   }
