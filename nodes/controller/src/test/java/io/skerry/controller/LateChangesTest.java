@@ -130,7 +130,9 @@ class LateChangesTest {
   @Test
   void aChangeThatWaitedLongOnItsConnectionIsRefused() throws IOException {
     cluster.run(40_000);
-    var held = new Requester("held", Duration.ofSeconds(35), onResult -> onResult.accept(true));
+    var held =
+        new Requester(
+            "held", Duration.ofSeconds(35), Duration.ZERO, onResult -> onResult.accept(true));
     ModelCluster.Pending late = sendThroughSecond(size(7), held);
     cluster.run(2_000);
     assertThat(late.reply).asString().contains("out of date");
@@ -143,7 +145,9 @@ class LateChangesTest {
     cluster.run(35_000);
     second.resume();
     cluster.run(1_500);
-    var held = new Requester("held", Duration.ofMillis(1_500), onResult -> onResult.accept(true));
+    var held =
+        new Requester(
+            "held", Duration.ofMillis(1_500), Duration.ZERO, onResult -> onResult.accept(true));
     ModelCluster.Pending late = sendThroughSecond(DELETE, held);
     cluster.run(12_000);
     assertThat(late.reply).asString().contains("out of date");
@@ -162,6 +166,57 @@ class LateChangesTest {
     cluster.run(12_000);
     assertThat(change.reply).isEqualTo(new AdminReply.Done());
     assertThat(stored().get(SIZE)).isEqualTo(7);
+  }
+
+  @Test
+  void aDeleteThatTheNetworkHeldUpDoesNotFollowItsRepeat() throws IOException {
+    sendThroughSecond(DELETE, Requester.PATIENT);
+    cluster.run(2_000);
+    assertRefusedAsLate(DELETE);
+    cluster.activeController().kill();
+    cluster.run(5_000);
+    assertRefusedAsLate(DELETE);
+    assertThat(stored().get(Deletes.SETTING).list()).hasSize(1);
+
+    sendThroughSecond(DELETE, silentFor(Duration.ofSeconds(5)));
+    cluster.run(1_000);
+    assertThat(stored().get(Deletes.SETTING).list()).hasSize(2);
+  }
+
+  @Test
+  void aSilentConnectionMayCarryAnyOtherDelete() throws IOException {
+    sendThroughSecond(DELETE, Requester.PATIENT);
+    cluster.run(2_000);
+    var other = new Deletion(List.of(Selector.of(List.of(Matcher.equal("id", "b")))), 0, 1);
+    sendThroughSecond(
+        new AdminRequest.Delete(other, Deletes.Reach.EVERYWHERE), silentFor(Duration.ofMinutes(1)));
+    cluster.run(1_000);
+    assertThat(stored().get(Deletes.SETTING).list()).hasSize(2);
+  }
+
+  @Test
+  void aShorterRetentionThatTheNetworkHeldUpDoesNotFollowItsOpposite() throws IOException {
+    cluster.call(retention(Policy.FOREVER));
+    assertRefusedAsLate(retention(Duration.ofDays(30).toMillis()));
+    assertThat(stored().get(Retention.SETTING).policy().keepsAll()).isTrue();
+  }
+
+  @Test
+  void aSilentConnectionMayLengthenRetention() throws IOException {
+    cluster.call(retention(Duration.ofDays(30).toMillis()));
+    sendThroughSecond(retention(Policy.FOREVER), silentFor(Duration.ofMinutes(1)));
+    cluster.run(2_000);
+    assertThat(stored().get(Retention.SETTING).policy().keepsAll()).isTrue();
+  }
+
+  private void assertRefusedAsLate(AdminRequest request) {
+    ModelCluster.Pending late = sendThroughSecond(request, silentFor(Duration.ofSeconds(20)));
+    cluster.run(2_000);
+    assertThat(late.reply).asString().contains("late copy");
+  }
+
+  private static Requester silentFor(Duration time) {
+    return new Requester("proxy", Duration.ZERO, time, onResult -> onResult.accept(true));
   }
 
   @Test

@@ -30,10 +30,14 @@ final class AdminCalls {
   /** A change that was held up for longer may have been given up, and followed by writes. */
   private static final long STALE_MILLIS = 5_000;
 
+  /** No requester gives a change up sooner. */
+  private static final long PATIENCE_MILLIS = 1_000;
+
   private static final class Pending {
     final ControlMessage.Call message;
     final Requester requester;
     final Consumer<AdminReply> onReply;
+    final long calledNanos;
 
     /** Since when a pause, or the requests before it, may have held the request up. */
     OptionalLong unreadSinceNanos;
@@ -44,10 +48,12 @@ final class AdminCalls {
         ControlMessage.Call message,
         Requester requester,
         Consumer<AdminReply> onReply,
+        long calledNanos,
         OptionalLong unreadSinceNanos) {
       this.message = message;
       this.requester = requester;
       this.onReply = onReply;
+      this.calledNanos = calledNanos;
       this.unreadSinceNanos = unreadSinceNanos;
     }
   }
@@ -80,7 +86,7 @@ final class AdminCalls {
         heldNanos > Standstills.PAUSE_NANOS || pauses.stillNanos(readNanos) > 0
             ? OptionalLong.of(pauses.earliestArrival(readNanos))
             : OptionalLong.empty();
-    calls.put(message.id(), new Pending(message, requester, onReply, unreadSince));
+    calls.put(message.id(), new Pending(message, requester, onReply, loop.nowNanos(), unreadSince));
     link.sendToActive(message);
   }
 
@@ -97,6 +103,15 @@ final class AdminCalls {
           unavailable(
               "this gateway was paused, or the request waited behind others on its connection, so"
                   + " it may be out of date; send it again if it is still wanted"));
+      answer.accept(false);
+    } else if (call != null
+        && question.rivalMillis().filter(ago -> mayPrecede(call, ago)).isPresent()) {
+      end(
+          question.id(),
+          unavailable(
+              "the same delete, or a change to a longer period, was made while this request's"
+                  + " connection was silent, so it may be a late copy; send it again if it is still"
+                  + " wanted"));
       answer.accept(false);
     } else if (call != null) {
       call.requester
@@ -157,6 +172,13 @@ final class AdminCalls {
   private boolean mayBeOvertaken(Pending call, long quietMillis) {
     return call.unreadSinceNanos.stream()
         .anyMatch(since -> Duration.ofNanos(loop.nowNanos() - since).toMillis() > quietMillis);
+  }
+
+  /** Whether it can have been sent, and given up, before a change that began so long ago. */
+  private boolean mayPrecede(Pending call, long agoMillis) {
+    Duration age = call.requester.greatestAge().plusNanos(loop.nowNanos() - call.calledNanos);
+    return call.requester.greatestAge().toMillis() >= PATIENCE_MILLIS
+        && age.toMillis() - agoMillis >= PATIENCE_MILLIS;
   }
 
   private void noticePause() {

@@ -169,6 +169,7 @@ public final class AdminApi {
     return new Requester(
         exchange.caller().name() + " at " + exchange.remoteHost(),
         exchange.held(),
+        exchange.greatestAge(),
         exchange::checkClientWaits);
   }
 

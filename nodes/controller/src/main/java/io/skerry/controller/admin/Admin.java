@@ -81,7 +81,7 @@ public final class Admin {
     this.retention = retention;
     this.splitter = splitter;
     this.settings = settings;
-    order = new ChangeOrder(around, this::start);
+    order = new ChangeOrder(around, new Rivals(around, settings), this::start);
   }
 
   public void onCall(Address gateway, ControlMessage.Call call) {

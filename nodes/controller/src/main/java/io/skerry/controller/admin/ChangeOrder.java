@@ -7,6 +7,7 @@ import io.skerry.controller.process.Ticks;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 
@@ -37,13 +38,15 @@ final class ChangeOrder {
 
   private final Surroundings around;
   private final BiConsumer<Address, ControlMessage.Call> begin;
+  private final Rivals rivals;
   private final SequencedMap<Long, Place> places = new LinkedHashMap<>();
   private final Map<Address, Long> lastBegunAt = new HashMap<>();
 
   /** Changes before this tick were another controller's. */
   private final long knownSince;
 
-  ChangeOrder(Surroundings around, BiConsumer<Address, ControlMessage.Call> begin) {
+  ChangeOrder(Surroundings around, Rivals rivals, BiConsumer<Address, ControlMessage.Call> begin) {
+    this.rivals = rivals;
     this.around = around;
     this.begin = begin;
     knownSince = around.ticks().now();
@@ -62,7 +65,10 @@ final class ChangeOrder {
     if (!place.confirmed) {
       around
           .link()
-          .send(gateway, new ControlMessage.Confirm(call.id(), place.number, quietMillis(gateway)));
+          .send(
+              gateway,
+              new ControlMessage.Confirm(
+                  call.id(), place.number, quietMillis(gateway), rivalMillis(call)));
     }
     advance();
   }
@@ -90,9 +96,18 @@ final class ChangeOrder {
       places.pollFirstEntry();
       if (first.confirmed) {
         lastBegunAt.put(first.gateway, around.ticks().now());
+        rivals.onBegun(first.call.request());
         begin.accept(first.gateway, first.call);
       }
     }
+  }
+
+  private Optional<Long> rivalMillis(ControlMessage.Call call) {
+    return rivals.millisSince(
+        call,
+        places.values().stream()
+            .takeWhile(place -> place.call.id() != call.id())
+            .map(place -> place.call.request()));
   }
 
   private long quietMillis(Address gateway) {

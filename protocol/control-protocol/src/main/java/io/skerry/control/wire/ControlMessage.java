@@ -85,9 +85,12 @@ public sealed interface ControlMessage {
    *
    * @param place random, so that an answer counts for this place alone
    * @param quietMillis for how long no change has come through any other gateway
+   * @param rivalMillis how long ago a change began after which this one, if it is late, would take
+   *     points that are meant to stay
    */
   @Tag(33)
-  record Confirm(long id, long place, long quietMillis) implements ToNode {}
+  record Confirm(long id, long place, long quietMillis, Optional<Long> rivalMillis)
+      implements ToNode {}
 
   /** The answer to a {@link Confirm}, from a look at the caller that began after it came. */
   @Tag(34)

@@ -1,0 +1,130 @@
+package io.skerry.controller.admin;
+
+import io.skerry.base.codec.Codec;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.wire.ControlMessage.Call;
+import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
+import io.skerry.controller.settings.SettingsKeeper;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.Selector;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/**
+ * The changes after which a late request would take points that are meant to stay. A delete's rival
+ * is its repeat. That of a period is a longer one for the same rule, or for the default.
+ */
+final class Rivals {
+  /** As many as there can be deletes that await their purge. */
+  private static final int SUBJECTS_MAX = 65_536;
+
+  /** What rivals have in common, as a digest. */
+  private record Subject(boolean ofDelete, long checksum) {}
+
+  /**
+   * A change that has begun.
+   *
+   * @param periodMillis for how long it lets points stay
+   */
+  private record Begun(long tick, long periodMillis) {}
+
+  private final Surroundings around;
+  private final SettingsKeeper settings;
+
+  /** The latest for each subject, oldest first. */
+  private final SequencedMap<Subject, Begun> begun = new LinkedHashMap<>();
+
+  Rivals(Surroundings around, SettingsKeeper settings) {
+    this.around = around;
+    this.settings = settings;
+  }
+
+  void onBegun(AdminRequest request) {
+    subjectOf(request)
+        .ifPresent(
+            subject -> begun.putLast(subject, new Begun(around.ticks().now(), periodOf(request))));
+    if (begun.size() > SUBJECTS_MAX) {
+      begun.pollFirstEntry();
+    }
+  }
+
+  /**
+   * How long ago the latest rival of a call began.
+   *
+   * @param ahead the requests that may begin before it, at any moment
+   */
+  Optional<Long> millisSince(Call call, Stream<AdminRequest> ahead) {
+    AdminRequest late = call.request();
+    Optional<Subject> subject = subjectOf(late);
+    if (subject.isEmpty()) {
+      return Optional.empty();
+    } else if (ahead.anyMatch(other -> isAlike(other, late) && undoes(late, periodOf(other)))) {
+      return Optional.of(0L);
+    }
+    return subject
+        .map(begun::get)
+        .filter(latest -> undoes(late, latest.periodMillis))
+        .map(latest -> Math.max(0, around.ticks().since(latest.tick) - 1) * Ticks.PERIOD.toMillis())
+        .or(() -> millisSinceStored(call));
+  }
+
+  private static boolean isAlike(AdminRequest first, AdminRequest second) {
+    return first instanceof AdminRequest.Delete
+        ? first.equals(second)
+        : subjectOf(first).equals(subjectOf(second));
+  }
+
+  private boolean undoes(AdminRequest late, long periodMillis) {
+    return !(late instanceof AdminRequest.ChangeRetention change)
+        || (change.confirmed() && periodOf(late) < periodMillis);
+  }
+
+  /** The deletes of earlier controllers have only their wall clocks' times. */
+  private Optional<Long> millisSinceStored(Call call) {
+    if (!(call.request() instanceof AdminRequest.Delete delete)) {
+      return Optional.empty();
+    }
+    return settings.current().get(Deletes.SETTING).list().reversed().stream()
+        .filter(
+            stored -> stored.callId() != call.id() && stored.deletion().equals(delete.deletion()))
+        .findFirst()
+        .map(stored -> Math.max(0, around.loop().wallMillis() - stored.startedAtMillis()));
+  }
+
+  /** The removal of a rule leaves its series to the default period. */
+  private long periodOf(AdminRequest request) {
+    return request instanceof AdminRequest.ChangeRetention(RetentionChange change, _, _)
+        ? change
+            .periodMillis()
+            .orElseGet(() -> settings.current().get(Retention.SETTING).policy().periodMillis())
+        : Policy.FOREVER;
+  }
+
+  private static Optional<Subject> subjectOf(AdminRequest request) {
+    return switch (request) {
+      case AdminRequest.Delete(Deletion deletion, _) ->
+          Optional.of(subject(true, Codec.of(Deletion.class).encode(deletion)));
+      case AdminRequest.ChangeRetention(RetentionChange change, _, _)
+          when change.removeRule() || change.periodMillis().isPresent() -> {
+        Selector rule = change.selector().orElse(new Selector(List.of()));
+        yield Optional.of(subject(false, Codec.of(Selector.class).encode(rule)));
+      }
+      default -> Optional.empty();
+    };
+  }
+
+  private static Subject subject(boolean ofDelete, byte[] coded) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(coded);
+    return new Subject(ofDelete, checksum.getValue());
+  }
+}
