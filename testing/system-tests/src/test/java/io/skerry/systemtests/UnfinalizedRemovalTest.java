@@ -3,6 +3,7 @@ package io.skerry.systemtests;
 import static io.skerry.bench.store.StoreClient.escape;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,15 +25,7 @@ class UnfinalizedRemovalTest {
   @Test
   void aNewerExpressionWaitsForTheUpgradeToBeFinalized(@TempDir Path dir) throws Exception {
     try (var cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1 --regions 1")) {
-      cluster.killAll();
-      // A cluster with no record of its level is at the first.
-      try (Stream<Path> steps = Files.list(cluster.dataDir().resolve("store/formats/levels"))) {
-        for (Path step : steps.toList()) {
-          Files.delete(step);
-        }
-      }
-      cluster.reopen();
-      cluster.awaitHealthy();
+      reopenUnfinalized(cluster);
       String newer = escape("m{id=~`\\p{Adlam}+`}");
 
       for (String removal : REMOVALS) {
@@ -50,6 +43,36 @@ class UnfinalizedRemovalTest {
         assertThat(post(cluster, removal + newer).statusCode()).isIn(200, 204);
       }
     }
+  }
+
+  @Test
+  void aBucketThatIsRenamedKeepsItsPeriod(@TempDir Path dir) throws Exception {
+    try (var cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1 --regions 1")) {
+      cluster
+          .client()
+          .post("/admin/retention?period=1h&confirm=true&match=" + escape("{db='grid'}"));
+      // As 0.4.0 stored the bucket grid/billing.
+      assertThat(cluster.write("bill,db=grid/billing kwh=1").statusCode()).isEqualTo(204);
+      reopenUnfinalized(cluster);
+
+      Await.until(
+          "the new name has a rule",
+          () -> cluster.client().get("/admin/retention").path("rules").size() == 2);
+      assertThat(cluster.client().get("/admin/retention").path("rules").get(1).toString())
+          .contains("billing", "forever");
+    }
+  }
+
+  private static void reopenUnfinalized(LocalCluster cluster) throws Exception {
+    cluster.killAll();
+    // A cluster with no record of its level is at the first.
+    try (Stream<Path> steps = Files.list(cluster.dataDir().resolve("store/formats/levels"))) {
+      for (Path step : steps.toList()) {
+        Files.delete(step);
+      }
+    }
+    cluster.reopen();
+    cluster.awaitHealthy();
   }
 
   private static HttpResponse<String> post(LocalCluster cluster, String target) throws Exception {

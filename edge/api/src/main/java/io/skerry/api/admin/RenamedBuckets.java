@@ -1,0 +1,164 @@
+package io.skerry.api.admin;
+
+import io.skerry.api.params.Database;
+import io.skerry.api.read.ReadApi;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.control.GatewayLink;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.series.Condition;
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.Selector;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a bucket's retention through an upgrade from 0.4.0, which stored {@code grid/raw} as {@code
+ * db="grid/raw"}. It is now {@code db="grid",rp="raw"}, which other rules may match.
+ */
+public final class RenamedBuckets {
+  private static final Logger LOG = LoggerFactory.getLogger(RenamedBuckets.class);
+  private static final Duration RETRY = Duration.ofSeconds(1);
+  private static final int LEVEL_OF_OLD_NAMES = 1;
+  private static final List<String> LABELS = List.of("db", "rp");
+
+  private final NodeContext context;
+  private final GatewayLink link;
+  private final ReadApi reads;
+
+  private RenamedBuckets(NodeContext context, GatewayLink link, ReadApi reads) {
+    this.context = context;
+    this.link = link;
+    this.reads = reads;
+  }
+
+  /** Call it on the loop of a gateway that starts. It ends once every such bucket has its rules. */
+  public static void keepRetention(NodeContext context, GatewayLink link, ReadApi reads) {
+    if (context.formats().level() <= LEVEL_OF_OLD_NAMES) {
+      new RenamedBuckets(context, link, reads).look();
+    }
+  }
+
+  private void look() {
+    if (!link.lease().held() || !link.routes().complete()) {
+      retry();
+    } else if (policy().rules().stream()
+        .flatMap(rule -> rule.selector().conditions().stream())
+        .anyMatch(condition -> LABELS.contains(condition.label()))) {
+      Selection slashed = Selection.of(new Matcher(Matcher.Type.REGEX, "db", "[^/]+/.*"));
+      reads.listValues(slashed, "db", this::addRules, this::retry);
+    }
+  }
+
+  private void retry() {
+    context.loop().after(RETRY, this::look);
+  }
+
+  private Policy policy() {
+    return link.settings().get(Retention.SETTING).policy();
+  }
+
+  private void addRules(Collection<String> buckets) {
+    add(buckets.stream().flatMap(bucket -> rulesFor(bucket, policy())).toList());
+  }
+
+  private void add(List<Policy.Rule> rules) {
+    if (rules.isEmpty()) {
+      return;
+    }
+    Policy.Rule rule = rules.getFirst();
+    var change =
+        new RetentionChange(
+            Optional.of(rule.selector()),
+            Optional.of(rule.periodMillis()),
+            false,
+            Optional.empty(),
+            false);
+    link.call(
+        new AdminRequest.ChangeRetention(change, true, false),
+        reply -> {
+          if (!(reply instanceof AdminReply.Failed failed)) {
+            LOG.warn(
+                "added a rule, so that a renamed bucket keeps its period; see 'skerry retention'");
+            add(rules.subList(1, rules.size()));
+          } else if (failed.kind() == AdminReply.Failed.Kind.CONFLICT) {
+            LOG.error("a renamed bucket now has a shorter period: {}", failed);
+          } else {
+            retry();
+          }
+        });
+  }
+
+  /** The rules that keep the new name's series for as long as the old name's. None shortens. */
+  static Stream<Policy.Rule> rulesFor(String bucket, Policy policy) {
+    int slash = bucket.indexOf('/');
+    var renamed = new Database(bucket.substring(0, slash), bucket.substring(slash + 1));
+    List<Policy.Rule> before = within(policy, Map.of("db", bucket, "rp", ""));
+    List<Policy.Rule> after =
+        within(policy, Map.of("db", renamed.name(), "rp", renamed.policyLabel()));
+    if (before.equals(after)) {
+      return Stream.empty();
+    }
+    long ordinary = ofWhole(after).orElse(policy.periodMillis());
+    long shortest = ofWhole(after).orElse(new Policy(ordinary, after).shortestMillis());
+    Policy.Rule whole =
+        new Policy.Rule(new Selector(List.of()), ofWhole(before).orElse(policy.periodMillis()));
+    return Stream.concat(Stream.of(whole), before.stream().filter(rule -> !isWhole(rule)))
+        .filter(rule -> rule.periodMillis() >= ordinary && rule.periodMillis() > shortest)
+        .filter(rule -> !after.contains(rule))
+        .map(rule -> new Policy.Rule(narrowed(rule.selector(), renamed), rule.periodMillis()))
+        .filter(rule -> policy.periodOf(rule.selector()).isEmpty());
+  }
+
+  /** The rules that can match series with these labels, less their conditions on them. */
+  private static List<Policy.Rule> within(Policy policy, Map<String, String> labels) {
+    return policy.rules().stream()
+        .filter(
+            rule ->
+                rule.selector().conditions().stream()
+                    .allMatch(
+                        each -> {
+                          String value = labels.get(each.label());
+                          return value == null || each.compile().matches(value);
+                        }))
+        .map(
+            rule ->
+                new Policy.Rule(
+                    new Selector(
+                        rule.selector().conditions().stream()
+                            .filter(each -> !labels.containsKey(each.label()))
+                            .toList()),
+                    rule.periodMillis()))
+        .toList();
+  }
+
+  private static boolean isWhole(Policy.Rule rule) {
+    return rule.selector().conditions().isEmpty();
+  }
+
+  private static Optional<Long> ofWhole(List<Policy.Rule> rules) {
+    return rules.stream()
+        .filter(RenamedBuckets::isWhole)
+        .map(Policy.Rule::periodMillis)
+        .max(Long::compare);
+  }
+
+  private static Selector narrowed(Selector rest, Database name) {
+    return Selector.of(
+        Stream.concat(
+                Stream.of(
+                    Matcher.equal("db", name.name()), Matcher.equal("rp", name.policyLabel())),
+                rest.conditions().stream().map(Condition::compile))
+            .toList());
+  }
+}
