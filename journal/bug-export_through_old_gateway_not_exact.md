@@ -1,13 +1,17 @@
-# Open: `export_through_old_gateway_not_exact`
+# A copy through a gateway of 0.4.0 was not exact
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/export_through_old_gateway_not_exact.py) shows it.
+Found by an independent test.
 
-- Kind: points lost and changed in a copy, with exit 0. Promises:  (the changelog says "`skerry export` writes exact JSON lines", and warns only of `dry_run`).
-- Trigger: 0.5.0's `skerry export` reaches a gateway of 0.4.0: at any time before an upgrade's last step, or after a rollback. No fault. Needs `SKERRY_OLD_BIN`.
-- Expected: an exact file, or a refusal or warning, as `delete` and `retention` give for such a gateway.
-- Got: the old dialect, in silence. After the import, of two points in one millisecond only the later is left, under the earlier's time; integers are floats; NaN is a stale marker (seen by hand).
-  The other way round, `skerry import` of an exact file through an old gateway stores `"NaN"` as text, and refuses the other exact forms with exit 1 (seen by hand).
-- Runs: 2 of 2. Control (the upgraded gateway): holds.
-- Cause: `ExportCommand.run` sends `exact=true`, which 0.4.0 ignores, and nothing in the answer confirms it.
-- Fix: ask under a path that 0.4.0 lacks, as `/admin/deletes/dry-run` does, or require a header of the answer that confirms `exact`.
-- Same mistake: `import` (above), and by reading `restore --match`, if it writes the same lines.
+**How it showed.** During an upgrade, `skerry export` reached a gateway of 0.4.0. It and `import` exited with 0, and the copy had lost one of two points in a millisecond.
+The other way round, such a gateway stored the exact form of NaN as text.
+
+**Cause.** 0.4.0 ignores `exact=true`, and nothing in an answer confirms it.
+
+**Fix** (a6399dd2). `export` of JSON lines, `import` and `restore --match` first ask for a path that 0.4.0 lacks, and stop with the cause if the gateway does not know it.
+A header that confirms `exact` would have refused gateways of 0.5.0 too, which are exact.
+
+**Test.** `CommandFilesTest.noCopyGoesThroughAGatewayThatWouldChangeItsPoints`, which failed with the fix taken out. The line in `restore --match` has none.
+
+**Cost.** One more request. `import` refuses a gateway of 0.4.0 for any file.
+
+**What is left,** by reading. A load balancer over gateways of both releases can send the question to one and the copy to another.

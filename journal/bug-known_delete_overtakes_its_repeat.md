@@ -1,17 +1,24 @@
-# A delete that was held up on the network follows its repeat
+# A delete that was held up on the network followed its repeat
 
-**Open.** Admitted in the journal or the manual, and shown on real processes by an independent test. Packets to one gateway are lost for 3 s, on a
-connection that stays open. The delete is repeated through another, and a point is written. The first copy then arrives and takes it.
+Admitted in the journal or the manual, and shown on real processes by an independent test.
 
-**Cause.** The gateway knows only whether the connection is open, and how long the request waited after it arrived.
-[Counting that wait](bug-known_delete_waits_in_paused_gateway.md) cannot help: this request has only just arrived.
+**How it showed.** Packets to one gateway were lost for 3 s, on a connection that stayed open. The delete was repeated through another, and a point was written. The first copy then arrived and took it.
 
-**Why no exact fix exists for plain HTTP.** A client that deletes, writes, and then means to delete again on an older
-connection delivers the same bytes at the same times. One delete must run, and the other must not.
+**Cause.** The gateway knew only whether the connection was open, and how long the request had waited after it arrived.
 
-Two fixes remain. Both were argued, and neither was built:
+**No exact fix exists for plain HTTP.** A client that deletes, writes, and then means to delete again on an older connection delivers the same bytes at the same times.
+Stock clients send no id. So the second can only be refused, and asked for again.
 
-| Option | Against it |
-| --- | --- |
-| The request carries an id that its repeat shares | Prometheus' and InfluxDB's clients send none |
-| Answer 503 and close, if an equal change was made since the connection was opened or last answered | The controller must keep recent changes across a takeover, and `Confirm` needs a new field. It misses a connection whose opening was held up too |
+**Fix** (9f422525). A request cannot be older than the silence of its connection. The controller's `Confirm` says how long ago a *rival* began: the same delete, or a longer period
+for the same rule. If that was over 1 s into the silence, the answer is 503. That answer ends the silence, so a caller who is still there gets through the next time.
+
+**A first try was too wide.** It took any two different changes of retention for rivals. `RemovalScopeTest`, which uses two HTTP clients, then got a 503 in plain use.
+Drains, moves, limits and the lookback are left out for that reason: they take no points, and clients with pools of connections repeat them.
+
+**Tests.** Two in `LateChangesTest` and `HttpServerTest.aRequestCanBeAsOldAsTheSilenceOfItsConnection`, which failed with the fix taken out, and two against false alarms.
+
+**Cost.** A deliberate repeat of a delete on a pooled connection that has been idle since before the first gets one 503. `Confirm` has a new field, which 0.5.0 skips, so the guard needs
+an upgraded controller and gateway. The controller keeps up to 65,536 digests.
+
+**What is left,** by reading. A request whose connection was opened late too, or that a proxy holds back and sends on a busy one, cannot be told from a new one. After a takeover
+the controller knows only the unpurged deletes among the latest 100, and no change of retention.

@@ -1,29 +1,35 @@
 # A longer retention showed leftovers as if they were whole
 
-Admitted in [the journal](retention.md#recovery), and shown on real processes by an independent test.
-
-**Still open.** A query now warns, but its sum is as short as it was.
+Admitted in [the journal](retention.md#recovery), and shown on real processes by an independent test. **Fixed for `skerry retention` and its endpoint, and open for `--retention` on `up` and `init`.**
 
 **How it showed.** Under a retention of 1h with a grace of 1 s, one of two files of an old hour was dropped. After `retention forever`, a
 sum over that hour gave 100 for 200, with no sign that anything was missing.
 
-**Cause.** Reads knew only today's cutoff, and not how far compaction had been allowed to drop.
+**Cause.** Compaction drops expired points file by file, and a longer period showed whatever it had not reached.
 
-**What was done** (144573e9). A change that lengthens retention records that time, in the same version of the settings. A query that reads from
-before it has a warning in its answer. The sum is still that of the points that are left: the others were dropped as the operator asked.
+**First** (144573e9), such a query got a warning. Its sum was as short as before.
+
+**Fix** (e66bdb6a). If a change lets files keep a series for longer, the controller stops the retention clock, deletes that series' points from before the old
+period and its grace, waits until every region has applied that, and only then stores the change. Until then gateways refuse those times, so the delete can take no backfill.
+`Leftovers` spells "the series that no longer rule matches" as selectors with negated conditions, so no format changed and nothing waits for `--finalize`.
+
+The delete has no audit line. With one, the next purge would make an erasure of it, and no restore could bring the expired time back.
 
 | Not chosen | Because |
 | --- | --- |
-| Go on hiding all before that time | It hides a backfill too, which is the usual reason to lengthen retention |
-| Delete the leftovers as part of the change | The command that undoes a mistake would destroy what it could still save, and the delete could take a backfill that a gateway had just acknowledged. Selectors also cannot say "the series that match no rule" |
+| Never read below the horizon that expiry has passed | It bars a backfill and `restore --match` for good, which are the usual reasons to lengthen retention |
+| Record the old cutoffs in each manifest | That is a tombstone in a new format |
+| Delete only when the new period shows the leftovers | A small step would forget the old cutoff, and a second would show them |
 
-**Tests.** `RetentionGapsTest` on a real cluster, which failed without the warning, and a case in `RetentionTest` for the bounds.
+**Tests.** The simulator's `LENGTHENED_RETENTION` has a second round, and `RetentionGapsTest` restores the hidden time after a purge. Both failed with the fix taken out.
+`LeftoversTest` compares the deletes with the cutoffs for 1,000 seeded pairs of policies. `CutOffNodesTest` expected a longer period to succeed while a region's only node was cut off, which is
+when its leftovers would show. That case now lengthens as a start's flag does, and two new ones show the wait.
 
-**Cost.** One more setting, which 0.5.0 carries along and ignores.
+**Cost.** Points past their grace that compaction had not reached can no longer be saved by a longer period. Such a change flushes every region, waits for one that is down, and is followed
+by a purge. Undoing a mistake within its grace, back to the earlier period, needs no delete.
 
-**What is left.** Exports and look-ups list what is stored, with no warning. The time is one for all series and says what may have been
-dropped, so the warning also shows where nothing was, and after a backfill. A lengthening that 0.5.0 made is not on record.
+**What is left.** These show leftovers, with the warning:
 
-A whole fix would have each region record the old cutoffs in its manifest, as it does a delete, so that they go on hiding points in the files
-from before the change and in no later ones. Gateways could take older points only after every region had done so. That is a new
-manifest format and a change in two steps, and was not tried.
+- `--retention` on `up` or `init`, as a script shows. It changes the settings behind the controller. A delete that it stored with them could take the first backfill, and leaving the change to the controller
+  would refuse that backfill with 400 on a cluster that says it is ready. Neither was built.
+- By reading: rules that need over 1,000 selectors, a controller of 0.5.0, and a lengthening within the grace of a removed rule whose selector a purge has blurred.

@@ -1,13 +1,18 @@
-# Open: `upgrade_puts_bucket_under_other_rule`
+# An upgrade put a bucket under another's rule
 
-Found by an independent test, whose note follows. The changelog now has the step, and the product still does nothing about it. [Its script](../testing/known-bugs/scripts/upgrade_puts_bucket_under_other_rule.py) shows it.
+Found by an independent test.
 
-- Kind: acknowledged points expire after an upgrade that follows the changelog. Needs `SKERRY_OLD_BIN`.
-- Trigger: under 0.4.0, a rule `{db="grid"}` and a bucket `grid/billing` that the longer default governs. Then the rolling upgrade. No fault.
-- Expected: that bucket's points are kept as long as before, or the changelog says what to do.
-- Got: the changelog does announce the new names, but asks only to repeat rules that are on the old name, and there is none. New points are `db="grid",rp="billing"`, so the short rule takes them: 204, and gone at its period.
-  Late points get 400. Points under the old name are untouched; by the same 400 the changelog's `export | sed | import` would leave them out, before its "delete `{db="grid/raw"}`" (not run).
-- Runs: 2 of 2. Control (a bucket with no slash): holds.
-- Cause: `Database.of` splits the bucket, and nothing compares the rule that governs the old name with that of the new.
-- Fix: have the changelog say to give each renamed bucket a rule with its present period, whatever rule or default sets that, and to check the import's exit code before the delete. Better, list a problem while a rule on `db="X"` is shorter than what governs a stored `db="X/..."`.
-- Same mistake (read): tokens confined to `grid`, and deletes and queries of `{db="grid"}`, now reach the other bucket's points too.
+**How it showed.** Under 0.4.0, `{db="grid"}` had a short rule, and the bucket `grid/billing` was kept for ever by the default. After the upgrade its new points were
+`db="grid",rp="billing"`. They got 204 and expired after an hour, and late ones got 400.
+
+**Cause.** Since 0.5.0 `Database.of` splits the bucket, and nothing compared the rules of the two names. The changelog first got a step for it.
+
+**Fix** (cca36dd2). A gateway that starts at 0.4.0's format level, in a cluster with a rule on `db` or `rp`, lists the stored values of `db` that have a slash. Where the new name would be kept
+for less time, it adds a rule with the old period, and logs that. It never shortens a period, or replaces a rule with that selector. Keeping the old name instead would rename the bucket a second time for those who run 0.5.0.
+
+**Tests.** `UnfinalizedRemovalTest.aBucketThatIsRenamedKeepsItsPeriod`, which failed with the fix taken out, and `RenamedBucketsTest` for the rules.
+
+**Cost.** One look-up at each such start. An added rule may keep more than was meant: it also covers what was written with `db=grid&rp=billing`, and for `grid/autogen` all of `grid`'s default policy.
+
+**What is left,** by reading. Late points can get 400 in the moment before the rule is there. A cluster that was finalized on 0.5.0 is not looked at, nor is a bucket with no stored point, and the limit of 64 rules holds.
+Tokens, queries and deletes for `grid` reach the renamed bucket, as the changelog says.
