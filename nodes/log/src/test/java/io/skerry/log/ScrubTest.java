@@ -52,6 +52,21 @@ class ScrubTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 10, ENTRIES})
+  void oneEntryDamagedBelowEachReplicasPageCacheInTurnSurvives(int sequence) {
+    byte[] entry = History.entry(0, 1, sequence, PADDING).toArray();
+    for (String id : cluster.ids()) {
+      assertThat(cluster.host(id).disk().corruptEveryBelowTheCache(entry)).isPositive();
+      awaitScrub();
+    }
+    assertThat(cluster.sum("skerry_log_damaged_total")).isGreaterThanOrEqualTo(3);
+    cluster.ids().forEach(id -> cluster.host(id).losePower());
+    cluster.ids().forEach(cluster::start);
+    cluster.awaitReady();
+    assertThat(client.readAll(0, 4096)).isEqualTo(ENTRIES);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 40})
   void damageToEveryFileOfEachRunningReplicaInTurnSurvives(int bitsInEachFile) {
     for (String id : cluster.ids()) {

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -146,11 +147,20 @@ public final class SimDisk {
 
   /** Flips a bit wherever a file holds these bytes, and says in how many places. */
   public int corruptEvery(byte[] bytes) {
+    return atEvery(bytes, (file, position) -> file.flipBit(position, 0));
+  }
+
+  /** The same for synced bytes, but on the device alone. The page cache keeps them sound. */
+  public int corruptEveryBelowTheCache(byte[] bytes) {
+    return atEvery(bytes, SimFile::flipDurableBit);
+  }
+
+  private int atEvery(byte[] bytes, ObjIntConsumer<SimFile> damage) {
     int places = 0;
     for (SimFile file : files.values()) {
       for (int at = 0; at + bytes.length <= file.size(); at++) {
         if (Arrays.equals(file.content(), at, at + bytes.length, bytes, 0, bytes.length)) {
-          file.flipBit(at + bytes.length - 1, 0);
+          damage.accept(file, at + bytes.length - 1);
           places++;
         }
       }
@@ -196,7 +206,17 @@ public final class SimDisk {
         files.put(name, file);
         noteDirectory();
       }
-      return new Handle(process, file);
+      return new Handle(process, file, true);
+    }
+
+    @Override
+    public DiskFile openUncached(String name) throws IOException {
+      process.beforeBlockingCall();
+      SimFile file = files.get(name);
+      if (file == null) {
+        throw new NoSuchFileException(name);
+      }
+      return new Handle(process, file, false);
     }
 
     @Override
@@ -238,9 +258,11 @@ public final class SimDisk {
   private final class Handle implements DiskFile {
     private final SimProcess process;
     private final SimFile file;
+    private final boolean cached;
     private boolean closed;
 
-    Handle(SimProcess process, SimFile file) {
+    Handle(SimProcess process, SimFile file, boolean cached) {
+      this.cached = cached;
       this.process = process;
       this.file = file;
     }
@@ -265,7 +287,8 @@ public final class SimDisk {
       if (position + length > file.size()) {
         throw new EOFException();
       }
-      System.arraycopy(file.content(), (int) position, into, offset, length);
+      System.arraycopy(
+          cached ? file.content() : file.uncachedContent(), (int) position, into, offset, length);
     }
 
     @Override

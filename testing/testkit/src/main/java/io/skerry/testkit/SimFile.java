@@ -89,6 +89,23 @@ final class SimFile {
     }
   }
 
+  /** Readers go on seeing the cached bit, until the power is lost. */
+  void flipDurableBit(int position) {
+    durable.array()[position] ^= 1;
+  }
+
+  /** The content as a read that passes the cache sees it, which first writes out any change. */
+  byte[] uncachedContent() {
+    return unsynced.isEmpty() ? durable.array() : withUnsynced();
+  }
+
+  private byte[] withUnsynced() {
+    ByteWriter content = new ByteWriter(visible.size());
+    content.write(durable.slice());
+    unsynced.forEach(change -> apply(change, content));
+    return content.array();
+  }
+
   private void change(Change change) {
     apply(change, visible);
     unsynced.add(change);

@@ -12,6 +12,11 @@ public interface Disk {
   /** Opens a file for reading and writing, creating it if needed. */
   DiskFile open(String name) throws IOException;
 
+  /** Opens a file that exists, to read what the device holds and not what is cached in memory. */
+  default DiskFile openUncached(String name) throws IOException {
+    return open(name);
+  }
+
   /** The names of all files, sorted. */
   List<String> list() throws IOException;
 

@@ -42,6 +42,17 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public DiskFile openUncached(String name) throws IOException {
+    Path path = directory.resolve(name);
+    try {
+      return new DirectFile(path, Math.toIntExact(volume.getBlockSize()));
+    } catch (IOException | UnsupportedOperationException refused) {
+      // Some file systems, such as those in memory, have no direct reads. That is no damage.
+      return new LocalFile(path, READ);
+    }
+  }
+
+  @Override
   public List<String> list() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.map(file -> String.valueOf(file.getFileName())).sorted().toList();

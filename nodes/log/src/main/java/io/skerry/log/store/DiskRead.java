@@ -15,6 +15,11 @@ final class DiskRead {
 
   private static final int MAX_SPAN_BYTES = 1 << 20;
 
+  /** One of a disk's ways to open a file. */
+  interface Opener {
+    DiskFile open(String name) throws IOException;
+  }
+
   /**
    * Part of an extent, as it was when the read was planned.
    *
@@ -51,7 +56,7 @@ final class DiskRead {
       return of(extent, extent.firstLive(), (int) (extent.last() - extent.firstLive() + 1));
     }
 
-    byte[] loadSlots(Disk disk) throws IOException {
+    byte[] loadSlots(Opener disk) throws IOException {
       int from = skipped * Slots.BYTES;
       int length = count * Slots.BYTES;
       if (slots != null) {
@@ -117,7 +122,7 @@ final class DiskRead {
   }
 
   private byte[] slotsOf(Piece piece) throws IOException {
-    byte[] slots = piece.loadSlots(disk);
+    byte[] slots = piece.loadSlots(disk::open);
     bytesRead += piece.slots == null ? slots.length : 0;
     return slots;
   }

@@ -1,7 +1,6 @@
 package io.skerry.log.store;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,7 +39,7 @@ final class FileCheck {
     }
   }
 
-  private final Disk disk;
+  private final DiskRead.Opener disk;
   private final StoredFile stored;
   private final long syncedBytes;
   private final Slots checker = new Slots();
@@ -50,7 +49,7 @@ final class FileCheck {
   private long bytesRead;
 
   /** Built on the loop. What is not yet synced is left for a later check. */
-  FileCheck(Disk disk, StoredFile stored) {
+  FileCheck(DiskRead.Opener disk, StoredFile stored) {
     this.disk = disk;
     this.stored = stored;
     syncedBytes = stored.syncedBytes();

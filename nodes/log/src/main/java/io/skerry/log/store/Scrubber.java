@@ -1,6 +1,7 @@
 package io.skerry.log.store;
 
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Disk;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import java.util.ArrayDeque;
@@ -15,7 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Checks a node's live files over and over, so that damage is repaired while other replicas still
  * have good copies. The first pass runs flat out and the node is not ready without it. Later ones
- * are paced.
+ * are paced, and read past the page cache, which would hide a bad sector until the machine
+ * restarts.
  *
  * <p>A damaged entry is marked in its {@link Extent}, which makes the replica fetch it from a peer.
  * Other damage in the files that a start would replay is left behind by beginning a new segment.
@@ -132,7 +134,8 @@ final class Scrubber {
     boolean withFraming =
         file.kind != StoredFile.Kind.JOURNAL
             || file.generation >= Math.max(firstOwnSegment, catalog.imageGeneration());
-    FileCheck job = new FileCheck(context.disk(), file);
+    Disk disk = context.disk();
+    FileCheck job = new FileCheck(firstPassDone ? disk::openUncached : disk::open, file);
     checking = true;
     file.readers++;
     pieces.forEach(piece -> piece.slotFile().readers++);
