@@ -34,6 +34,7 @@ final class Output {
 
   private final Effort effort = new Effort();
 
+  private RecentPoints.@Nullable Claims claims;
   private int rowsBytesMax = Limits.ROWS_BYTES;
   private int causesMax = CAUSES_KEPT;
   private int rejected;
@@ -54,6 +55,15 @@ final class Output {
       onLarge.run();
     }
     return rows.reserve(ROW_ROOM_BYTES);
+  }
+
+  void setClaims(RecentPoints.Claims next) {
+    claims = next;
+  }
+
+  /** Null if requests are not compared with each other. */
+  RecentPoints.@Nullable Claims claims() {
+    return claims;
   }
 
   Effort effort() {
@@ -176,6 +186,10 @@ final class Output {
   }
 
   void reset() {
+    if (claims != null) {
+      // Those of a first pass over the body.
+      claims.withdraw();
+    }
     effort.reset();
     causesMax = CAUSES_KEPT;
     rowsBytesMax = Limits.ROWS_BYTES;

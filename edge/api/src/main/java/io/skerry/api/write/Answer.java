@@ -4,6 +4,7 @@ import io.skerry.control.GatewayLink;
 import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.limits.Sender;
 import io.skerry.ingest.Parsed;
+import io.skerry.ingest.RecentPoints;
 import io.skerry.rows.RoutedRows;
 import io.skerry.runtime.http.HttpExchange;
 import java.time.Duration;
@@ -23,13 +24,19 @@ record Answer(
     boolean hasUntimedLines,
     String addedMetric,
     Style style,
-    GatewayLink link)
+    GatewayLink link,
+    RecentPoints.Claims claims)
     implements Sender {
 
   /** An operator may raise a limit, so a sender is never told to stay away for longer. */
   private static final int RETRY_SECONDS_MAX = 30;
 
-  Answer(HttpExchange exchange, Parsed parsed, Style style, GatewayLink link) {
+  Answer(
+      HttpExchange exchange,
+      Parsed parsed,
+      Style style,
+      GatewayLink link,
+      RecentPoints.Claims claims) {
     this(
         exchange,
         ownPoints(parsed.addedMetric(), parsed.rows()),
@@ -38,7 +45,8 @@ record Answer(
         parsed.hasUntimedLines(),
         parsed.addedMetric(),
         style,
-        link);
+        link,
+        claims);
   }
 
   /** Answers that the request may be sent again. */
@@ -71,6 +79,7 @@ record Answer(
 
   @Override
   public void onOverLimit(String cause, Duration wait) {
+    claims.withdraw();
     long seconds = Math.min(wait.toSeconds() + 1, RETRY_SECONDS_MAX);
     refuse(exchange.setHeader("retry-after", Long.toString(seconds)), style, cause);
   }
@@ -96,6 +105,7 @@ record Answer(
 
   @Override
   public @Nullable Sender withoutPoints(int leftOut, String cause) {
+    claims.withdraw();
     if (!new WriteParameters(exchange).acceptsPartial()) {
       style.failed(exchange, 400, "nothing was stored, as accept_partial is false: " + cause);
       return null;
@@ -108,14 +118,18 @@ record Answer(
         hasUntimedLines,
         addedMetric,
         style,
-        link);
+        link,
+        claims);
   }
 
   @Override
   public void onResult(WriteResult result) {
     switch (result) {
       case WriteResult.Stored _ -> style.stored(exchange, points, rejected, causes);
-      case WriteResult.Refused refused -> refuse(exchange, style, link.explain(refused.cause()));
+      case WriteResult.Refused refused -> {
+        claims.withdraw();
+        refuse(exchange, style, link.explain(refused.cause()));
+      }
       case WriteResult.InDoubt doubt ->
           style.failed(exchange, 504, inDoubt(hasUntimedLines, link.explain(doubt.cause())));
     }

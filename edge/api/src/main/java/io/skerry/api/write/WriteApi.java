@@ -17,6 +17,7 @@ import io.skerry.ingest.Limits;
 import io.skerry.ingest.OtlpEncoding;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
+import io.skerry.ingest.RecentPoints;
 import io.skerry.ingest.WriteParser;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
@@ -25,6 +26,7 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
+import io.skerry.series.retention.Deletes;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -58,6 +60,8 @@ public final class WriteApi {
   private final PartitionWatch partitionWatch;
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
+  private final RecentPoints recentPoints = new RecentPoints();
+  private Deletes deletes = Deletes.NONE;
   private volatile String replicaLabel = "";
   private volatile Duration lookback = Duration.ZERO;
 
@@ -89,6 +93,12 @@ public final class WriteApi {
   private void update(ClusterSettings settings) {
     lookback = Duration.ofMillis(settings.get(Lookback.SETTING));
     replicaLabel = settings.get(Replicas.LABEL);
+    Deletes latest = settings.get(Deletes.SETTING);
+    if (latest.lastId() != deletes.lastId()
+        || latest.appliedThrough() != deletes.appliedThrough()) {
+      deletes = latest;
+      recentPoints.forget();
+    }
   }
 
   public List<Route> routes() {
@@ -199,13 +209,24 @@ public final class WriteApi {
     }
 
     private void post(WriteParser parser, Slice body) {
+      RecentPoints.Claims claims = recentPoints.newRequest();
+      try {
+        mailbox.post(letterOf(parser, body, claims));
+      } catch (RuntimeException | Error unposted) {
+        claims.withdraw();
+        throw unposted;
+      }
+    }
+
+    private Mailbox.Letter letterOf(WriteParser parser, Slice body, RecentPoints.Claims claims) {
       WriteParameters parameters = new WriteParameters(exchange);
       boolean acceptsPartial = parameters.acceptsPartial();
       parser.setExpiry(expiry.current());
+      parser.setClaims(claims);
       parser.setOtlpRowsBytes(otlpRowsBytes);
       Parsed parsed = decoder.decode(parser, parameters, body);
       rejectedLines.add(parsed.rejected());
-      Answer answer = new Answer(exchange, parsed, style, link);
+      Answer answer = new Answer(exchange, parsed, style, link, claims);
       if (parsed.rejected() > 0 && !acceptsPartial) {
         throw new HttpException(
             400, "nothing was stored, as accept_partial is false: " + answer.causes());
@@ -216,7 +237,7 @@ public final class WriteApi {
               ? parsed.rows()
               : Replicas.mark(parsed.rows(), replicaLabel, formatLevel.getAsInt(), partitioner);
       partitionWatch.note(parsed.unpartitioned());
-      mailbox.post(new Mailbox.Letter(rows, arrivedNanos, answer));
+      return new Mailbox.Letter(rows, arrivedNanos, answer);
     }
 
     @Override
