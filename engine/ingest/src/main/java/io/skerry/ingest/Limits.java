@@ -54,6 +54,6 @@ public final class Limits {
    * histogram repeats the whole resource, so a collector's usual batch comes to over 100 MiB.
    */
   public static int otlpRowsBytes(long bufferBytes) {
-    return (int) Math.min((64 << 20) + bufferBytes / 4, 256 << 20);
+    return Math.clamp(bufferBytes / 3, ROWS_BYTES, 256 << 20);
   }
 }

@@ -97,14 +97,14 @@ class DecodedCostTest {
       IntStream.range(0, 14).forEach(bound -> point.addExplicitBounds(bound).addBucketCounts(1));
     }
     Slice body = request(resource);
-    parser.setOtlpRowsBytes(Limits.otlpRowsBytes(0));
+    parser.setOtlpRowsBytes(Limits.otlpRowsBytes(512 << 20));
     assertTooLarge(() -> otlp(body), "one region's share");
 
     parser = new WriteParser(new Partitioner(4, List.of()));
-    parser.setOtlpRowsBytes(Limits.otlpRowsBytes(0));
+    parser.setOtlpRowsBytes(Limits.otlpRowsBytes(512 << 20));
     assertThat(otlp(body).rows().points()).isEqualTo(4096 * 16);
-    parser.setOtlpRowsBytes(50 << 20);
-    assertTooLarge(() -> otlp(body), (50 << 20) + " bytes");
+    parser.setOtlpRowsBytes(Limits.otlpRowsBytes(64 << 20));
+    assertTooLarge(() -> otlp(body), Limits.ROWS_BYTES + " bytes");
   }
 
   private static ResourceMetrics.Builder gauges(int points) {
