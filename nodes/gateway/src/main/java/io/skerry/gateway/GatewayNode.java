@@ -10,6 +10,7 @@ import io.skerry.base.env.Network;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.RouteTable;
 import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.logclient.GatewayWitness;
 import io.skerry.logclient.Receipts;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Partitioner;
@@ -57,6 +58,7 @@ public final class GatewayNode implements Node {
   private final WriteMeters meters;
   private final GatewayLink link;
   private final Network.Channel<WriteMessage> channel;
+  private final GatewayWitness witness;
   private final UnconfirmedRoutes unconfirmedRoutes;
   private final List<Runnable> beforeTick = new ArrayList<>();
   private @Nullable Sender sender;
@@ -95,6 +97,7 @@ public final class GatewayNode implements Node {
     ticks = new TickTimer(loop, settings.coalesce(), this::tick);
     channel = context.network().open(WriteMessage.PROTOCOL, new Replies());
     context.network().open(Receipts.PROTOCOL, (_, receipts) -> onReceipts(receipts));
+    witness = new GatewayWitness(context.network());
     unconfirmedRoutes = new UnconfirmedRoutes(loop, routes(), this::probe);
     link.routes().onChange(this::rerouted);
     link.routes().onSplit(this::onSplit);
@@ -353,6 +356,7 @@ public final class GatewayNode implements Node {
     if (current != null
         && receipts.recipient()
             == WriteMessage.recipientId(current.identity.slot(), current.identity.generation())) {
+      witness.onAcknowledged(receipts.points());
       current.retransmitter.acknowledge(receipts.parts());
       retryWaiting();
     }
@@ -365,6 +369,7 @@ public final class GatewayNode implements Node {
       // keeps breaking, each resend would draw replies that each cause another.
       destinations.forEachRegionOf(peer, retransmitter::pause);
     }
+    witness.onAcknowledged(reply.points());
     retransmitter.acknowledge(reply.done());
     reply.notices().forEach(notice -> onNotice(from, notice, retransmitter));
     // After the notices, since this room no longer closes the regions that they send elsewhere.

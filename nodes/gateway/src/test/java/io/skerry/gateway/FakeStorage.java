@@ -134,7 +134,16 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
     channel.send(
         to,
         new WriteMessage.Reply(
-            slot, generation, done, notices, room, clockNanos, periods, false, takesInquiries));
+            slot,
+            generation,
+            done,
+            notices,
+            room,
+            clockNanos,
+            periods,
+            false,
+            takesInquiries,
+            List.of()));
   }
 
   private WriteMessage.Notice whoLeads(int id) {

@@ -83,6 +83,7 @@ public final class LogNode implements Node {
             settings,
             new LogStore(context, settings, contents, replicas),
             directory,
+            replicas.all(),
             peers,
             clients,
             metrics.counter(
@@ -193,7 +194,7 @@ public final class LogNode implements Node {
       appends.forEach(append -> onClientMessage(from, append));
     } else if (message instanceof LogMessage.Testimony testimony && exists(testimony.topic())) {
       Optional.ofNullable(replicas.of(testimony.topic()))
-          .ifPresent(replica -> replica.rollbackGuard().onTestimony(from, testimony.sightings()));
+          .ifPresent(replica -> replica.rollbackGuard().onTestimony(from, testimony));
     } else if (message instanceof LogMessage.Read read
         && read.replay()
         && read.maxBytes() == 0

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ public interface Log {
    * asks the owners that it remembers, so a former owner must be able to say that it was replaced.
    */
   void sight(int region, RegionState state);
+
+  /** Where a topic last committed an append of this process, as far as it has heard. */
+  Optional<CommitPoint> lastCommit(int topic);
 
   /**
    * Tries to take the epoch after {@code expectedEpoch}. A cancelled claim may still take effect. A

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -41,6 +42,8 @@ public final class LogClient implements Log {
 
   /** The furthest that answers have shown each region, apart from what its writer knows. */
   private final Map<Integer, Sighting> sightings = new HashMap<>();
+
+  private final CommitPoints commits = new CommitPoints();
 
   private Loop.@Nullable Timer lazyTick;
 
@@ -180,12 +183,18 @@ public final class LogClient implements Log {
     sightings.merge(region, Sighting.of(region, state), Sighting::furthest);
   }
 
+  @Override
+  public Optional<CommitPoint> lastCommit(int topic) {
+    return commits.latest(topic);
+  }
+
   private LogMessage.Testimony testimony(int topic) {
     return new LogMessage.Testimony(
         topic,
         Stream.concat(sightings.values().stream(), writers.values().stream().map(Writer::seen))
             .filter(seen -> context.cluster().topicOf(seen.region()) == topic)
-            .toList());
+            .toList(),
+        commits.of(topic));
   }
 
   @Override
@@ -275,6 +284,9 @@ public final class LogClient implements Log {
       unansweredTicks = 0;
       switch (message) {
         case LogMessage.Reply reply -> {
+          if (reply instanceof LogMessage.Appended appended) {
+            commits.addAll(appended.points());
+          }
           // Followers answer replays too, so only a redirection says who leads.
           if (!replays.onReply(from, reply) || reply instanceof LogMessage.Redirect) {
             withLink(reply.topic(), link -> link.onReply(from, reply));
@@ -293,7 +305,10 @@ public final class LogClient implements Log {
             }
           }
         }
-        case LogMessage.Committed committed -> sender.batchesTo(from).onCommitted(committed);
+        case LogMessage.Committed committed -> {
+          commits.addAll(committed.points());
+          sender.batchesTo(from).onCommitted(committed);
+        }
         case LogMessage.Spill(long batch) -> {
           if (sender.batchesTo(from).awaits(batch)) {
             sender.batchesTo(from).spill();

@@ -132,7 +132,8 @@ public sealed interface LogMessage {
    * so it is held back for a while, or until another answer goes to the same client.
    */
   @Tag(16)
-  record Committed(long[] batches, boolean receiptsSent) implements LogMessage {
+  record Committed(long[] batches, boolean receiptsSent, List<CommitPoint> points)
+      implements LogMessage {
     public static final Duration DELAY = Duration.ofSeconds(1);
   }
 
@@ -146,7 +147,8 @@ public sealed interface LogMessage {
    * @param takesBatches whether the topic's next records may come in a {@link Batch}
    */
   @Tag(10)
-  record Appended(int topic, long id, List<Refusal> refusals, boolean takesBatches)
+  record Appended(
+      int topic, long id, List<Refusal> refusals, boolean takesBatches, List<CommitPoint> points)
       implements Reply {}
 
   /** A region whose records met another epoch or left a gap, in this append or another client's. */
@@ -208,11 +210,15 @@ public sealed interface LogMessage {
   @Tag(22)
   record Leading(int topic) implements LogMessage {}
 
-  /** To a client, from a replica that has started since it last heard its {@link Testimony}. */
+  /**
+   * To a client or gateway, from a replica that has started since it last heard its {@link
+   * Testimony}.
+   */
   @Tag(60)
   record Summons(int topic) implements LogMessage {}
 
   /** How far the client has seen the topic's regions committed. A region may be listed twice. */
   @Tag(61)
-  record Testimony(int topic, List<Sighting> sightings) implements LogMessage {}
+  record Testimony(int topic, List<Sighting> sightings, List<CommitPoint> points)
+      implements LogMessage {}
 }

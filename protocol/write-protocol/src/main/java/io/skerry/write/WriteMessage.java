@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Protocol;
+import io.skerry.logclient.CommitPoint;
 import java.time.Duration;
 import java.util.List;
 
@@ -63,6 +64,7 @@ public sealed interface WriteMessage {
    * @param takesNumbers whether the node reads {@link Numbered} frames, and has the memory to give
    *     notice before it forgets their numbers
    * @param takesInquiries whether the node answers an {@link Inquiry}
+   * @param points how far the topics of the parts that are done have committed
    */
   @Tag(2)
   record Reply(
@@ -74,7 +76,8 @@ public sealed interface WriteMessage {
       long clockNanos,
       int periods,
       boolean takesNumbers,
-      boolean takesInquiries)
+      boolean takesInquiries,
+      List<CommitPoint> points)
       implements WriteMessage {}
 
   /**

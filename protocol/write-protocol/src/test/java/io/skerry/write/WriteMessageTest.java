@@ -6,6 +6,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Codec;
 import io.skerry.base.env.Address;
+import io.skerry.logclient.CommitPoint;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Numbering;
@@ -78,7 +79,8 @@ class WriteMessageTest {
             -11,
             12,
             true,
-            true);
+            true,
+            List.of(new CommitPoint(13, 14, 15)));
     assertThat(overTheWire(reply)).isEqualTo(reply);
   }
 

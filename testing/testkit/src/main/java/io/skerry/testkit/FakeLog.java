@@ -138,7 +138,7 @@ public final class FakeLog {
       }
     }
     return new LogMessage.Appended(
-        append.topic(), append.id(), List.copyOf(refusals.values()), false);
+        append.topic(), append.id(), List.copyOf(refusals.values()), false, List.of());
   }
 
   private void publish(int id, long epoch, Checkpoint next) {

@@ -3,6 +3,7 @@ package io.skerry.log.raft;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.AppendRecords;
+import io.skerry.logclient.CommitPoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,8 +65,8 @@ final class BatchedAppends {
    * @param shortOfRoom a topic whose disks are nearly full, or -1. Then no receipt is sent, since
    *     gateways must first hear from their storage nodes that they are to admit no more
    */
-  void onApplied(long index, Set<Integer> refused, int shortOfRoom) {
-    if (proposals.isEmpty() || proposals.getFirst().index != index) {
+  void onApplied(CommitPoint point, Set<Integer> refused, int shortOfRoom) {
+    if (proposals.isEmpty() || proposals.getFirst().index != point.index()) {
       return;
     }
     Proposal proposal = proposals.removeFirst();
@@ -73,12 +74,18 @@ final class BatchedAppends {
     int end = 0;
     for (Stretch stretch : proposal.stretches) {
       Clients.Outbox receipts = shortOfRoom < 0 ? stretch.receipts() : null;
+      boolean stored = false;
       for (end += stretch.bytes(); cursor.end() < end && cursor.next(); ) {
-        if (!refused.isEmpty() && refused.contains(cursor.region())) {
+        boolean wasRefused = !refused.isEmpty() && refused.contains(cursor.region());
+        stored |= !wasRefused;
+        if (wasRefused) {
           stretch.batch().fail();
         } else if (receipts != null) {
           receipts.add(cursor.region(), stretch.cut());
         }
+      }
+      if (stored) {
+        stretch.tell(point);
       }
       if (shortOfRoom >= 0) {
         stretch.batch().withholdReceipts(shortOfRoom);

@@ -6,6 +6,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
+import io.skerry.logclient.CommitPoint;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.logclient.Receipts;
@@ -27,9 +28,25 @@ public final class Clients implements Network.Channel<LogMessage> {
   private static final long DELAY_NANOS = LogMessage.Committed.DELAY.toNanos();
   private static final int MAX_RECIPIENTS_KEPT = 256;
 
+  /** The last commit in each topic that the next message to some process tells of. */
+  private static final class Points {
+    private final Map<Integer, CommitPoint> byTopic = new HashMap<>();
+
+    void add(CommitPoint point) {
+      byTopic.put(point.topic(), point);
+    }
+
+    List<CommitPoint> take() {
+      List<CommitPoint> all = List.copyOf(byTopic.values());
+      byTopic.clear();
+      return all;
+    }
+  }
+
   /** A client that sends batches, and those that are committed without its knowing. */
   private static final class Appender {
     final Address address;
+    final Points points = new Points();
     long[] untold = new long[16];
     int count;
     long untoldSinceNanos;
@@ -69,6 +86,10 @@ public final class Clients implements Network.Channel<LogMessage> {
       open++;
     }
 
+    void at(CommitPoint point) {
+      client.points.add(point);
+    }
+
     void settle() {
       if (--open > 0 || failed) {
         return;
@@ -76,7 +97,8 @@ public final class Clients implements Network.Channel<LogMessage> {
       if (receiptsSent) {
         holdBack(client, id, number <= client.hurried);
       } else {
-        send(client.address, new LogMessage.Committed(new long[] {id}, false));
+        send(
+            client.address, new LogMessage.Committed(new long[] {id}, false, client.points.take()));
       }
     }
 
@@ -97,9 +119,14 @@ public final class Clients implements Network.Channel<LogMessage> {
   final class Outbox {
     private final Recipient recipient;
     private final ByteWriter parts = new ByteWriter();
+    private final Points points = new Points();
 
     private Outbox(Recipient recipient) {
       this.recipient = recipient;
+    }
+
+    void at(CommitPoint point) {
+      points.add(point);
     }
 
     void add(int region, long cut) {
@@ -214,7 +241,8 @@ public final class Clients implements Network.Channel<LogMessage> {
   private void endTurn() {
     for (Outbox outbox : filled) {
       Recipient to = outbox.recipient;
-      receipts.send(to.address(), new Receipts(to.id(), outbox.parts.slice()));
+      receipts.send(
+          to.address(), new Receipts(to.id(), outbox.parts.slice(), outbox.points.take()));
       outbox.parts.reset();
     }
     filled.clear();
@@ -229,7 +257,7 @@ public final class Clients implements Network.Channel<LogMessage> {
     if (client.count > 0) {
       long[] ids = Arrays.copyOf(client.untold, client.count);
       client.count = 0;
-      channel.send(client.address, new LogMessage.Committed(ids, true));
+      channel.send(client.address, new LogMessage.Committed(ids, true, client.points.take()));
     }
   }
 }

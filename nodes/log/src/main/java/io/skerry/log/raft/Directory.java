@@ -37,7 +37,10 @@ public final class Directory {
   private static final int PRUNING_LEVEL = 2;
 
   private record Reading(
-      RegionLayout layout, Map<Integer, StoredMembership> memberships, List<Incarnation> nodes) {}
+      RegionLayout layout,
+      Map<Integer, StoredMembership> memberships,
+      List<Incarnation> nodes,
+      List<NodeInfo> gateways) {}
 
   private final NodeContext context;
   private final Runnable onRead;
@@ -45,6 +48,7 @@ public final class Directory {
   private final Set<Integer> publishing = new HashSet<>();
   private Map<Integer, StoredMembership> memberships = Map.of();
   private List<Incarnation> logNodes = List.of();
+  private List<NodeInfo> gateways = List.of();
   private RegionLayout layout;
   private RegionLayout wantedLayout;
   private int freshTicks;
@@ -76,6 +80,11 @@ public final class Directory {
   /** Every log node that has ever started, running or not. */
   List<NodeInfo> logNodes() {
     return logNodes.stream().map(Incarnation::node).toList();
+  }
+
+  /** The gateways that may have acknowledged a write before this process began, running or not. */
+  List<NodeInfo> gateways() {
+    return gateways;
   }
 
   /** Null if the topic has not been born. */
@@ -208,17 +217,24 @@ public final class Directory {
     ticksSinceRead = 0;
     Map<Integer, StoredMembership> before = memberships;
     List<Incarnation> nodesBefore = logNodes;
+    List<NodeInfo> gatewaysBefore = gateways;
+    boolean first = !known;
     ObjectStore store = context.store();
     RegionLayout layoutBefore = wantedLayout;
     context
         .loop()
         .offload(
             Loop.Pool.IO,
-            () ->
-                new Reading(
-                    layoutBefore,
-                    StoredMembership.latest(store, before),
-                    NodeDirectory.newest(store, Role.LOG, nodesBefore)),
+            () -> {
+              Map<Integer, StoredMembership> latest = StoredMembership.latest(store, before);
+              return new Reading(
+                  layoutBefore,
+                  latest,
+                  NodeDirectory.newest(store, Role.LOG, nodesBefore),
+                  first && !latest.isEmpty()
+                      ? NodeDirectory.list(store, Role.GATEWAY)
+                      : gatewaysBefore);
+            },
             this::finish,
             failure -> {
               reading = false;
@@ -241,6 +257,7 @@ public final class Directory {
     known = true;
     freshTicks = FRESH_TICKS;
     logNodes = result.nodes;
+    gateways = result.gateways;
     memberships = result.memberships;
     layout = result.layout;
     onRead.run();

@@ -160,6 +160,9 @@ final class Follower implements Phase {
     if (matched >= log.committed()) {
       replica.onSameHistory();
     }
+    if (log.state().applied().term() == log.term()) {
+      replica.rollbackGuard().onInService();
+    }
     if (entries.isEmpty() || outOfRoom() || durable() > acknowledged) {
       answer(from, session, true, matched);
     }

@@ -2,8 +2,10 @@ package io.skerry.log.raft;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
+import io.skerry.base.env.ObjectStore;
 import io.skerry.log.state.ProgressNote;
 import io.skerry.log.state.TopicRegions;
+import java.io.IOException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +19,20 @@ final class ProgressNotes {
   private static final int FIRST_INTERVAL_TICKS = 5;
   private static final int LAST_INTERVAL_TICKS = 100;
 
+  /** What a leader has to tell the store. One that equals the last is not stored again. */
+  interface Note {
+    void store(ObjectStore store, int topic) throws IOException;
+  }
+
+  private record OfState(ProgressNote note) implements Note {
+    @Override
+    public void store(ObjectStore store, int topic) throws IOException {
+      note.store(store, topic);
+    }
+  }
+
   private final Replica replica;
-  private ProgressNote stored = ProgressNote.NONE;
+  private Note stored = new OfState(ProgressNote.NONE);
   private int intervalTicks = FIRST_INTERVAL_TICKS;
   private int ticks;
   private boolean storing;
@@ -31,21 +45,23 @@ final class ProgressNotes {
     tick(this::ofState);
   }
 
-  private ProgressNote ofState() {
+  private Note ofState() {
     int topic = replica.log().topic();
-    return ProgressNote.of(
-        replica.log().state(), TopicRegions.of(replica.host().context().cluster(), topic).ids());
+    return new OfState(
+        ProgressNote.of(
+            replica.log().state(),
+            TopicRegions.of(replica.host().context().cluster(), topic).ids()));
   }
 
   /** Stores this note instead of one of the replica's state. */
-  void tick(Supplier<ProgressNote> current) {
+  void tick(Supplier<Note> current) {
     if (storing || ++ticks < intervalTicks) {
       return;
     }
     ticks = 0;
     NodeContext context = replica.host().context();
     int topic = replica.log().topic();
-    ProgressNote note = current.get();
+    Note note = current.get();
     if (note.equals(stored)) {
       return;
     }
@@ -55,7 +71,10 @@ final class ProgressNotes {
         .loop()
         .offload(
             Loop.Pool.BACKGROUND,
-            () -> note.store(context.store(), topic),
+            () -> {
+              note.store(context.store(), topic);
+              return note;
+            },
             done -> {
               storing = false;
               stored = done;

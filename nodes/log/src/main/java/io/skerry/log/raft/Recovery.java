@@ -36,6 +36,7 @@ final class Recovery implements Phase {
   private @Nullable Adoption adoption;
   private boolean adopted;
   private String obstacle = "";
+  private boolean disksTooOld;
   private int ticks;
 
   Recovery(Replica replica) {
@@ -131,9 +132,11 @@ final class Recovery implements Phase {
       }
     }
     Optional<Fork> fork = fork();
+    disksTooOld = false;
     if (stored == null) {
       giveBirth(blank);
     } else if (blank.size() > 1 && !stored.forced()) {
+      disksTooOld = true;
       obstacle =
           "the disks of "
               + String.join(" and ", blank)
@@ -142,6 +145,7 @@ final class Recovery implements Phase {
     } else if (fork.isPresent()) {
       resolve(fork.get(), stored.forced());
     } else if (!witnesses.isEmpty() && best.isBefore(stored.committed())) {
+      disksTooOld = true;
       obstacle =
           "every replica's disk is older than the last change of members"
               + RollbackGuard.wayOut(replica);
@@ -151,6 +155,11 @@ final class Recovery implements Phase {
     } else {
       adopt(source);
     }
+  }
+
+  /** Whether two or more of the voters' disks have been found to lack what they once held. */
+  boolean disksTooOld() {
+    return disksTooOld;
   }
 
   private Optional<Fork> fork() {

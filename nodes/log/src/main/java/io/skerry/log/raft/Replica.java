@@ -486,6 +486,10 @@ public final class Replica {
     return host;
   }
 
+  Phase phase() {
+    return phase;
+  }
+
   TopicLog log() {
     return log;
   }

@@ -11,6 +11,7 @@ import io.skerry.log.store.DiskReport;
 import io.skerry.log.store.DiskSpace;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.AppendRecords;
+import io.skerry.logclient.CommitPoint;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.RegionState;
 import java.util.ArrayDeque;
@@ -215,15 +216,15 @@ final class Requests implements TopicLog.Listener {
     if (entry.command() instanceof Command.Configure) {
       host.onChange().run();
     }
-    batched.onApplied(
-        log.committed(), verdict.refused(), leader.quorumHasPlenty() ? -1 : log.topic());
+    CommitPoint point = new CommitPoint(log.topic(), entry.term(), log.committed());
+    batched.onApplied(point, verdict.refused(), leader.quorumHasPlenty() ? -1 : log.topic());
     Promise promise = promises.peekFirst();
     if (promise == null || promise.index != log.committed()) {
       return;
     }
     promises.removeFirst();
     for (Asked asked : promise.askers) {
-      answer(asked.client, replyTo(asked.request.id(), entry, verdict));
+      answer(asked.client, replyTo(asked, entry, point, verdict));
     }
     if (!overflowed.isEmpty() && uncommitted() == 0) {
       // This has them send again now, and not when their patience ends.
@@ -233,7 +234,9 @@ final class Requests implements TopicLog.Listener {
     }
   }
 
-  private LogMessage.Reply replyTo(long id, Entry entry, TopicState.Verdict verdict) {
+  private LogMessage.Reply replyTo(
+      Asked asked, Entry entry, CommitPoint point, TopicState.Verdict verdict) {
+    long id = asked.request.id();
     TopicState state = log.state();
     return switch (entry.command()) {
       case Command.Claim claim ->
@@ -241,8 +244,23 @@ final class Requests implements TopicLog.Listener {
       case Command.Publish publish ->
           new LogMessage.State(log.topic(), id, state.region(publish.region()));
       default ->
-          new LogMessage.Appended(log.topic(), id, refusals(verdict), leader.quorumHasPlenty());
+          new LogMessage.Appended(
+              log.topic(),
+              id,
+              refusals(verdict),
+              leader.quorumHasPlenty(),
+              anyStored(asked, verdict) ? List.of(point) : List.of());
     };
+  }
+
+  /** A log that has only refused a write has lost nothing if its disks are replaced. */
+  private boolean anyStored(Asked asked, TopicState.Verdict verdict) {
+    for (cursor.reset(recordsOf(asked)); cursor.next(); ) {
+      if (!verdict.refused().contains(cursor.region())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A client sends more once it is answered, so it is told of full disks first. */

@@ -3,11 +3,13 @@ package io.skerry.log.raft;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
+import io.skerry.log.raft.Neighbours.Standing;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.HighWaterMark;
+import io.skerry.log.state.Position;
 import io.skerry.log.state.TopicState;
+import io.skerry.log.state.WitnessedCommits;
 import io.skerry.logclient.LogMessage;
-import io.skerry.logclient.Sighting;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a replica from serving clients until it has seen its state reach the store's {@link
- * HighWaterMark}, and all that its {@link Witnesses} have seen.
+ * HighWaterMark}, and all that its {@link Witnesses} have seen, and while its {@link Neighbours}
+ * show its disks to be old.
  *
  * <p>Peers cannot tell that they were all rolled back together, but a rollback restarts them all.
  * So the mark is read once at each start and forced recovery, and neither elections nor flushes
@@ -32,6 +35,9 @@ public final class RollbackGuard {
   /** The same, while only its clients have the proof. */
   public static final String BEHIND_CLIENTS = "its log is behind what its clients have seen";
 
+  /** The same, while another topic has it. */
+  public static final String OLD_DISKS = "its log is on disks that are too old for topic ";
+
   /** Is in every complaint that only an operator can end. */
   public static final String PUT_BACK = "Put back the log nodes' latest directories.";
 
@@ -42,8 +48,11 @@ public final class RollbackGuard {
   /** A leader that has been replaced may be behind its clients too, but steps down sooner. */
   private static final int TICKS_UNTIL_COMPLAINT = 20;
 
+  private record Reading(HighWaterMark mark, List<Position> witnessed) {}
+
   private final Replica replica;
   private final Witnesses witnesses;
+  private final Neighbours neighbours;
   private final ProgressNotes notes;
 
   /** Those that have restarted since the topic last had a leader. */
@@ -59,7 +68,13 @@ public final class RollbackGuard {
   private boolean reached;
 
   /** What the witnesses have seen beyond the whole log of a leader that has logged nothing. */
-  private List<Sighting> beyondTheLog = List.of();
+  private Proof beyondTheLog = Proof.NONE;
+
+  /** Whether the topic has been seen to serve since the start, so that its disks passed. */
+  private boolean inService;
+
+  /** As judged in this tick, if a neighbour has asked. */
+  private @Nullable Standing standing;
 
   private int ticksContradicted;
 
@@ -79,6 +94,7 @@ public final class RollbackGuard {
   RollbackGuard(Replica replica) {
     this.replica = replica;
     witnesses = new Witnesses(replica);
+    neighbours = new Neighbours(replica);
     notes = new ProgressNotes(replica);
   }
 
@@ -87,7 +103,10 @@ public final class RollbackGuard {
     mark = null;
     markReached = false;
     reached = false;
+    inService = false;
+    standing = null;
     witnesses.restart();
+    neighbours.restart();
     complaint = "";
     askedInTerm = -1;
     read();
@@ -105,6 +124,11 @@ public final class RollbackGuard {
     restartedPeers.clear();
   }
 
+  /** A leader has committed an entry of the present term, and so was found fit to log. */
+  void onInService() {
+    inService = true;
+  }
+
   /**
    * Appends are spared the look-up: a client finds each new leader with another kind of request.
    */
@@ -115,12 +139,14 @@ public final class RollbackGuard {
   }
 
   /** A witness that was paused or cut off may be heard late, and then stops a topic that serves. */
-  public void onTestimony(Address client, List<Sighting> seen) {
+  public void onTestimony(Address client, LogMessage.Testimony seen) {
     witnesses.onTestimony(client, seen);
     reached = reached && witnesses.against(baselineEpoch).isEmpty();
   }
 
   void tick() {
+    standing = null;
+    neighbours.tick();
     witnesses.tick(!reached);
     if (ticksUntilReading > 0 && --ticksUntilReading == 0 && !markReached) {
       read();
@@ -133,21 +159,23 @@ public final class RollbackGuard {
       notes.tick();
       return;
     }
-    List<Sighting> proof =
+    Proof proof =
         markReached && leader.established() ? witnesses.against(baselineEpoch) : beyondTheLog;
-    ticksContradicted = proof.isEmpty() ? 0 : ticksContradicted + 1;
+    Optional<Replica> neighbour =
+        proof.isEmpty() && heedsNeighbours() && standing() != Standing.BEHIND
+            ? neighbours.with(Standing.BEHIND)
+            : Optional.empty();
+    ticksContradicted = proof.isEmpty() && neighbour.isEmpty() ? 0 : ticksContradicted + 1;
     if (!proof.isEmpty()) {
-      notes.tick(() -> Witnesses.noteOf(proof));
+      notes.tick(() -> proof);
     }
-    if (ticksContradicted == TICKS_UNTIL_COMPLAINT) {
+    if (ticksContradicted % TICKS_BETWEEN_READS_WHILE_BLOCKED == TICKS_UNTIL_COMPLAINT) {
+      // Only the members in the store tell of a forced recovery.
+      replica.host().directory().refresh();
       complaint =
-          "%s, such as region %d at epoch %d and entry %d%s"
-              .formatted(
-                  BEHIND_CLIENTS,
-                  proof.getFirst().region(),
-                  proof.getFirst().epoch(),
-                  proof.getFirst().nextSequence() - 1,
-                  wayOut(replica));
+          neighbour
+              .map(other -> OLD_DISKS + other.log().topic() + wayOut(other))
+              .orElseGet(() -> BEHIND_CLIENTS + ", such as " + proof.example() + wayOut(replica));
       LOG.error("topic {} serves nothing: {}", replica.log().topic(), complaint);
     }
   }
@@ -163,24 +191,59 @@ public final class RollbackGuard {
 
   /** Judges a new leader's log by the state that it leads to, before anything is added to it. */
   boolean mayLog() {
-    beyondTheLog = List.of();
+    beyondTheLog = Proof.NONE;
     if (reached || !informed()) {
       return reached;
     }
     TopicState state = replica.log().projected();
     if (mark != null) {
-      baselineEpoch = mark.baselineEpoch();
       Optional<String> proof = mark.proofAgainst(state);
       if (proof.isPresent()) {
         hold(proof.get());
         return false;
       }
     }
-    beyondTheLog =
-        witnesses.against(baselineEpoch).stream()
-            .filter(seen -> seen.isAheadOf(state.region(seen.region())))
-            .toList();
-    return witnesses.allHeard() && beyondTheLog.isEmpty();
+    beyondTheLog = witnesses.against(baselineEpoch).beyond(state);
+    return witnesses.allHeard() && beyondTheLog.isEmpty() && neighboursAllow();
+  }
+
+  private boolean neighboursAllow() {
+    return !heedsNeighbours() || neighbours.allow();
+  }
+
+  /** An operator who forces a topic has accepted its disks. */
+  private boolean heedsNeighbours() {
+    StoredMembership stored = replica.stored();
+    return !inService && stored != null && !stored.forced();
+  }
+
+  /**
+   * A voter that has recovered holds the best log that its topic has, so it can judge the disks
+   * without leading. If it merely lags, the leader's entries soon clear it.
+   */
+  Standing standing() {
+    if (standing == null) {
+      standing = heedsNeighbours() ? judge() : Standing.SOUND;
+    }
+    return standing;
+  }
+
+  private Standing judge() {
+    if (replica.phase() instanceof Recovery recovery) {
+      return recovery.disksTooOld() ? Standing.BEHIND : Standing.UNKNOWN;
+    } else if (!informed()) {
+      return Standing.UNKNOWN;
+    }
+    TopicState state = replica.log().projected();
+    if (mark != null && mark.proofAgainst(state).isPresent()) {
+      if (ticksUntilReading == 0 && !reading && !(replica.phase() instanceof Leader)) {
+        ticksUntilReading = TICKS_BETWEEN_READS_WHILE_BLOCKED;
+      }
+      return Standing.BEHIND;
+    } else if (!witnesses.against(baselineEpoch).beyond(state).isEmpty()) {
+      return Standing.BEHIND;
+    }
+    return witnesses.allHeard() ? Standing.SOUND : Standing.UNKNOWN;
   }
 
   /** Judges a leader's state. Says whether it has just been found fit to serve. */
@@ -190,8 +253,13 @@ public final class RollbackGuard {
     } else if (mark != null) {
       compareWith(mark, leader);
     }
-    reached = markReached && witnesses.allHeard() && witnesses.against(baselineEpoch).isEmpty();
+    reached =
+        markReached
+            && witnesses.allHeard()
+            && witnesses.against(baselineEpoch).isEmpty()
+            && neighboursAllow();
     if (reached) {
+      inService = true;
       ticksContradicted = 0;
       complaint = "";
     }
@@ -205,7 +273,6 @@ public final class RollbackGuard {
     if (advance.isEmpty() && proof.isEmpty()) {
       mark = null;
       markReached = true;
-      baselineEpoch = stored.baselineEpoch();
       complaint = "";
     } else if (leader.established()) {
       advance.ifPresentOrElse(command -> propose(leader, command), () -> hold(proof.orElseThrow()));
@@ -254,12 +321,15 @@ public final class RollbackGuard {
         .loop()
         .offload(
             Loop.Pool.IO,
-            () -> HighWaterMark.read(context.store(), context.cluster(), topic, born),
+            () ->
+                new Reading(
+                    HighWaterMark.read(context.store(), context.cluster(), topic, born),
+                    born ? WitnessedCommits.load(context.store(), topic) : List.of()),
             result -> {
               failing = false;
               if (number == readings) {
                 reading = false;
-                mark = markReached ? null : result;
+                onRead(result);
               }
             },
             failure -> {
@@ -272,6 +342,14 @@ public final class RollbackGuard {
                 ticksUntilReading = TICKS_AFTER_FAILURE;
               }
             });
+  }
+
+  private void onRead(Reading result) {
+    if (!markReached) {
+      mark = result.mark;
+      baselineEpoch = result.mark.baselineEpoch();
+      result.witnessed.forEach(witnesses::onCommitSeen);
+    }
   }
 
   /** Why a leader serves nothing yet. */

@@ -1,5 +1,6 @@
 package io.skerry.log.raft;
 
+import io.skerry.logclient.CommitPoint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,4 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param receipts where their receipts go, if any are asked for
  */
-record Stretch(Clients.OpenBatch batch, Clients.@Nullable Outbox receipts, long cut, int bytes) {}
+record Stretch(Clients.OpenBatch batch, Clients.@Nullable Outbox receipts, long cut, int bytes) {
+  /** Has the next answers to its client and its gateway say where it was committed. */
+  void tell(CommitPoint point) {
+    batch.at(point);
+    if (receipts != null) {
+      receipts.at(point);
+    }
+  }
+}

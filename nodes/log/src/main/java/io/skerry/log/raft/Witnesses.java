@@ -1,17 +1,22 @@
 package io.skerry.log.raft;
 
+import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.env.Address;
-import io.skerry.log.state.ProgressNote;
+import io.skerry.log.state.Position;
+import io.skerry.log.state.TopicState;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.Sighting;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
- * What a topic's clients have seen it commit. They expose a rollback that is too short to have left
- * a trace in the object store.
+ * What a topic's clients and the gateways have seen it commit. They expose a rollback that is too
+ * short to have left a trace in the object store.
  *
  * <p>A rollback restarts every replica, so each client is asked once for each start. A follower
  * asks too, so that it has its answers by the time it is elected.
@@ -38,6 +43,12 @@ final class Witnesses {
   /** By region, those that the replica's state has not been seen to reach. */
   private final Map<Integer, Sighting> sightings = new TreeMap<>();
 
+  /** The same for the entries that committed writes, by term. */
+  private final Map<Long, Position> commits = new TreeMap<>();
+
+  /** Whether the topic was yet to be born at the start, so that no gateway can know of it. */
+  private boolean newborn;
+
   private long ticks;
 
   Witnesses(Replica replica) {
@@ -48,19 +59,22 @@ final class Witnesses {
   void restart() {
     witnesses.clear();
     sightings.clear();
+    commits.clear();
+    newborn = replica.stored() == null;
   }
 
-  /** Once the replica serves, only clients that call are asked. */
+  /**
+   * Once the replica serves, no further owner is asked. Those that have had their time are asked
+   * ever more seldom, since a gateway that was paused or cut off never calls.
+   */
   void tick(boolean gathering) {
     ticks++;
-    if (!gathering) {
-      return;
-    } else if (ticks % PATIENCE_TICKS == 1) {
-      summonOwners();
+    if (gathering && ticks % PATIENCE_TICKS == 1) {
+      summonEveryone();
     }
     witnesses.forEach(
         (client, witness) -> {
-          if (isAwaited(witness)) {
+          if (isAwaited(witness) || isDueAgain(witness)) {
             summon(client);
           }
         });
@@ -75,14 +89,21 @@ final class Witnesses {
     }
   }
 
-  void onTestimony(Address client, List<Sighting> seen) {
+  void onTestimony(Address client, LogMessage.Testimony testimony) {
     witnesses.computeIfAbsent(client, _ -> new Witness(ticks)).heard = true;
-    seen.forEach(each -> sightings.merge(each.region(), each, Sighting::furthest));
+    testimony.sightings().forEach(each -> sightings.merge(each.region(), each, Sighting::furthest));
+    testimony.points().forEach(point -> onCommitSeen(new Position(point.term(), point.index())));
   }
 
-  /** Whether each region's owner and each client that has called has answered or had its time. */
+  void onCommitSeen(Position commit) {
+    commits.merge(commit.term(), commit, BinaryOperator.maxBy(Comparator.naturalOrder()));
+  }
+
+  /**
+   * Whether each owner, each gateway and each client that has called has answered or had its time.
+   */
   boolean allHeard() {
-    summonOwners();
+    summonEveryone();
     return witnesses.values().stream().noneMatch(this::isAwaited);
   }
 
@@ -91,33 +112,32 @@ final class Witnesses {
    *
    * @param baselineEpoch an operator has given up what the epochs up to this one had not flushed
    */
-  List<Sighting> against(long baselineEpoch) {
+  Proof against(long baselineEpoch) {
+    TopicState state = replica.log().state();
+    StoredMembership stored = replica.stored();
+    long forcedTerm = stored == null ? 0 : stored.forcedTerm();
     sightings
         .values()
         .removeIf(
-            seen ->
-                seen.epoch() <= baselineEpoch
-                    || !seen.isAheadOf(replica.log().state().region(seen.region())));
-    return List.copyOf(sightings.values());
+            seen -> seen.epoch() <= baselineEpoch || !seen.isAheadOf(state.region(seen.region())));
+    commits.values().removeIf(seen -> seen.term() < forcedTerm || state.lineage().holds(seen));
+    return new Proof(List.copyOf(sightings.values()), List.copyOf(commits.values()));
   }
 
-  /** The proof as a note for the store, where it outlives both the witnesses and this replica. */
-  static ProgressNote noteOf(List<Sighting> proof) {
-    return new ProgressNote(
-        proof.stream()
-            .map(seen -> new ProgressNote.Region(seen.region(), seen.epoch(), seen.nextSequence()))
-            .toList());
-  }
-
-  private void summonOwners() {
-    for (Address owner : replica.log().state().ownerAddresses()) {
-      if (!witnesses.containsKey(owner)) {
-        summon(owner);
-      }
-    }
+  private void summonEveryone() {
+    List<Address> owners = replica.log().state().ownerAddresses();
+    List<NodeInfo> gateways = newborn ? List.of() : replica.host().directory().gateways();
+    Stream.concat(owners.stream(), gateways.stream().map(NodeInfo::address))
+        .filter(address -> !witnesses.containsKey(address))
+        .forEach(this::summon);
   }
 
   private boolean isAwaited(Witness witness) {
     return !witness.heard && ticks - witness.firstAskedTick < PATIENCE_TICKS;
+  }
+
+  private boolean isDueAgain(Witness witness) {
+    long silentTicks = witness.lastAskedTick - witness.firstAskedTick;
+    return ticks - witness.lastAskedTick >= Math.max(PATIENCE_TICKS, silentTicks / 4);
   }
 }

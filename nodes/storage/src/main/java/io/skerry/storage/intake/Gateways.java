@@ -5,6 +5,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.logclient.Log;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.logclient.Recipient;
 import io.skerry.storage.services.MemoryBudget;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ public final class Gateways {
     private final Address address;
     private final Recipient recipient;
     private final ByteWriter done = new ByteWriter();
+    private final Set<Integer> topicsDone = new TreeSet<>();
     private final List<Notice> notices = new ArrayList<>();
     private long heardNanos;
     private long repliedNanos;
@@ -85,6 +89,7 @@ public final class Gateways {
 
     void acknowledge(int region, long cut) {
       ReceiptRecords.write(done, region, cut);
+      topicsDone.add(context.cluster().topicOf(region));
       oweReply();
     }
 
@@ -108,6 +113,7 @@ public final class Gateways {
 
   private final NodeContext context;
   private final MemoryBudget memory;
+  private final Log log;
   private final Network.Channel<WriteMessage> channel;
   private final Map<Integer, Session> bySlot = new HashMap<>();
   private final List<Session> unanswered = new ArrayList<>();
@@ -120,9 +126,11 @@ public final class Gateways {
   /** False only if no session distrusts receipts. */
   private boolean anyDistrusts;
 
-  public Gateways(NodeContext context, MemoryBudget memory, Network.Channel<WriteMessage> channel) {
+  public Gateways(
+      NodeContext context, MemoryBudget memory, Log log, Network.Channel<WriteMessage> channel) {
     this.context = context;
     this.memory = memory;
+    this.log = log;
     this.channel = channel;
   }
 
@@ -238,8 +246,12 @@ public final class Gateways {
               context.loop().nowNanos(),
               periods,
               memory.mayFlushAtLeisure(),
-              true));
+              true,
+              session.topicsDone.stream()
+                  .flatMap(topic -> log.lastCommit(topic).stream())
+                  .toList()));
       session.done.reset();
+      session.topicsDone.clear();
       session.notices.clear();
       session.owed = false;
       session.repliedNanos = context.loop().nowNanos();

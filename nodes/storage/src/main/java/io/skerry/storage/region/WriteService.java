@@ -55,6 +55,7 @@ public final class WriteService {
         new Gateways(
             context,
             services.memory(),
+            log,
             context.network().open(WriteMessage.PROTOCOL, this::receive));
   }
 
