@@ -96,11 +96,16 @@ class HistoriesTest {
 
   /** Whether the files that were set aside hold the first entry of region 0. */
   private boolean keepsAside(String id, int padding) {
+    return filesWithFirstEntry(id, padding).stream().anyMatch(name -> name.startsWith("aside-"));
+  }
+
+  private List<String> filesWithFirstEntry(String id, int padding) {
     Slice first = History.entry(0, 1, 1, padding);
     String wanted = latin(first.array(), first.length());
     return cluster.host(id).disk().image().files().entrySet().stream()
-        .filter(file -> file.getKey().startsWith("aside-"))
-        .anyMatch(file -> latin(file.getValue(), file.getValue().length).contains(wanted));
+        .filter(file -> latin(file.getValue(), file.getValue().length).contains(wanted))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static String latin(byte[] bytes, int length) {
@@ -119,6 +124,39 @@ class HistoriesTest {
     startOn("l1", old.get("l1"));
     assertEachNodeServes(0, newEntries, 200);
     assertThat(keepsAside("l1", 100)).isTrue();
+  }
+
+  /** The files that hold the first entry of the old history, once l1 has set it aside. */
+  private List<String> setAsideBelowTheNewestLevel() throws IOException {
+    write(0, 10, 100);
+    var old = stop();
+    FOUNDERS.forEach(id -> cluster.host(id).setFormatLevel(2));
+    force(FOUNDERS);
+    startOn(EMPTY, EMPTY, EMPTY);
+    write(0, 3, 200);
+    startOn("l1", old.get("l1"));
+    cluster.awaitReady();
+    cluster.restart("l1");
+    cluster.awaitReady();
+    return filesWithFirstEntry("l1", 100);
+  }
+
+  @Test
+  void whileAnEarlierReleaseMayReturnACopyHasANameThatItDeletes() throws IOException {
+    assertThat(setAsideBelowTheNewestLevel())
+        .anyMatch(name -> name.matches("journal-0-\\d+\\.tmp"))
+        .noneMatch(name -> name.startsWith("aside-"));
+  }
+
+  @Test
+  void suchACopyGoesAtTheStartAfterItsLabelIsDeleted() throws IOException {
+    setAsideBelowTheNewestLevel();
+    Map<String, byte[]> files = new TreeMap<>(stop().get("l1").files());
+    assertThat(files.keySet().removeIf(name -> name.startsWith("aside-"))).isTrue();
+    startOn("l1", new SimDisk.Image(files));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.host("l1").disk().image().files().keySet())
+        .noneMatch(name -> name.startsWith("journal-0-"));
   }
 
   @Test

@@ -88,7 +88,7 @@ public final class DiskContents implements TopicLog.Recorder {
       }
       if (name.endsWith(Framed.UNFINISHED)) {
         String finished = name.substring(0, name.length() - Framed.UNFINISHED.length());
-        if (StoredFile.parse(finished).isPresent()) {
+        if (StoredFile.parse(finished).isPresent() && !Aside.isGuest(name, names)) {
           disk.delete(name);
         }
       }
