@@ -1,12 +1,14 @@
-# Open: `purge_misses_aside_after_rollback`
+# A purge missed the logs set aside, on a node that was rolled back
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/purge_misses_aside_after_rollback.py) shows it.
+Found by an independent test. It came with 33c9b053, and no release had it.
 
-- Kind: erasure.
-- Promise: docs/removing.md, The purge ("no node's disk then has its points"); docs/log.md, Histories (the next purge deletes the copy); .
-- Trigger: a log node sets a log aside after a forced recovery, and is rolled back to 0.5.0 before `--finalize`. Then a delete is purged.
-- Expected: no file holds the erased value, or the purge waits.
-- Got: the purge answers 204, and the value is in `aside-….journal-1` and `aside-….index-2`.
-- Runs: showed in 2 of 2; the control held in 1 of 1.
-- Cause: 0.5.0's Wiper does not know `aside-` files, and nothing keeps them from being made below the finalized format level.
-- 0.5.0 alone: makes no such files. Brought by 33c9b053.
+**How it showed.** A log node set a log aside, and was rolled back to 0.5.0. A later purge answered 204, and the erased value was still in `aside-…` files.
+
+**Cause.** The purge of 0.5.0 does not know those names, and they were made at any format level.
+
+**Fix** (b2e89a85). Below level 3 the copy is named `journal-0-K.tmp`, which 0.4.0 and 0.5.0 delete at a start, as unfinished. An empty `aside-…` file ends in that name,
+and this release keeps the copy for as long as that exists. A purge deletes both.
+
+**Test.** `HistoriesTest.whileAnEarlierReleaseMayReturnACopyHasANameThatItDeletes`, which fails without the fix.
+
+**Cost.** A node that is rolled back loses its copies, as it would at the next purge. To keep none before `--finalize` would have lost them on every node.
