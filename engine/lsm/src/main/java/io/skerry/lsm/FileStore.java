@@ -8,11 +8,18 @@ import io.skerry.lsm.cache.DiskCache;
 import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.scan.ErasingSource;
+import io.skerry.lsm.scan.Twins;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Schema;
 import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Erasure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
@@ -66,6 +73,35 @@ public final class FileStore {
     FileImage image = buffer.contents().toFile();
     store(name, image, flushed);
     return FileInfo.of(name, image, 0, true);
+  }
+
+  /**
+   * Writes a file of voids over the {@link Twins} that deletes would uncover, if there are any. It
+   * must follow the region's other files. Blocks.
+   *
+   * @param erasures as they are before the deletes
+   */
+  public Optional<FileInfo> voidTwins(
+      List<FileInfo> regionFiles, Erasures erasures, List<Deletion> deletions, String name)
+      throws IOException {
+    RegionView view =
+        new RegionView(files, regionFiles, List.of(), Long.MIN_VALUE, erasures, () -> {});
+    WriteBuffer voids = new WriteBuffer();
+    Double value = Double.longBitsToDouble(Twins.VOID_BITS);
+    try {
+      for (Deletion deletion : deletions) {
+        for (Selection selection : deletion.compile()) {
+          view.twinsOutside(
+              selection,
+              (metric, key, nanos) ->
+                  voids.append(
+                      new BatchBuilder().row(Schema.of(metric), key, nanos, value).build()));
+        }
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    return voids.isEmpty() ? Optional.empty() : Optional.of(flush(voids.freeze(), name));
   }
 
   /** Prepares a compaction, of which nothing is read or written yet. */

@@ -5,6 +5,8 @@ import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileMerge;
+import io.skerry.lsm.scan.Overwritten;
+import io.skerry.lsm.scan.Source;
 import io.skerry.series.retention.Erasure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +27,7 @@ public final class Merge {
   /** This fraction of the heap is a cache of its own, so that it evicts nothing that reads use. */
   private static final int CACHE_DIVISOR = 8;
 
-  private final List<Supplier<FileMerge.Input>> inputs = new ArrayList<>();
+  private final OpenFiles files;
   private final List<FileInfo> outputs = new ArrayList<>();
   private final Compaction compaction;
   private final long heapBytes;
@@ -35,16 +37,32 @@ public final class Merge {
 
   Merge(Compaction compaction, CachedObjects objects, long heapBytes, UploadPace pace, Sink sink) {
     long cacheBytes = heapBytes / CACHE_DIVISOR;
-    OpenFiles files = new OpenFiles(objects, new MemoryCache(cacheBytes, _ -> {}));
-    for (int index = 0; index < compaction.inputs().size(); index++) {
-      FileInfo file = compaction.inputs().get(index);
-      Erasure erasure = compaction.erasures().get(index);
-      inputs.add(() -> files.mergeInput(file).without(erasure));
-    }
+    files = new OpenFiles(objects, new MemoryCache(cacheBytes, _ -> {}));
     this.compaction = compaction;
     this.heapBytes = heapBytes - cacheBytes;
     this.pace = pace;
     this.sink = sink;
+  }
+
+  /** Blocks. */
+  private List<Supplier<FileMerge.Input>> inputs() {
+    List<Overwritten> overwritten =
+        Overwritten.in(compaction.inputs().stream().map(this::sourceOf).toList());
+    List<Supplier<FileMerge.Input>> inputs = new ArrayList<>();
+    for (int index = 0; index < compaction.inputs().size(); index++) {
+      FileInfo file = compaction.inputs().get(index);
+      Erasure erasure = compaction.erasures().get(index);
+      Overwritten replaced = overwritten.get(index);
+      inputs.add(() -> files.mergeInput(file).without(erasure).without(replaced));
+    }
+    return inputs;
+  }
+
+  private Supplier<Source> sourceOf(FileInfo file) {
+    return () -> {
+      FileMerge.Input input = files.mergeInput(file);
+      return input.index().source(input.pages());
+    };
   }
 
   public boolean isDone() {
@@ -67,7 +85,7 @@ public final class Merge {
               case THRIFTY -> ChunkEncoder.thrifty();
               case DENSE -> ChunkEncoder.dense();
             };
-        merge = new FileMerge(inputs, compaction.retainFromNanos(), heapBytes, encoder);
+        merge = new FileMerge(inputs(), compaction.retainFromNanos(), heapBytes, encoder);
       }
       image = merge.next(pace.fileBytes());
     } catch (UncheckedIOException e) {

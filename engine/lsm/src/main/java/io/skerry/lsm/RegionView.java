@@ -4,6 +4,7 @@ import io.skerry.lsm.buffer.BufferContents;
 import io.skerry.lsm.scan.ErasingSource;
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.lsm.scan.Source;
+import io.skerry.lsm.scan.Twins;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Labels;
 import io.skerry.series.ScanGuard;
@@ -45,6 +46,11 @@ record RegionView(
         guard);
   }
 
+  /** Reports the {@link Twins} that a delete of a selection would uncover. */
+  void twinsOutside(Selection deleted, Twins.Sink sink) {
+    Twins.outside(deleted, selection -> parts(selection).stream().map(Part::shown).toList(), sink);
+  }
+
   private Selection retained(Selection asked) {
     return asked.minNanos() >= retainFromNanos
         ? asked
@@ -70,7 +76,10 @@ record RegionView(
 
   @Override
   public void labelValues(String name, Selection selection, ScanGuard guard, LabelSink values) {
-    if (!selection.matchers().isEmpty()) {
+    if (name.isEmpty()) {
+      // Only a replica's mark has no name.
+      return;
+    } else if (!selection.matchers().isEmpty()) {
       SeriesSnapshot.super.labelValues(name, selection, guard, values);
       return;
     }

@@ -65,7 +65,18 @@ final class PairReadsTest {
   private Tombstones tombstones = Tombstones.NONE;
 
   @ParameterizedTest
-  @CsvSource({"15, 0", "15, 1", "15, 7", "15, -7", "60, 29", "900, 420", "3600, -1500"})
+  @CsvSource({
+    "15, 0",
+    "15, 1",
+    "15, 7",
+    "15, -7",
+    "60, 29",
+    "900, 420",
+    "3600, -1500",
+    "7200, 2400",
+    "7200, -3000",
+    "86400, 36000"
+  })
   void eachScrapeThatEitherTookShowsOnce(int interval, int offset) {
     Set<Integer> missedByA = Set.of(3, 6, 7, 8, 15, 16, 17, 18, 19);
     for (int scrape = 0; scrape < 20; scrape++) {
@@ -138,6 +149,138 @@ final class PairReadsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 5", "1, -5", "1, 100", "1, -100", "15, 110", "15, -110"})
+  void clocksThatAreManyIntervalsApartFakeNoReset(int interval, int skew) {
+    for (int scrape = 0; scrape < 1500; scrape++) {
+      if (scrape != 300 && (scrape < 600 || scrape > 900) && scrape < 1200) {
+        write("a", scrape * interval, 1_000_000 + scrape);
+      }
+      write("b", scrape * interval + skew, 1_000_000 + scrape);
+    }
+    List<Double> values = List.copyOf(shown().values());
+    assertThat(values).isSorted().endsWith(1_001_499.0);
+    // At two changes of replica, the scrapes within the skew have no time left to show at.
+    assertThat(values.stream().distinct())
+        .hasSizeGreaterThanOrEqualTo(1499 - 2 * Math.abs(skew) / interval);
+  }
+
+  @Test
+  void aSlowPairShowsTheSamePointsInEveryRange() throws IOException {
+    for (int poll = 0; poll < 40; poll++) {
+      if (poll % 7 != 3) {
+        write("a", 7200 * poll, poll);
+        write(Map.of("device", "fast"), "a", 15 * poll, poll);
+      }
+      write("b", 7200 * poll + 2400, poll);
+      if (poll % 9 == 0) {
+        flush();
+      }
+    }
+    SeriesSnapshot view = view();
+    var whole = read(view, Selection.of(), SMALL).get(nameOf("m1"));
+    assertThat(whole.values()).map(Double::intValue).isEqualTo(upTo(40));
+    for (long from = 0; from < 40 * SECOND * 7200; from += 1200 * SECOND) {
+      assertThatARangeAgrees(view, whole, from, from + 60 * SECOND);
+    }
+  }
+
+  @Test
+  void pointsThatAreDeletedBesideARangeDoNotChangeWhatItShows() throws IOException {
+    long step = SECOND / 10;
+    for (int sample = 0; sample < 12_000; sample++) {
+      writeAt(METER, "a", sample * step, 1);
+      writeAt(METER, "b", sample * step + 6 * step / 10, 1);
+      // Markers weigh on a margin as deleted points do.
+      for (String replica : sample == 999 ? List.of("a", "b") : List.<String>of()) {
+        IntStream.range(1, 10_000).forEach(at -> writeAt(METER, replica, 1000 * step - at, STALE));
+      }
+    }
+    flush();
+    tombstones = tombstones.with(1, deletionOf(1000 * step, 11_000 * step - 1), 1);
+    SeriesSnapshot view = view();
+    var whole = read(view, Selection.of(), ScanGuard.NONE).get(nameOf("m1"));
+    assertThatARangeAgrees(view, whole, 900 * step, 999 * step + 7 * step / 10);
+  }
+
+  @Test
+  void longTextsBesideARangeDoNotChangeWhatItShows() {
+    for (int scrape = 0; scrape < 11; scrape++) {
+      String text = Integer.toString(scrape % 10).repeat(70_000);
+      if (scrape != 5) {
+        batch.row(Schema.of("kw"), keyOf(METER, "a"), 15 * SECOND * scrape, text);
+      }
+      if (scrape != 4 && scrape != 6) {
+        batch.row(Schema.of("kw"), keyOf(METER, "b"), (15L * scrape + 1) * SECOND, text);
+      }
+    }
+    var range = new Selection(List.of(), 70 * SECOND, 80 * SECOND, Selection.Need.ALL_POINTS);
+    assertThat(read(view(), range, ScanGuard.NONE).get(nameOf("m1"))).containsOnlyKeys(76 * SECOND);
+  }
+
+  /** Each bit of the number puts a flush after one of the four rounds of writes. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15})
+  void theLastWriteWinsBetweenAPairAndPointsWithNoMark(int flushes) throws IOException {
+    WriteBuffer buffer = new WriteBuffer();
+    Map<Long, Double> expected = new TreeMap<>();
+    for (int round = 0; round < 4; round++) {
+      for (int scrape = 0; scrape < 700; scrape += round + 1) {
+        for (String replica : round % 2 == 0 ? List.of("") : List.of("a", "b")) {
+          write(replica, 15 * scrape, round);
+        }
+        expected.put(15 * SECOND * scrape, (double) round);
+      }
+      buffer.append(batch.build());
+      batch = new BatchBuilder();
+      if ((flushes >> round & 1) == 1) {
+        files.add(store.flush(buffer.freeze(), "f" + round));
+        buffer = new WriteBuffer();
+      }
+      var view = store.view(files, List.of(buffer.snapshot()), Long.MIN_VALUE, () -> {});
+      assertThat(read(view, Selection.of(), SMALL).get(nameOf("m1"))).isEqualTo(expected);
+    }
+    if (!buffer.isEmpty()) {
+      files.add(store.flush(buffer.freeze(), "last"));
+    }
+    while (files.size() > 1) {
+      merge(files.size() - 2);
+      assertThat(shown()).isEqualTo(expected);
+    }
+    assertThat(shown()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, 3", "15, -3", "14, 7", "15, 0", "7200, 2400"})
+  void aDeleteTakesWhatShowedInItsRangeAndUncoversNothing(int interval, int offset)
+      throws IOException {
+    for (int scrape = 0; scrape < 60; scrape++) {
+      if (scrape != 21 && scrape != 39) {
+        write("a", scrape * interval, scrape);
+      }
+      write("b", scrape * interval + offset, scrape);
+      if (scrape % 10 == 0) {
+        flush();
+      }
+    }
+    flush();
+    NavigableMap<Long, Double> expected = shown();
+    List<Long> times = List.copyOf(expected.keySet());
+    for (int[] range : new int[][] {{10, 10}, {16, 20}, {30, 33}, {40, 40}, {50, 51}}) {
+      Deletion deletion = deletionOf(times.get(range[0]), times.get(range[1]));
+      long id = tombstones.appliedThrough() + 1;
+      store
+          .voidTwins(files, new Erasures(Cutoffs.NONE, tombstones), List.of(deletion), "v" + id)
+          .ifPresent(files::add);
+      tombstones = tombstones.with(id, deletion, files.size());
+      expected.subMap(deletion.minNanos(), true, deletion.maxNanos(), true).clear();
+      assertThat(shown()).isEqualTo(expected);
+    }
+    merge(0);
+    tombstones = Tombstones.NONE;
+    assertThat(shown()).isEqualTo(expected);
+  }
+
   @Test
   void aRealResetDuringAChangeOfReplicaShows() {
     for (int scrape = 0; scrape < 10; scrape++) {
@@ -186,6 +329,9 @@ final class PairReadsTest {
     Set<String> names = new TreeSet<>();
     view().labelNames(Selection.of(), ScanGuard.NONE, LabelSink.of(names::add));
     assertThat(names).containsExactly("__name__", "device");
+    Set<String> marks = new TreeSet<>();
+    view().labelValues("", Selection.of(), ScanGuard.NONE, LabelSink.of(marks::add));
+    assertThat(marks).isEmpty();
     assertThat(read(view(), Selection.of().withNeed(Selection.Need.LABELS), SMALL)).hasSize(2);
 
     Selector first = Selector.of(List.of(Matcher.equal("device", "m1")));
@@ -266,13 +412,42 @@ final class PairReadsTest {
   }
 
   private void writeAt(Map<String, String> labels, String replica, long nanos, double value) {
+    batch.row(Schema.of("kw"), keyOf(labels, replica), nanos, value);
+  }
+
+  private static Slice keyOf(Map<String, String> labels, String replica) {
     Slice key = Keys.encode(labels);
-    if (!replica.isEmpty()) {
-      byte[] marked = Arrays.copyOf(key.toArray(), key.length() + 16);
-      int end = ReplicaMarks.put(Slice.of(replica.getBytes(UTF_8)), marked, key.length());
-      key = new Slice(marked, 0, end);
+    if (replica.isEmpty()) {
+      return key;
     }
-    batch.row(Schema.of("kw"), key, nanos, value);
+    byte[] marked = Arrays.copyOf(key.toArray(), key.length() + 16);
+    return new Slice(
+        marked, 0, ReplicaMarks.put(Slice.of(replica.getBytes(UTF_8)), marked, key.length()));
+  }
+
+  private static Deletion deletionOf(long minNanos, long maxNanos) {
+    return new Deletion(List.of(Selector.of(List.of(Matcher.metric("kw")))), minNanos, maxNanos);
+  }
+
+  private static void assertThatARangeAgrees(
+      SeriesSnapshot view, NavigableMap<Long, Double> whole, long from, long to) {
+    var range = new Selection(List.of(), from, to, Selection.Need.ALL_POINTS);
+    assertThat(read(view, range, ScanGuard.NONE).getOrDefault(nameOf("m1"), new TreeMap<>()))
+        .isEqualTo(whole.subMap(from, true, to, true));
+  }
+
+  /** Merges the files from a place on. */
+  private void merge(int first) throws IOException {
+    List<FileInfo> inputs = files.subList(first, files.size());
+    Merge merge =
+        store.merge(
+            new Compaction(inputs, Long.MIN_VALUE, Compaction.Coding.THRIFTY)
+                .erasing(files, new Erasures(Cutoffs.NONE, tombstones)));
+    while (!merge.isDone()) {
+      var _ = merge.writeNext("m" + first + "-" + merge.outputs().size());
+    }
+    inputs.clear();
+    files.addAll(merge.outputs());
   }
 
   private void flush() throws IOException {
@@ -309,7 +484,8 @@ final class PairReadsTest {
           Points part = cursor.points();
           for (int at = 0; at < part.size(); at++) {
             assertThat(points.ceilingKey(part.timestamps()[at])).isNull();
-            points.put(part.timestamps()[at], part.number(at));
+            points.put(
+                part.timestamps()[at], part.kinds()[at] == Points.STRING ? 0 : part.number(at));
           }
         } while (cursor.nextPart());
       }

@@ -3,7 +3,9 @@ package io.skerry.lsm.buffer;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.file.FileImage;
+import io.skerry.lsm.file.FileMerge;
 import io.skerry.lsm.file.PackedKeys;
+import io.skerry.lsm.scan.Overwritten;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.LabelSink;
@@ -12,6 +14,7 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -124,7 +127,9 @@ public final class BufferContents implements Source {
 
   /** Sorts and codes the rows. */
   public FileImage toFile() {
-    return new BufferFlush(this).write();
+    FileImage image = new BufferFlush(this).write();
+    Overwritten overwritten = Overwritten.in(List.of(() -> this)).getFirst();
+    return overwritten.isEmpty() ? image : FileMerge.without(image, overwritten);
   }
 
   /** The key's stream after this one, or -1. Streams newer than this moment are passed over. */

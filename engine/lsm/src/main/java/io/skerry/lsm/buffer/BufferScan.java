@@ -302,6 +302,31 @@ final class BufferScan implements SourceScan {
         .split(allHeads, minNanos, maxNanos, points);
   }
 
+  @Override
+  public boolean ordersWrites() {
+    return true;
+  }
+
+  @Override
+  public int[] lastWrites(long handle, long[] times) {
+    int[] addresses = new int[times.length];
+    byte[][] pages = contents.rows.pages();
+    for (int member = (int) handle; member != NO_MEMBER; member = members.get(member + NEXT)) {
+      findHeads(members.get(member + STREAM));
+      for (int head : heads) {
+        for (int address = head; address != RowLog.NO_ROW; ) {
+          byte[] page = pages[RowLog.page(address)];
+          int place = Arrays.binarySearch(times, RowLog.timestamp(page, RowLog.offset(address)));
+          if (place >= 0) {
+            addresses[place] = Math.max(addresses[place], address);
+          }
+          address = RowLog.previous(page, RowLog.offset(address));
+        }
+      }
+    }
+    return addresses;
+  }
+
   /** Notes a stream's rows in the time range, newest write first, until there are too many. */
   private void walk(int stream, int field, boolean latestOnly, int rowsMax) {
     findHeads(stream);

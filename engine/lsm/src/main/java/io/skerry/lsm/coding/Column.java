@@ -6,6 +6,7 @@ import io.skerry.rows.Values;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.retention.TimeRanges;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -136,12 +137,15 @@ public final class Column {
 
   /** Drops the points from an index on whose times are in the ranges. Their text stays, unused. */
   public void erase(int from, TimeRanges gone) {
-    if (gone.isEmpty()) {
-      return;
+    if (!gone.isEmpty()) {
+      erase(from, gone::contains);
     }
+  }
+
+  public void erase(int from, LongPredicate isGone) {
     int kept = from;
     for (int index = from; index < size; index++) {
-      if (!gone.contains(times[index])) {
+      if (!isGone.test(times[index])) {
         times[kept] = times[index];
         numbers[kept] = numbers[index];
         tags[kept++] = tags[index];

@@ -3,6 +3,7 @@ package io.skerry.lsm.file;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.scan.Overwritten;
 import io.skerry.series.retention.Erasure;
 import java.util.Arrays;
 import java.util.List;
@@ -19,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileMerge {
   /** A file to merge, and which of its points to leave out. */
-  public record Input(FileIndex index, PageSource pages, Erasure erasure) {
+  public record Input(FileIndex index, PageSource pages, Erasure erasure, Overwritten overwritten) {
     public Input(FileIndex index, PageSource pages) {
-      this(index, pages, Erasure.NONE);
+      this(index, pages, Erasure.NONE, Overwritten.NONE);
     }
 
     static Input of(FileImage image) {
@@ -46,7 +47,11 @@ public final class FileMerge {
     }
 
     public Input without(Erasure gone) {
-      return new Input(index, pages, gone);
+      return new Input(index, pages, gone, overwritten);
+    }
+
+    public Input without(Overwritten replaced) {
+      return new Input(index, pages, erasure, replaced);
     }
   }
 
@@ -86,6 +91,15 @@ public final class FileMerge {
     this.retainFromNanos = retainFromNanos;
     ranges = new KeyRanges(files, retainFromNanos, heapBytes);
     active = new MergeInput[files.size()];
+  }
+
+  /** A flush's file without some of its points. The writes that replaced them are in it. */
+  public static FileImage without(FileImage image, Overwritten overwritten) {
+    Input input = Input.of(image).without(overwritten);
+    return new FileMerge(
+            List.of(() -> input), Long.MIN_VALUE, UNLIMITED_BYTES, ChunkEncoder.quick())
+        .next(UNLIMITED_BYTES)
+        .orElseThrow();
   }
 
   public boolean isDone() {

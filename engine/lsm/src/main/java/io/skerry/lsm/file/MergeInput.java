@@ -191,7 +191,7 @@ final class MergeInput {
     if (cursor.times().minNanos() <= to) {
       int first = into.size();
       chunks.read(cursor.run(), cursor.valuesBit(), from, to, Integer.MAX_VALUE, into);
-      into.erase(first, surviving.gone(cursor.key()));
+      surviving.erase(cursor.key(), into, first);
     }
     if (maxNanos() <= to) {
       cursor.next();

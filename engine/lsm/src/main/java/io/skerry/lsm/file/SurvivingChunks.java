@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.scan.Overwritten;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Erasure;
 import io.skerry.series.retention.TimeRanges;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 final class SurvivingChunks {
   private final long retainFromNanos;
   private final Erasure erasure;
+  private final Overwritten overwritten;
   private final KeyIndex keys;
   private final SeriesKey series = new SeriesKey();
   private String metric = "";
@@ -22,6 +24,7 @@ final class SurvivingChunks {
   SurvivingChunks(FileMerge.Input file, long retainFromNanos) {
     this.retainFromNanos = retainFromNanos;
     erasure = file.erasure();
+    overwritten = file.overwritten();
     keys = new KeyIndex(file.index(), file.pages());
   }
 
@@ -31,20 +34,29 @@ final class SurvivingChunks {
   }
 
   void startMetric(Slice name) {
-    if (bySeries()) {
+    if (bySeries() || !overwritten.isEmpty()) {
       metric = new String(name.array(), name.offset(), name.length(), UTF_8);
       lastKey = -1;
     }
   }
 
   /** When the metric's series with this key has no points any more. */
-  TimeRanges gone(int key) {
+  private TimeRanges gone(int key) {
     if (bySeries() && key != lastKey) {
       StringCursor bytes = keys.key(key);
       lastGone = erasure.of(series.set(metric, bytes.bytes(), 0, bytes.length()));
       lastKey = key;
     }
     return lastGone;
+  }
+
+  /** Drops what is gone of the points from an index on, which are of the series with this key. */
+  void erase(int key, Column points, int from) {
+    points.erase(from, gone(key));
+    if (!overwritten.isEmpty()) {
+      StringCursor bytes = keys.key(key);
+      overwritten.takeOut(series.set(metric, bytes.bytes(), 0, bytes.length()), points, from);
+    }
   }
 
   /** It must be exact: a key that is kept for nothing would leave deleted labels in the output. */

@@ -1,5 +1,7 @@
 package io.skerry.lsm.scan;
 
+import static io.skerry.lsm.scan.ReplicaChoice.REACH_NANOS;
+
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import java.util.Comparator;
@@ -23,18 +25,37 @@ final class ChosenParts implements Parts {
       this.parts = parts;
     }
 
-    long lastNanos() {
-      return held.size() == 0 ? Long.MIN_VALUE : held.timestamps()[held.size() - 1];
+    /** Up to this time it holds all that bears on a point, even if more is to come. */
+    long judgedNanos() {
+      int sample = countBack(held.size());
+      return sample < 0
+          ? Long.MIN_VALUE
+          : Math.min(
+              held.timestamps()[sample],
+              ReplicaChoice.before(held.timestamps()[held.size() - 1], REACH_NANOS));
     }
 
+    /** Drops what bears on no point from this time on. */
     void dropBefore(long nanos) {
+      int first = 0;
+      while (first < held.size()
+          && held.timestamps()[first] < ReplicaChoice.before(nanos, REACH_NANOS)) {
+        first++;
+      }
       Points kept = new Points();
-      for (int at = 0; at < held.size(); at++) {
-        if (held.timestamps()[at] >= nanos) {
-          kept.addFrom(held, at);
-        }
+      for (int at = Math.max(0, countBack(first)); at < held.size(); at++) {
+        kept.addFrom(held, at);
       }
       held = kept;
+    }
+
+    /** The first of as many samples before a place as bear on a slow poll, or -1. */
+    private int countBack(int end) {
+      int at = end;
+      for (int samples = 0; samples < ReplicaChoice.SLOW_REACH_SAMPLES && --at >= 0; ) {
+        samples += ReplicaChoice.isSample(held, at) ? 1 : 0;
+      }
+      return at;
     }
   }
 
@@ -78,21 +99,18 @@ final class ChosenParts implements Parts {
     }
     long fromNanos = begun ? throughNanos + 1 : minNanos;
     begun = true;
-    copies.forEach(copy -> copy.dropBefore(ReplicaChoice.reachBefore(fromNanos)));
-    // Two reaches ahead, so that a round judges at least a third of what it holds.
+    copies.forEach(copy -> copy.dropBefore(fromNanos));
+    // A reach ahead, so that a round judges at least a third of what it holds.
     long wantedNanos =
         guard.partPoints() == Integer.MAX_VALUE
             ? Long.MAX_VALUE
-            : ReplicaChoice.reachAfter(ReplicaChoice.reachAfter(fromNanos));
+            : ReplicaChoice.after(fromNanos, REACH_NANOS);
     Optional<Copy> behind = furthestBehind();
-    while (behind.isPresent() && behind.get().lastNanos() <= wantedNanos) {
+    while (behind.isPresent() && behind.get().judgedNanos() <= wantedNanos) {
       readMore(behind.get());
       behind = furthestBehind();
     }
-    throughNanos =
-        behind
-            .map(copy -> Math.min(maxNanos, ReplicaChoice.reachBefore(copy.lastNanos())))
-            .orElse(maxNanos);
+    throughNanos = behind.map(copy -> Math.min(maxNanos, copy.judgedNanos())).orElse(maxNanos);
     List<Points> held = copies.stream().map(copy -> copy.held).toList();
     chosen = ReplicaChoice.of(held.getFirst(), held.subList(1, held.size()));
     nextChosen = 0;
@@ -105,7 +123,7 @@ final class ChosenParts implements Parts {
   private Optional<Copy> furthestBehind() {
     return copies.stream()
         .filter(copy -> !copy.ended)
-        .min(Comparator.comparingLong(Copy::lastNanos));
+        .min(Comparator.comparingLong(Copy::judgedNanos));
   }
 
   private void readMore(Copy copy) {

@@ -81,6 +81,16 @@ final class ErasingScan implements SourceScan {
   }
 
   @Override
+  public boolean ordersWrites() {
+    return scan.ordersWrites();
+  }
+
+  @Override
+  public int[] lastWrites(long handle, long[] times) {
+    return scan.lastWrites(handle, times);
+  }
+
+  @Override
   public void sortKeys() {
     scan.sortKeys();
   }

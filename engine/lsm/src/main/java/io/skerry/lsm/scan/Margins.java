@@ -5,15 +5,17 @@ import io.skerry.rows.Values;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.LongBinaryOperator;
 
 /**
- * Narrows one of two copies to a range and the samples beside it that bear on the {@linkplain
- * ReplicaChoice choice}, so that a short read of a fast series does not hold all that is in reach.
+ * Narrows a copy to a range and the samples beside it that bear on the {@linkplain ReplicaChoice
+ * choice}, so that a short read of a fast series does not hold all that is in reach.
  */
 final class Margins {
-  /** A margin that weighs no more than this is kept whole. */
+  /** A margin is looked through in slices that weigh no more than this. */
   private static final int WEIGHT_MAX = 1 << 13;
+
+  private static final long TOO_HEAVY = -1;
 
   private final ScanGuard guard;
   private final Column column = new Column();
@@ -22,55 +24,61 @@ final class Margins {
     this.guard = guard;
   }
 
-  List<Stretch> narrow(List<Stretch> copy, long minNanos, long maxNanos) {
-    long before = minNanos - ReplicaChoice.reachBefore(minNanos);
-    long after = ReplicaChoice.reachAfter(maxNanos) - maxNanos;
+  List<Stretch> narrow(List<Stretch> copy, long minNanos, long maxNanos, long reachNanos) {
+    long before = minNanos - ReplicaChoice.before(minNanos, reachNanos);
+    long after = ReplicaChoice.after(maxNanos, reachNanos) - maxNanos;
     return Stretch.within(
         copy,
-        minNanos - width(before, width -> read(copy, minNanos - width, minNanos - 1)),
-        maxNanos + width(after, width -> read(copy, maxNanos + 1, maxNanos + width)));
+        minNanos - width(before, (near, far) -> samples(copy, minNanos - far, minNanos - near)),
+        maxNanos + width(after, (near, far) -> samples(copy, maxNanos + near, maxNanos + far)));
   }
 
-  /** Bisects for a width that is light, and has enough samples. If none is, it errs on the wide. */
-  private long width(long widest, LongPredicate readsWhole) {
-    if (widest == 0 || readsWhole.test(widest)) {
-      return widest;
-    }
-    long sparse = 0;
-    long heavy = widest;
-    while (heavy - sparse > 1) {
-      long middle = (sparse + heavy) / 2;
-      if (!readsWhole.test(middle)) {
-        heavy = middle;
-      } else if (samplesRead() < ReplicaChoice.REACH_SAMPLES) {
-        sparse = middle;
+  /** Widens a margin until it has enough samples. A slice that proves too heavy is halved. */
+  private static long width(long widest, LongBinaryOperator samplesAtDistances) {
+    long width = 0;
+    long step = widest;
+    for (long samples = 0; width < widest && samples < ReplicaChoice.REACH_SAMPLES; ) {
+      step = Math.min(step, widest - width);
+      long found = samplesAtDistances.applyAsLong(width + 1, width + step);
+      if (found == TOO_HEAVY) {
+        step /= 2;
       } else {
-        return middle;
+        samples += found;
+        width += step;
+        step *= 2;
       }
     }
-    return heavy;
+    return width;
   }
 
-  private boolean read(List<Stretch> copy, long fromNanos, long toNanos) {
+  /** A single time is read whatever it weighs. */
+  private long samples(List<Stretch> copy, long fromNanos, long toNanos) {
+    int weightMax = fromNanos == toNanos ? Integer.MAX_VALUE : WEIGHT_MAX;
     column.clear();
     for (Stretch stretch : Stretch.within(copy, fromNanos, toNanos)) {
       guard.check();
-      if (!stretch.reader().read(stretch.minNanos(), stretch.maxNanos(), WEIGHT_MAX, column)
-          || column.weight() > WEIGHT_MAX) {
-        return false;
+      if (!stretch.reader().read(stretch.minNanos(), stretch.maxNanos(), weightMax, column)
+          || (column.weight() > weightMax && spansSeveralTimes())) {
+        return TOO_HEAVY;
       }
     }
-    return true;
-  }
-
-  private int samplesRead() {
     column.resolve();
     int samples = 0;
     for (int at = 0; at < column.size(); at++) {
-      if (column.tags()[at] != Values.DOUBLE || column.numbers()[at] != Points.STALE_BITS) {
-        samples++;
-      }
+      samples += isSample(column, at) ? 1 : 0;
     }
     return samples;
+  }
+
+  private boolean spansSeveralTimes() {
+    column.resolve();
+    return column.size() > 1;
+  }
+
+  /** Whether a copy's point is neither a stale marker nor a {@linkplain Twins void}. */
+  static boolean isSample(Column column, int at) {
+    long bits = column.numbers()[at];
+    return column.tags()[at] != Values.DOUBLE
+        || (bits != Points.STALE_BITS && bits != Twins.VOID_BITS);
   }
 }

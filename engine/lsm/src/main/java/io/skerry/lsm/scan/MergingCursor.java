@@ -17,10 +17,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +81,12 @@ public final class MergingCursor implements SeriesCursor {
   private final Reservation markMemory;
   private final Margins margins;
 
+  /** Null unless the series with a lone sample are left to a scan that reaches further. */
+  private @Nullable SlowPairs putOff;
+
+  /** Null unless this is that scan. */
+  private @Nullable SlowPairs takenUp;
+
   /** Opens a scan over sources given oldest first: a later source's point replaces an earlier's. */
   public static SeriesCursor open(List<Source> sources, Selection selection, ScanGuard guard) {
     List<SourceScan> scans = scansOf(sources, selection, guard);
@@ -100,16 +106,68 @@ public final class MergingCursor implements SeriesCursor {
       ScanGuard guard) {
     List<SourceScan> scans = scansOf(sources.apply(selection), selection, guard);
     boolean hasCopies = scans.stream().anyMatch(SourceScan::hasCopies);
-    if (hasCopies && selection.need() != Selection.Need.LABELS) {
-      Selection wider =
-          new Selection(
-              selection.matchers(),
-              Math.max(earliestNanos, ReplicaChoice.reachBefore(selection.minNanos())),
-              ReplicaChoice.reachAfter(selection.maxNanos()),
-              Selection.Need.ALL_POINTS);
-      scans = scansOf(sources.apply(wider), wider, guard);
+    if (!hasCopies || selection.need() == Selection.Need.LABELS) {
+      return of(scans, selection, hasCopies, guard);
     }
-    return of(scans, selection, hasCopies, guard);
+    LongFunction<MergingCursor> reaching =
+        reachNanos -> {
+          Selection wider =
+              new Selection(
+                  selection.matchers(),
+                  Math.max(earliestNanos, ReplicaChoice.before(selection.minNanos(), reachNanos)),
+                  ReplicaChoice.after(selection.maxNanos(), reachNanos),
+                  Selection.Need.ALL_POINTS);
+          return new MergingCursor(
+              scansOf(sources.apply(wider), wider, guard), selection, true, guard);
+        };
+    MergingCursor near = reaching.apply(ReplicaChoice.REACH_NANOS);
+    near.putOff =
+        new SlowPairs(
+            near,
+            slow -> {
+              MergingCursor far = reaching.apply(ReplicaChoice.SLOW_REACH_NANOS);
+              far.takenUp = slow;
+              return far;
+            },
+            guard);
+    return near.putOff;
+  }
+
+  /**
+   * Gives each series that has more than one copy, the unmarked one counted, without reading it.
+   *
+   * @param mixedOnly whether to pass over those with no unmarked copy
+   */
+  static void forEachPair(
+      List<SourceScan> scans,
+      Selection selection,
+      boolean mixedOnly,
+      BiConsumer<SeriesKey, Copies> action) {
+    if (scans.stream().noneMatch(SourceScan::hasCopies)) {
+      return;
+    }
+    MergingCursor cursor = new MergingCursor(scans, selection, true, ScanGuard.NONE);
+    while (cursor.startMetric() || cursor.startBatch()) {
+      for (; cursor.nextSeries < cursor.pieces.series().size(); cursor.nextSeries++) {
+        int series = cursor.pieces.series().get(cursor.nextSeries);
+        if (cursor.isPair(series, mixedOnly)) {
+          Copies copies = cursor.copiesOf(series);
+          cursor.batches.key(series, cursor.metric, cursor.key);
+          action.accept(cursor.key, copies);
+        }
+      }
+    }
+  }
+
+  private boolean isPair(int series, boolean mixedOnly) {
+    boolean several = false;
+    boolean unmarked = false;
+    int newest = pieces.newest(series);
+    for (int piece = newest; piece != Pieces.NONE; piece = pieces.earlier(piece)) {
+      several |= pieceMarks.get(piece - 1) != pieceMarks.get(newest - 1);
+      unmarked |= batches.mark(pieceMarks.get(piece - 1)).length() == 0;
+    }
+    return several && (unmarked || !mixedOnly);
   }
 
   private static SeriesCursor of(
@@ -117,8 +175,7 @@ public final class MergingCursor implements SeriesCursor {
     return scans.isEmpty() ? EMPTY : new MergingCursor(scans, selection, hasCopies, guard);
   }
 
-  private static List<SourceScan> scansOf(
-      List<Source> sources, Selection selection, ScanGuard guard) {
+  static List<SourceScan> scansOf(List<Source> sources, Selection selection, ScanGuard guard) {
     List<SourceScan> scans = new ArrayList<>();
     for (Source source : sources) {
       Optional<SourceScan> scan = source.scan(selection, guard);
@@ -208,8 +265,7 @@ public final class MergingCursor implements SeriesCursor {
     points.clear();
     parts = null;
     if (amongCopies != null && need != Selection.Need.LABELS) {
-      parts = copiesOf(series, amongCopies);
-      return nextPart();
+      return loadCopies(series, amongCopies.minNanos(), amongCopies.maxNanos());
     }
     switch (need) {
       case ALL_POINTS -> loadAll(series, guard.partPoints());
@@ -229,25 +285,32 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   /** A series of a scan that has copies, though this one may have none. */
-  private Parts copiesOf(int series, Selection asked) {
+  private boolean loadCopies(int series, long minNanos, long maxNanos) {
+    batches.key(series, metric, key);
+    if (takenUp != null && !takenUp.has(key)) {
+      return false;
+    }
+    Copies copies = copiesOf(series);
+    if (putOff != null && copies.hasLoneSample(minNanos, maxNanos)) {
+      putOff.add(key);
+      return false;
+    }
+    long reachNanos = takenUp != null ? ReplicaChoice.SLOW_REACH_NANOS : ReplicaChoice.REACH_NANOS;
+    parts = copies.shown(minNanos, maxNanos, reachNanos);
+    return nextPart();
+  }
+
+  private Copies copiesOf(int series) {
     listChain(series);
-    NavigableMap<Slice, List<Stretch>> byMark = new TreeMap<>(Slice::compare);
-    byMark.put(Slice.EMPTY, new ArrayList<>());
+    List<Copies.Piece> all = new ArrayList<>();
     for (int index = chain.size() - 1; index >= 0; index--) {
       int piece = chain.get(index);
+      int source = pieces.source(piece);
       Slice mark = batches.mark(pieceMarks.get(piece - 1));
-      byMark.computeIfAbsent(mark, _ -> new ArrayList<>()).addAll(split(piece));
+      all.add(
+          new Copies.Piece(source, scans.get(source), pieces.handle(piece), mark, split(piece)));
     }
-    if (byMark.size() == 1) {
-      return partsOf(
-          Stretch.within(byMark.firstEntry().getValue(), asked.minNanos(), asked.maxNanos()));
-    }
-    // Among three, a point's shown neighbours may be any number of samples away.
-    if (byMark.values().stream().filter(copy -> !copy.isEmpty()).count() <= 2) {
-      byMark.replaceAll((_, copy) -> margins.narrow(copy, asked.minNanos(), asked.maxNanos()));
-    }
-    List<Parts> copies = byMark.values().stream().map(this::partsOf).toList();
-    return new ChosenParts(copies, asked.minNanos(), asked.maxNanos(), guard);
+    return new Copies(all, guard, margins, this::partsOf);
   }
 
   private List<Stretch> split(int piece) {
@@ -256,7 +319,7 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   private Parts partsOf(List<Stretch> stretches) {
-    Windows windows = new Windows(stretches, guard);
+    Windows windows = new Windows(stretches, guard.partPoints(), guard);
     return new Parts() {
       @Override
       public boolean next(Points into) {

@@ -4,24 +4,37 @@ import io.skerry.series.Points;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Makes one series of an HA pair's copies. The first copy is shown whole, and each later one only
- * in the gaps that those before it leave. A point is judged by the points within {@link
- * #REACH_NANOS} of it and by nothing else, so reads of different ranges show the same points.
+ * in the gaps that those before it leave. A point is judged by its neighbours and by nothing else,
+ * so reads of different ranges show the same points.
  */
 final class ReplicaChoice {
   /** Over half an hour, so that a sample of an hourly poll always has its twin within reach. */
   static final long REACH_NANOS = Duration.ofMinutes(32).toNanos();
 
+  /** The reach for a sample with nothing within the other: a daily poll and a half. */
+  static final long SLOW_REACH_NANOS = Duration.ofHours(38).toNanos();
+
   /** The distance to a point that is missing or out of reach. */
-  private static final long FAR = 8 * REACH_NANOS;
+  private static final long FAR = 8 * SLOW_REACH_NANOS;
+
+  /** The most that clocks are taken to differ by. It is well within a query's usual lookback. */
+  private static final long SKEW_NANOS = Duration.ofMinutes(2).toNanos();
+
+  /** The same in samples, so that a read of a fast series holds few. */
+  private static final int SKEW_SAMPLES = 128;
 
   /** How many of its neighbours on each side tell a point's interval and trend. */
   private static final int NEIGHBOURS = 2;
 
   /** Between two copies, no more of each one's samples on either side of a point bear on it. */
-  static final int REACH_SAMPLES = NEIGHBOURS + 2;
+  static final int REACH_SAMPLES = SKEW_SAMPLES + NEIGHBOURS + 2;
+
+  /** No more of them than this do from beyond {@link #REACH_NANOS}. */
+  static final int SLOW_REACH_SAMPLES = NEIGHBOURS + 2;
 
   private enum Trend {
     LEVEL,
@@ -34,31 +47,68 @@ final class ReplicaChoice {
   /**
    * Chooses among copies.
    *
-   * @param unmarked what was written with no replica, all of which is shown
+   * @param withVoids what was written with no replica, all of which is shown
    * @param copies the replicas' points, in the order of preference
    */
-  static Points of(Points unmarked, List<Points> copies) {
-    Points shown = new Points();
-    for (int at = 0; at < unmarked.size(); at++) {
-      if (!unmarked.isStaleMarker(at)) {
-        shown.addFrom(unmarked, at);
-      }
-    }
+  static Points of(Points withVoids, List<Points> copies) {
+    List<Points> sent = copies.stream().map(copy -> only(copy, at -> !isVoid(copy, at))).toList();
+    Points unmarked = corrected(withVoids, sent);
+    Points shown = samplesOf(unmarked);
     Points ends = new Points();
-    for (Points copy : copies) {
-      Points samples = new Points();
-      Points markers = new Points();
-      for (int at = 0; at < copy.size(); at++) {
-        if (!copy.isStaleMarker(at)) {
-          samples.addFrom(copy, at);
-        } else if (!anotherGoesOn(copies, copy, copy.timestamps()[at])) {
-          markers.addFrom(copy, at);
-        }
-      }
-      shown = union(shown, inGaps(samples, shown));
-      ends = union(ends, markers);
+    for (Points copy : sent) {
+      shown = union(shown, inGaps(samplesOf(copy), shown));
+      ends =
+          union(
+              ends,
+              only(
+                  copy,
+                  at ->
+                      copy.isStaleMarker(at)
+                          && !anotherGoesOn(unmarked, sent, copy, copy.timestamps()[at])));
     }
     return union(unmarked, union(shown, ends));
+  }
+
+  /** The unmarked points, with the replicas' in place of those that are {@link Overwritten}. */
+  private static Points corrected(Points unmarked, List<Points> copies) {
+    Points corrected = new Points();
+    for (int at = 0; at < unmarked.size(); at++) {
+      if (!isVoid(unmarked, at)) {
+        corrected.addFrom(unmarked, at);
+        continue;
+      }
+      for (Points copy : copies) {
+        int found =
+            Arrays.binarySearch(copy.timestamps(), 0, copy.size(), unmarked.timestamps()[at]);
+        if (found >= 0) {
+          corrected.addFrom(copy, found);
+          break;
+        }
+      }
+    }
+    return corrected;
+  }
+
+  static Points samplesOf(Points copy) {
+    return only(copy, at -> isSample(copy, at));
+  }
+
+  static boolean isSample(Points copy, int at) {
+    return !copy.isStaleMarker(at) && !isVoid(copy, at);
+  }
+
+  private static boolean isVoid(Points copy, int at) {
+    return copy.kinds()[at] == Points.FLOAT && copy.values()[at] == Twins.VOID_BITS;
+  }
+
+  private static Points only(Points points, IntPredicate keeps) {
+    Points kept = new Points();
+    for (int at = 0; at < points.size(); at++) {
+      if (keeps.test(at)) {
+        kept.addFrom(points, at);
+      }
+    }
+    return kept;
   }
 
   private static Points inGaps(Points copy, Points shown) {
@@ -83,21 +133,89 @@ final class ReplicaChoice {
     long before = distance(shown, next - 1, nanos);
     long after = distance(shown, next, nanos);
     if (before == FAR && after == FAR) {
-      return true;
+      return !isSlowTwin(copy, at, shown, next);
     }
     long interval = interval(copy, at, nanos);
     if (interval == FAR) {
       interval = interval(shown, before < after ? next - 1 : next, nanos);
     }
-    // Within half an interval of a shown point, it is the same scrape.
-    if (2 * before < interval || 2 * after <= interval || 2 * (before + after) <= 3 * interval) {
+    if (isSameScrape(before, after, interval)) {
       return false;
     } else if (after == FAR && distance(copy, at + 1, nanos) == FAR && before < interval) {
       // The shown replica's next scrape is not due yet.
       return false;
     }
     return !(before <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next - 1, 1))
-        && !(after <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next, -1));
+        && !(after <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next, -1))
+        && !isSkewed(copy, at, shown, next - 1, 1)
+        && !isSkewed(copy, at, shown, next, -1);
+  }
+
+  /** Whether it is within half an interval of a shown point, or those two leave no gap. */
+  private static boolean isSameScrape(long before, long after, long interval) {
+    return 2 * before < interval || 2 * after <= interval || 2 * (before + after) <= 3 * interval;
+  }
+
+  /** Judges a point with no shown one within reach. Both replicas must be seen to poll slowly. */
+  private static boolean isSlowTwin(Points copy, int at, Points shown, int next) {
+    long nanos = copy.timestamps()[at];
+    long before = distance(shown, next - 1, nanos, SLOW_REACH_NANOS);
+    long after = distance(shown, next, nanos, SLOW_REACH_NANOS);
+    long own = shortestStep(copy, at, nanos);
+    long others = shortestStep(shown, before < after ? next - 1 : next, nanos);
+    return own > REACH_NANOS
+        && Math.max(own, others) != FAR
+        && isSameScrape(before, after, Math.min(own, others));
+  }
+
+  /** From a point to either neighbour, among those within the slow reach of a time. */
+  private static long shortestStep(Points points, int at, long nanos) {
+    long step = FAR;
+    for (int each = at - 1; each <= at; each++) {
+      if (distance(points, each, nanos, SLOW_REACH_NANOS) != FAR
+          && distance(points, each + 1, nanos, SLOW_REACH_NANOS) != FAR) {
+        step = Math.min(step, points.timestamps()[each + 1] - points.timestamps()[each]);
+      }
+    }
+    return step;
+  }
+
+  /**
+   * The same as {@link #runsBackwards} for clocks that are many intervals apart, which takes more
+   * proof. The copy was sending at the edge, and has not fallen between there and the point, so it
+   * saw no reset. And one replica, by rising alone, gets to the value that the other has.
+   */
+  private static boolean isSkewed(Points copy, int at, Points shown, int edge, int direction) {
+    long nanos = copy.timestamps()[at];
+    if (distance(shown, edge, nanos, SKEW_NANOS) == FAR
+        || shown.kinds()[edge] == Points.STRING
+        || copy.kinds()[at] == Points.STRING
+        || !(direction * (shown.number(edge) - copy.number(at)) > 0)) {
+      return false;
+    }
+    long edgeNanos = shown.timestamps()[edge];
+    IntPredicate sentAtEdge = each -> direction * (edgeNanos - copy.timestamps()[each]) >= 0;
+    IntPredicate caughtUp = each -> direction * (copy.number(each) - shown.number(edge)) >= 0;
+    IntPredicate hadValue = each -> direction * (copy.number(at) - shown.number(each)) >= 0;
+    return neverFallsUntil(copy, at, -direction, nanos, sentAtEdge)
+        && (neverFallsUntil(copy, at, direction, nanos, caughtUp)
+            || neverFallsUntil(shown, edge, -direction, nanos, hadValue));
+  }
+
+  /** Whether a walk from a point finds what it seeks before it finds a fall, or goes too far. */
+  private static boolean neverFallsUntil(
+      Points points, int from, int direction, long nanos, IntPredicate sought) {
+    for (int steps = 1; steps <= SKEW_SAMPLES; steps++) {
+      int at = from + steps * direction;
+      if (distance(points, at, nanos) == FAR
+          || points.kinds()[at] == Points.STRING
+          || !(direction * (points.number(at) - points.number(at - direction)) >= 0)) {
+        return false;
+      } else if (sought.test(at)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -138,15 +256,23 @@ final class ReplicaChoice {
 
   /** Whether a replica besides the one that wrote a stale marker was still sending then. */
   @SuppressWarnings("ReferenceEquality")
-  private static boolean anotherGoesOn(List<Points> copies, Points ended, long nanos) {
-    return copies.stream().anyMatch(copy -> copy != ended && goesOn(copy, nanos));
+  private static boolean anotherGoesOn(
+      Points unmarked, List<Points> copies, Points ended, long nanos) {
+    // An import of an export has the samples that the other replica went on with.
+    return isNearSample(unmarked, firstFrom(unmarked, nanos), nanos)
+        || copies.stream().anyMatch(copy -> copy != ended && goesOn(copy, nanos));
   }
 
   private static boolean goesOn(Points copy, long nanos) {
-    int found = Arrays.binarySearch(copy.timestamps(), 0, copy.size(), nanos);
-    int next = found >= 0 ? found : -found - 1;
+    int next = firstFrom(copy, nanos);
     int nearest = distance(copy, next, nanos) == FAR ? next - 1 : next;
     return isNearSample(copy, nearest, nanos);
+  }
+
+  /** The place of the first point that is not before a time. */
+  static int firstFrom(Points points, long nanos) {
+    int found = Arrays.binarySearch(points.timestamps(), 0, points.size(), nanos);
+    return found >= 0 ? found : -found - 1;
   }
 
   private static boolean isNearSample(Points copy, int at, long nanos) {
@@ -170,12 +296,16 @@ final class ReplicaChoice {
   }
 
   private static long distance(Points points, int at, long nanos) {
+    return distance(points, at, nanos, REACH_NANOS);
+  }
+
+  private static long distance(Points points, int at, long nanos, long reachNanos) {
     if (at < 0 || at >= points.size()) {
       return FAR;
     }
     long other = points.timestamps()[at];
     long distance = Math.max(other, nanos) - Math.min(other, nanos);
-    return distance >= 0 && distance <= REACH_NANOS ? distance : FAR;
+    return distance >= 0 && distance <= reachNanos ? distance : FAR;
   }
 
   /** At a time that both have, the first one's point. */
@@ -201,13 +331,13 @@ final class ReplicaChoice {
     return both;
   }
 
-  /** The earliest time that bears on a point. */
-  static long reachBefore(long nanos) {
-    return Math.max(nanos, Long.MIN_VALUE + REACH_NANOS) - REACH_NANOS;
+  /** The earliest time within reach of another. */
+  static long before(long nanos, long reachNanos) {
+    return Math.max(nanos, Long.MIN_VALUE + reachNanos) - reachNanos;
   }
 
-  /** The latest time that bears on a point. */
-  static long reachAfter(long nanos) {
-    return Math.min(nanos, Long.MAX_VALUE - REACH_NANOS) + REACH_NANOS;
+  /** The latest time within reach of another. */
+  static long after(long nanos, long reachNanos) {
+    return Math.min(nanos, Long.MAX_VALUE - reachNanos) + reachNanos;
   }
 }

@@ -78,6 +78,19 @@ public interface SourceScan {
    */
   List<Stretch> split(long handle, int points);
 
+  /** Whether it knows which of two pieces' points was written later, as a buffer does. */
+  default boolean ordersWrites() {
+    return false;
+  }
+
+  /**
+   * If it {@link #ordersWrites}: for each of some ascending times, a number that is the higher the
+   * later the piece's last write to it was. It is at the place that a binary search finds.
+   */
+  default int[] lastWrites(long handle, long[] times) {
+    throw new UnsupportedOperationException();
+  }
+
   /** Receives pieces. */
   @FunctionalInterface
   interface PieceSink {

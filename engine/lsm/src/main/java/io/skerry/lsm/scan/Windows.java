@@ -23,6 +23,7 @@ final class Windows {
   private final List<Stretch> stretches;
 
   private final int[] byStart;
+  private final int partPoints;
   private final ScanGuard guard;
 
   /** The stretches that have begun and not ended. */
@@ -31,7 +32,8 @@ final class Windows {
   private int begun;
   private long fromNanos = Long.MIN_VALUE;
 
-  Windows(List<Stretch> stretches, ScanGuard guard) {
+  Windows(List<Stretch> stretches, int partPoints, ScanGuard guard) {
+    this.partPoints = partPoints;
     this.stretches = stretches;
     this.guard = guard;
     byStart =
@@ -51,7 +53,7 @@ final class Windows {
   /** Fills the column with the next window that has points, or returns false at the end. */
   boolean next(Column into) {
     into.clear();
-    if (guard.partPoints() == Integer.MAX_VALUE) {
+    if (partPoints == Integer.MAX_VALUE) {
       return readRest(into);
     }
     while (into.size() == 0 && (begun < byStart.length || !active.isEmpty())) {
@@ -90,7 +92,7 @@ final class Windows {
   /** Reads as much of a window as fits, and returns the time through which that is complete. */
   private long readUpTo(long endNanos, Column into) {
     long toNanos = endNanos;
-    int weightMax = 2 * guard.partPoints();
+    int weightMax = 2 * partPoints;
     boolean rewritten = false;
     while (true) {
       boolean complete = tryRead(toNanos, weightMax, rewritten, into);

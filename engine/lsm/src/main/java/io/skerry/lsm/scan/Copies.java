@@ -1,0 +1,231 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.Column;
+import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.SeriesKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * One series' pieces in a scan, by the replica that sent them.
+ *
+ * <p>Between a point with no mark and a replica's point of the same time, the last write wins. A
+ * file does not know the order of its writes, so flushes and merges leave the {@linkplain
+ * Overwritten losers} out.
+ */
+final class Copies {
+  /** How many points are held at once where a series is only looked through. */
+  static final int WINDOW_POINTS = 1 << 12;
+
+  /** A piece of the scan's source with this number. Later sources have later writes. */
+  record Piece(int source, SourceScan scan, long handle, Slice mark, List<Stretch> stretches) {
+    boolean isMarked() {
+      return mark.length() > 0;
+    }
+  }
+
+  private final List<Piece> pieces;
+  private final boolean mixed;
+  private final ScanGuard guard;
+  private final Margins margins;
+  private final Function<List<Stretch>, Parts> reader;
+
+  /** The unmarked one first, even if it is empty, and then in the order of preference. */
+  private final NavigableMap<Slice, List<Stretch>> byMark = new TreeMap<>(Slice::compare);
+
+  /** The pieces come oldest write first. */
+  Copies(
+      List<Piece> pieces, ScanGuard guard, Margins margins, Function<List<Stretch>, Parts> reader) {
+    this.pieces = pieces;
+    this.guard = guard;
+    this.margins = margins;
+    this.reader = reader;
+    mixed = pieces.stream().map(Piece::isMarked).distinct().count() > 1;
+    byMark.put(Slice.EMPTY, new ArrayList<>());
+    for (Piece piece : pieces) {
+      byMark.computeIfAbsent(piece.mark, _ -> new ArrayList<>()).addAll(surviving(piece));
+    }
+  }
+
+  /** A series' key with a mark. */
+  static Slice keyOf(SeriesKey series, Slice mark) {
+    byte[] key = new byte[series.length() + mark.length()];
+    System.arraycopy(series.bytes(), series.offset(), key, 0, series.length());
+    System.arraycopy(mark.array(), mark.offset(), key, series.length(), mark.length());
+    return Slice.of(key);
+  }
+
+  List<Piece> pieces() {
+    return pieces;
+  }
+
+  /** What a read of a range shows. The scan must have all that is within this reach of it. */
+  Parts shown(long minNanos, long maxNanos, long reachNanos) {
+    if (byMark.size() == 1) {
+      return reader.apply(Stretch.within(byMark.firstEntry().getValue(), minNanos, maxNanos));
+    }
+    // Among three, a point's shown neighbours may be any number of samples away.
+    long whole =
+        byMark.values().stream().filter(copy -> !copy.isEmpty()).count() > 2
+            ? ReplicaChoice.REACH_NANOS
+            : 0;
+    long from = ReplicaChoice.before(minNanos, whole);
+    long to = ReplicaChoice.after(maxNanos, whole);
+    List<Parts> copies =
+        byMark.values().stream()
+            .map(copy -> reader.apply(margins.narrow(copy, from, to, reachNanos - whole)))
+            .toList();
+    return new ChosenParts(copies, minNanos, maxNanos, guard);
+  }
+
+  /** Whether a replica has a sample in the range with no other of its own within reach. */
+  boolean hasLoneSample(long minNanos, long maxNanos) {
+    return byMark.entrySet().stream()
+        .anyMatch(
+            copy -> copy.getKey().length() > 0 && hasLone(copy.getValue(), minNanos, maxNanos));
+  }
+
+  private boolean hasLone(List<Stretch> copy, long minNanos, long maxNanos) {
+    // Most samples have a neighbour within the range, and need no look beyond it.
+    return hasLoneAmong(Stretch.within(copy, minNanos, maxNanos), minNanos, maxNanos)
+        && hasLoneAmong(
+            margins.narrow(copy, minNanos, maxNanos, ReplicaChoice.REACH_NANOS),
+            minNanos,
+            maxNanos);
+  }
+
+  private boolean hasLoneAmong(List<Stretch> stretches, long minNanos, long maxNanos) {
+    Windows windows = new Windows(stretches, WINDOW_POINTS, guard);
+    Column column = new Column();
+    long reached = Long.MIN_VALUE;
+    boolean lone = false;
+    while (windows.next(column)) {
+      for (int at = 0; at < column.size(); at++) {
+        if (Margins.isSample(column, at)) {
+          long nanos = column.times()[at];
+          if (lone && nanos > reached) {
+            return true;
+          }
+          lone = nanos > reached && minNanos <= nanos && nanos <= maxNanos;
+          reached = ReplicaChoice.after(nanos, ReplicaChoice.REACH_NANOS);
+        }
+      }
+    }
+    return lone;
+  }
+
+  /** Each copy's points that bear on those beside a time, the unmarked one's first. */
+  Map<Slice, Points> around(long nanos) {
+    Map<Slice, Points> held = around(nanos, ReplicaChoice.REACH_NANOS);
+    boolean isFast =
+        held.entrySet().stream()
+            .allMatch(
+                copy ->
+                    byMark.getOrDefault(copy.getKey(), List.of()).isEmpty()
+                        || copy.getValue().size() >= ReplicaChoice.SLOW_REACH_SAMPLES);
+    return isFast ? held : around(nanos, ReplicaChoice.SLOW_REACH_NANOS);
+  }
+
+  private Map<Slice, Points> around(long nanos, long reachNanos) {
+    Map<Slice, Points> held = new LinkedHashMap<>();
+    byMark.forEach(
+        (mark, copy) -> {
+          Points all = new Points();
+          Points part = new Points();
+          Parts parts = reader.apply(margins.narrow(copy, nanos, nanos, reachNanos));
+          while (parts.next(part)) {
+            for (int at = 0; at < part.size(); at++) {
+              all.addFrom(part, at);
+            }
+          }
+          held.put(mark, all);
+        });
+    return held;
+  }
+
+  /** A piece's stretches, without the points that later writes of the other kind replace. */
+  private List<Stretch> surviving(Piece piece) {
+    List<Piece> rivals = rivalsOf(piece);
+    if (rivals.isEmpty()) {
+      return piece.stretches;
+    }
+    return piece.stretches.stream()
+        .map(
+            stretch ->
+                new Stretch(
+                    stretch.minNanos(),
+                    stretch.maxNanos(),
+                    (fromNanos, toNanos, weightMax, into) -> {
+                      int first = into.size();
+                      boolean complete = stretch.reader().read(fromNanos, toNanos, weightMax, into);
+                      long[] times =
+                          Arrays.stream(into.times(), first, into.size()).sorted().toArray();
+                      BitSet lost = replaced(piece, rivals, times);
+                      if (!lost.isEmpty()) {
+                        Overwritten.takeOut(
+                            piece.isMarked(),
+                            into,
+                            first,
+                            nanos -> lost.get(Arrays.binarySearch(times, nanos)));
+                      }
+                      return complete;
+                    }))
+        .toList();
+  }
+
+  /** The pieces that may replace some of this one's points, though they have another key. */
+  List<Piece> rivalsOf(Piece piece) {
+    if (!mixed) {
+      return List.of();
+    }
+    return pieces.stream()
+        .filter(other -> other.isMarked() != piece.isMarked())
+        .filter(
+            other ->
+                other.source > piece.source
+                    || (other.source == piece.source && piece.scan.ordersWrites()))
+        .toList();
+  }
+
+  /** The places, as a binary search finds them, of the ascending times that a rival wrote later. */
+  BitSet replaced(Piece piece, List<Piece> rivals, long[] times) {
+    BitSet lost = new BitSet();
+    if (times.length == 0) {
+      return lost;
+    }
+    Column column = new Column();
+    for (Piece rival : rivals) {
+      BitSet shared = new BitSet();
+      Windows windows =
+          new Windows(
+              Stretch.within(rival.stretches, times[0], times[times.length - 1]),
+              WINDOW_POINTS,
+              guard);
+      while (windows.next(column)) {
+        for (int at = 0; at < column.size(); at++) {
+          int place = Arrays.binarySearch(times, column.times()[at]);
+          if (place >= 0) {
+            shared.set(place);
+          }
+        }
+      }
+      if (rival.source == piece.source && !shared.isEmpty()) {
+        int[] own = piece.scan.lastWrites(piece.handle, times);
+        int[] others = piece.scan.lastWrites(rival.handle, times);
+        shared.stream().filter(place -> others[place] > own[place]).forEach(lost::set);
+      } else {
+        lost.or(shared);
+      }
+    }
+    return lost;
+  }
+}

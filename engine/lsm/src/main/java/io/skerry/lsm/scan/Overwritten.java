@@ -1,0 +1,126 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.Column;
+import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.Values;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The points of one source that a later write to another of their series' {@link Copies} replaces.
+ * A flush or a merge leaves them out, since the order of the writes ends with it.
+ */
+public final class Overwritten {
+  public static final Overwritten NONE = new Overwritten();
+
+  private record Copy(String metric, Slice key) {}
+
+  /** The last time of each run of such points, by its first. */
+  private final Map<Copy, NavigableMap<Long, Long>> runs = new HashMap<>();
+
+  private Overwritten() {}
+
+  /** Those of each of the sources, which come oldest first. Blocks. */
+  public static List<Overwritten> in(List<Supplier<Source>> sources) {
+    List<Overwritten> all = Stream.generate(Overwritten::new).limit(sources.size()).toList();
+    // One source at a time, so that without pairs their indexes are never held together.
+    if (sources.stream()
+        .anyMatch(
+            source ->
+                source
+                    .get()
+                    .scan(Selection.of(), ScanGuard.NONE)
+                    .filter(SourceScan::hasCopies)
+                    .isPresent())) {
+      List<SourceScan> scans = new ArrayList<>();
+      List<Overwritten> ofScans = new ArrayList<>();
+      for (int index = 0; index < sources.size(); index++) {
+        Optional<SourceScan> scan = sources.get(index).get().scan(Selection.of(), ScanGuard.NONE);
+        if (scan.isPresent()) {
+          scans.add(scan.get());
+          ofScans.add(all.get(index));
+        }
+      }
+      MergingCursor.forEachPair(
+          scans,
+          Selection.of(),
+          true,
+          (series, copies) ->
+              copies
+                  .pieces()
+                  .forEach(piece -> ofScans.get(piece.source()).add(series, copies, piece)));
+    }
+    return all;
+  }
+
+  private void add(SeriesKey series, Copies copies, Copies.Piece piece) {
+    List<Copies.Piece> rivals = copies.rivalsOf(piece);
+    if (rivals.isEmpty()) {
+      return;
+    }
+    Windows windows = new Windows(piece.stretches(), Copies.WINDOW_POINTS, ScanGuard.NONE);
+    Column column = new Column();
+    while (windows.next(column)) {
+      long[] times = Arrays.copyOf(column.times(), column.size());
+      BitSet lost = copies.replaced(piece, rivals, times);
+      for (int first = lost.nextSetBit(0); first >= 0; ) {
+        int end = lost.nextClearBit(first);
+        runs.computeIfAbsent(
+                new Copy(series.metric(), Copies.keyOf(series, piece.mark())), _ -> new TreeMap<>())
+            .put(times[first], times[end - 1]);
+        first = lost.nextSetBit(end);
+      }
+    }
+  }
+
+  public boolean isEmpty() {
+    return runs.isEmpty();
+  }
+
+  /** Takes them out of a column's points from an index on, which are those of a stored key. */
+  public void takeOut(SeriesKey stored, Column points, int from) {
+    Slice key = new Slice(stored.bytes(), stored.offset(), stored.length());
+    NavigableMap<Long, Long> ofCopy = runs.get(new Copy(stored.metric(), key));
+    if (ofCopy != null) {
+      takeOut(
+          ReplicaMarks.seriesOf(key).length() < key.length(),
+          points,
+          from,
+          nanos -> {
+            Map.Entry<Long, Long> run = ofCopy.floorEntry(nanos);
+            return run != null && nanos <= run.getValue();
+          });
+    }
+  }
+
+  /**
+   * A point with no mark leaves a void, in whose place the replica's point shows. The choice could
+   * otherwise take a correction for the twin of a point beside it.
+   */
+  static void takeOut(boolean marked, Column points, int from, LongPredicate isOverwritten) {
+    if (marked) {
+      points.erase(from, isOverwritten);
+      return;
+    }
+    for (int at = from; at < points.size(); at++) {
+      if (isOverwritten.test(points.times()[at])) {
+        points.tags()[at] = Values.DOUBLE;
+        points.numbers()[at] = Twins.VOID_BITS;
+      }
+    }
+  }
+}

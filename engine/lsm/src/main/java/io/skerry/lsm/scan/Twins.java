@@ -1,0 +1,92 @@
+package io.skerry.lsm.scan;
+
+import static io.skerry.lsm.scan.ReplicaChoice.firstFrom;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Finds what a delete would uncover. A hidden sample is the <i>twin</i> of a shown one if each is
+ * the other's nearest. The twin of a deleted sample can lie just outside the delete's range, where
+ * it would fill the gap. So a <i>void</i> is written over it, which reads take for no point at all.
+ */
+public final class Twins {
+  /** A NaN that no arithmetic gives. It is a void only in a series that has copies. */
+  public static final long VOID_BITS = 0x7ff0_0000_766f_6964L;
+
+  /** Receives twins. */
+  @FunctionalInterface
+  public interface Sink {
+    void accept(String metric, Slice markedKey, long nanos);
+  }
+
+  private Twins() {}
+
+  /**
+   * Reports the twins outside a selection's range of the samples that show within it.
+   *
+   * @param sources gives those that a selection needs, as they are before the delete
+   */
+  public static void outside(
+      Selection deleted, Function<Selection, List<Source>> sources, Sink sink) {
+    for (boolean atStart : List.of(true, false)) {
+      long edge = atStart ? deleted.minNanos() : deleted.maxNanos();
+      Selection around =
+          new Selection(
+              deleted.matchers(),
+              ReplicaChoice.before(edge, ReplicaChoice.SLOW_REACH_NANOS),
+              ReplicaChoice.after(edge, ReplicaChoice.SLOW_REACH_NANOS),
+              Selection.Need.ALL_POINTS);
+      MergingCursor.forEachPair(
+          MergingCursor.scansOf(sources.apply(around), around, ScanGuard.NONE),
+          around,
+          false,
+          (key, copies) -> {
+            Map<Slice, Points> held = copies.around(edge);
+            List<Points> all = List.copyOf(held.values());
+            Points shown = ReplicaChoice.of(all.getFirst(), all.subList(1, all.size()));
+            shown = ReplicaChoice.samplesOf(shown);
+            int outermost = atStart ? firstFrom(shown, edge) : lastUpTo(shown, edge);
+            if (outermost < 0 || outermost == shown.size() || !has(deleted, shown, outermost)) {
+              return;
+            }
+            for (Map.Entry<Slice, Points> copy : held.entrySet()) {
+              Points samples = ReplicaChoice.samplesOf(copy.getValue());
+              int twin = nearest(samples, shown.timestamps()[outermost], false);
+              if (twin >= 0
+                  && !has(deleted, samples, twin)
+                  && nearest(shown, samples.timestamps()[twin], true) == outermost) {
+                sink.accept(
+                    key.metric(), Copies.keyOf(key, copy.getKey()), samples.timestamps()[twin]);
+              }
+            }
+          });
+    }
+  }
+
+  private static boolean has(Selection range, Points points, int at) {
+    long nanos = points.timestamps()[at];
+    return range.minNanos() <= nanos && nanos <= range.maxNanos();
+  }
+
+  private static int lastUpTo(Points points, long nanos) {
+    int found = Arrays.binarySearch(points.timestamps(), 0, points.size(), nanos);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  /** Or -1. The choice takes a sample midway between two shown ones for the later's twin. */
+  private static int nearest(Points points, long nanos, boolean laterIfEven) {
+    int next = firstFrom(points, nanos);
+    if (next == 0 || next == points.size()) {
+      return Math.min(next, points.size() - 1);
+    }
+    long lead = (nanos - points.timestamps()[next - 1]) - (points.timestamps()[next] - nanos);
+    return lead > 0 || (lead == 0 && laterIfEven) ? next : next - 1;
+  }
+}
