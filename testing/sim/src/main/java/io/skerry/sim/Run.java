@@ -5,6 +5,7 @@ import io.skerry.log.LogSettings;
 import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Corrector;
 import io.skerry.sim.cluster.Operator;
+import io.skerry.sim.cluster.Pair;
 import io.skerry.sim.cluster.Remover;
 import io.skerry.sim.cluster.Shape;
 import io.skerry.sim.cluster.SimCluster;
@@ -61,6 +62,7 @@ public final class Run {
   private final Operator operator;
   private final OnlySlowNodesAreSetAside verdicts;
   private final Optional<Remover> remover;
+  private final Optional<Pair> pair;
   private OneLeaderAtATime oneLeader = new OneLeaderAtATime();
   private final List<Promise> promises = new ArrayList<>(List.of(new WritesEndInTime()));
 
@@ -104,6 +106,7 @@ public final class Run {
     }
     remover =
         scenario.removesPoints() ? Optional.of(new Remover(cluster, operator)) : Optional.empty();
+    pair = scenario.hasPair(seed) ? Optional.of(new Pair(cluster)) : Optional.empty();
   }
 
   /** Throws an {@link AssertionError} that names the seed if a promise is broken. */
@@ -154,6 +157,7 @@ public final class Run {
       remover.ifPresent(it -> it.finish(PATIENCE));
       restartEverything();
       remover.ifPresent(it -> it.readAll(PATIENCE));
+      pair.ifPresent(it -> it.readAll(PATIENCE));
     } catch (IOException failure) {
       throw world.failure("NoWayBack: " + failure);
     } catch (AssertionError stuck) {
@@ -181,6 +185,7 @@ public final class Run {
     try {
       checked.forEach(promise -> promise.check(cluster.history()));
       remover.ifPresent(Remover::check);
+      pair.ifPresent(Pair::check);
     } catch (Violation violation) {
       throw world.failure(String.valueOf(violation.getMessage()));
     }
@@ -190,6 +195,7 @@ public final class Run {
     cluster.awaitReady(PATIENCE);
     operator.awaitSettled(PATIENCE);
     clients.start();
+    pair.ifPresent(Pair::start);
     world.runFor(Duration.ofMillis(world.random().nextInt(2_000)));
   }
 
@@ -424,6 +430,7 @@ public final class Run {
     clients.stop();
     cluster.awaitReady(PATIENCE);
     operator.awaitSettled(PATIENCE);
+    pair.ifPresent(it -> it.finish(PATIENCE));
     clients.writeEveryRegion(PATIENCE);
     clients.awaitAnswers(PATIENCE);
     clients.readEveryRegion(PATIENCE);

@@ -77,6 +77,22 @@ public enum Scenario {
     };
   }
 
+  /** Whether an HA pair writes too, as in half the seeds of scenarios that remove no point. */
+  boolean hasPair(long seed) {
+    return switch (this) {
+      case CHAOS,
+          MOVES,
+          FROZEN_LEADER,
+          DEATH_MID_MOVE,
+          DEATH_MID_SPLIT,
+          CUT_FROM_GATEWAYS,
+          LATE_FRAMES,
+          VOTER_CHURN ->
+          Long.bitCount(seed) % 2 == 1;
+      default -> false;
+    };
+  }
+
   /** Whether messages are delayed or lost at random, so that any node may really be slow. */
   boolean chaotic() {
     return this == ROLLED_BACK_LOG

@@ -10,11 +10,15 @@ import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
 import io.skerry.testkit.Installed;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -40,20 +44,19 @@ class PairTest {
         });
     target.start();
     int port = target.getAddress().getPort();
+    int first = Programs.freePort();
     try (LocalCluster cluster =
             LocalCluster.start(
                 dir,
                 "--small --storage 1 --gateways 2 --controllers 1 --regions 2 --replica-label"
                     + " replica");
-        Programs.Running a = prometheus("a", cluster, 0, port)) {
+        Programs.Running a = prometheus("a", cluster, 0, port, first)) {
       Await.until("the first replica is stored", () -> query(cluster, "sum(kw)").equals("2"));
-      try (Programs.Running _ = prometheus("b", cluster, 1, port)) {
+      try (Programs.Running _ = prometheus("b", cluster, 1, port, Programs.freePort())) {
         Await.until(
             "the second is stored too",
             () -> cluster.nodes("gateway").get(1).metric("skerry_gateway_points_total") > 40);
-        Await.until(
-            "only the first shows while both send",
-            () -> query(cluster, "sum(sum_over_time(kw[3s] offset 2s))").equals("6"));
+        assertThatOnlyTheFirstShows(cluster, first);
         a.process().destroyForcibly().waitFor();
         Await.until("the second takes over", () -> query(cluster, "sum(kw)").equals("20"));
       }
@@ -66,6 +69,9 @@ class PairTest {
             .isLessThan(30);
       }
       assertThatTheSecondOnlyFillsGaps(points);
+      if (missesNoScrape(timesOf(points, 1))) {
+        assertThat(points).map(point -> point.get(1).asInt()).isSorted();
+      }
       String url = "--url=" + cluster.url();
       assertThat(Programs.run(Programs.skerry(), "replica-label", "none", url))
           .contains("no replica label");
@@ -74,6 +80,37 @@ class PairTest {
     } finally {
       target.stop(0);
     }
+  }
+
+  /** Holds all that shows so far against the first replica's own record of what it scraped. */
+  private static void assertThatOnlyTheFirstShows(LocalCluster cluster, int port)
+      throws IOException, InterruptedException {
+    StoreClient own = new StoreClient(List.of(URI.create("http://127.0.0.1:" + port)), null);
+    String time = Instant.now().toString();
+    for (String meter : List.of("1", "2")) {
+      String selector = "kw{m=\"" + meter + "\"}[5m]";
+      List<Double> scraped = timesOf(pointsOf(own, selector, time), 1);
+      String last = BigDecimal.valueOf(scraped.getLast()).toPlainString();
+      Await.until(
+          "all of the first's scrapes show",
+          () -> timesOf(pointsOf(cluster.client(), selector, last), 1).equals(scraped));
+      List<JsonNode> shown = pointsOf(cluster.client(), selector, last);
+      assertThatTheSecondOnlyFillsGaps(shown);
+      if (missesNoScrape(scraped)) {
+        assertThat(shown).hasSameSizeAs(scraped);
+      }
+    }
+  }
+
+  private static List<JsonNode> pointsOf(StoreClient from, String selector, String time)
+      throws IOException {
+    String path = "/api/v1/query?query=" + StoreClient.escape(selector) + "&time=" + time;
+    return from.get(path).at("/data/result/0/values").valueStream().toList();
+  }
+
+  private static boolean missesNoScrape(List<Double> times) {
+    return IntStream.range(1, times.size())
+        .allMatch(at -> times.get(at) - times.get(at - 1) <= 1.2);
   }
 
   /** On a busy machine the first may miss a scrape, so its points need not all come first. */
@@ -98,8 +135,8 @@ class PairTest {
         .toList();
   }
 
-  private Programs.Running prometheus(String replica, LocalCluster cluster, int gateway, int port)
-      throws IOException {
+  private Programs.Running prometheus(
+      String replica, LocalCluster cluster, int gateway, int port, int ownPort) throws IOException {
     String settings =
         """
         global: {scrape_interval: 1s, external_labels: {replica: %s}}
@@ -116,7 +153,7 @@ class PairTest {
             "prometheus",
             "--config.file=" + Files.writeString(dir.resolve(replica + ".yml"), settings),
             "--storage.tsdb.path=" + dir.resolve("prometheus-" + replica),
-            "--web.listen-address=127.0.0.1:" + Programs.freePort()));
+            "--web.listen-address=127.0.0.1:" + ownPort));
   }
 
   private static String query(LocalCluster cluster, String query) throws IOException {

@@ -2,11 +2,14 @@ package io.skerry.sim.cluster;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.format.Levels;
 import io.skerry.gateway.WriteResult;
+import io.skerry.gateway.replicas.Replicas;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.RequestLabels;
 import io.skerry.ingest.WriteParser;
+import io.skerry.rows.RoutedRows;
 import io.skerry.sim.history.Batch;
 import io.skerry.sim.history.Cell;
 import io.skerry.sim.history.Write;
@@ -22,6 +25,7 @@ import java.util.function.Consumer;
  */
 final class Writers {
   static final long NOW_NANOS = 1_800_000_000_000_000_000L;
+  static final String REPLICA_LABEL = "replica";
   private static final List<Long> CONTESTED_TIMES =
       List.of(NOW_NANOS, NOW_NANOS - 1, NOW_NANOS - 3 * 86_400_000_000_000L);
 
@@ -91,7 +95,10 @@ final class Writers {
           write.answer(outcome, world.nowNanos());
           onOutcome.accept(outcome);
         };
-    gateway.host().post(() -> gateway.node().write(parsed.rows(), onResult::accept));
+    RoutedRows rows =
+        Replicas.mark(
+            parsed.rows(), REPLICA_LABEL, Levels.OF_THIS_RELEASE.newest(), fleet.partitioner());
+    gateway.host().post(() -> gateway.node().write(rows, onResult::accept));
   }
 
   private Cell addWitness(Write write, int region, StringBuilder lines) {

@@ -305,12 +305,21 @@ public final class PromiseCheck implements Callable<Integer> {
       throw new IllegalArgumentException("no scenario matches " + only);
     }
 
+    // Before an upgrade is finalized, a pair's replicas share one series.
+    Pair pair =
+        mainSuite && earlierRelease == null ? new Pair(cluster, recorder.history(), seed) : null;
     boolean completed = true;
     try {
       for (int round = 0; round < rounds; round++) {
         for (Scenario scenario : scenarios) {
           completed &= run(scenario, cluster, recorder);
+          if (pair != null) {
+            pair.check();
+          }
         }
+      }
+      if (pair != null) {
+        pair.finish();
       }
     } catch (AssertionError stuck) {
       System.out.println("  THE CLUSTER DID NOT RECOVER: " + stuck + ", " + stuck.getCause());

@@ -4,6 +4,7 @@ package io.skerry.systemtests.history;
 public enum Promise {
   DURABLE("P1, P6: an acknowledged write is there at the end"),
   EXACTLY_ONCE("P1: a point shows once, with the value that was written"),
+  PAIRS_SHOW_ONCE("P1: each scrape that either replica of a pair had acknowledged shows, once"),
   LAST_WRITE_WINS("P1, P2: an overwritten value never comes back"),
   NO_PHANTOM("P2, P6: what any read showed is never taken back"),
   FRESH_READS("P3: a leader's read has every write acknowledged before it began"),
