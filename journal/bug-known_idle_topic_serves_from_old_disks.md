@@ -16,3 +16,5 @@ one that is not yet judged. A topic that has been seen to serve since the start,
 
 **Left open.** With more than three log nodes, an idle topic that lacks a voter of every busy one still goes on. One old disk among its voters is proven at most, and a topic must survive that.
 To stop all topics of a node, as the finder proposed, would stop healthy ones.
+An idle topic also goes on, after the 5 s, if a voter dies before the busy one has recovered. The simulator showed this in 1 of 69 brief rollbacks, once they no longer waited 2 s after the last write.
+The idle topic then demoted that voter, and the latest disks were older than its members.
