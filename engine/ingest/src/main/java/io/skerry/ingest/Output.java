@@ -159,7 +159,7 @@ final class Output {
   Parsed build() {
     RoutedRows built = rows.build();
     if (rows.batchBytes() > Limits.ROWS_BYTES) {
-      checkShares(built);
+      RegionShares.check(built, partitioner);
     }
     return new Parsed(
         built,
@@ -168,21 +168,6 @@ final class Output {
         Unpartitioned.among(built, partitioner),
         hasUntimedLines,
         "");
-  }
-
-  /** A split only divides a share, so the regions that the cluster began with are enough. */
-  private void checkShares(RoutedRows built) {
-    int[] shares = new int[partitioner.regions()];
-    for (int row = 0; row < built.count(); row++) {
-      int region = partitioner.regionOf(built.partitions()[row]);
-      shares[region] += built.spelledBytes(row);
-      if (shares[region] > Limits.ROWS_BYTES) {
-        throw BodyException.overLimit(
-            "one region's share of the request, with each row's labels and names spelled out,",
-            Limits.ROWS_BYTES,
-            "bytes");
-      }
-    }
   }
 
   void reset() {

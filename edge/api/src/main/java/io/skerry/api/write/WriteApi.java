@@ -18,6 +18,7 @@ import io.skerry.ingest.OtlpEncoding;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.RecentPoints;
+import io.skerry.ingest.RegionShares;
 import io.skerry.ingest.WriteParser;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
@@ -236,6 +237,10 @@ public final class WriteApi {
           exchange.path().equals(IMPORT)
               ? parsed.rows()
               : Replicas.mark(parsed.rows(), replicaLabel, formatLevel.getAsInt(), partitioner);
+      if (style instanceof Style.Otlp) {
+        // Rows that differed only in a replica's label now go to one region.
+        RegionShares.check(rows, partitioner);
+      }
       partitionWatch.note(parsed.unpartitioned());
       return new Mailbox.Letter(rows, arrivedNanos, answer);
     }
