@@ -153,6 +153,15 @@ class ArgumentsTest {
   }
 
   @Test
+  void anExportToADescriptorKeepsWhatItsFileHolds() throws Exception {
+    write("added,site=a v=1");
+    succeeds(
+        "echo first > added && skerry export added_v -o /dev/stdout >> added"
+            + " && skerry export added_v -o /dev/fd/3 3>> added");
+    assertThat(Files.readAllLines(dir.resolve("added"))).hasSize(3).startsWith("first");
+  }
+
+  @Test
   void anImportTakesWhateverAnExportWrote() throws Exception {
     Installed.require("curl");
     String tags = IntStream.range(0, 255).mapToObj(",t%d=x"::formatted).collect(joining());

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -94,14 +95,15 @@ public final class ExportCommand extends AdminCommand {
   }
 
   private long save(InputStream in) throws IOException {
-    if (output == null) {
+    if (output == null || output.toString().matches("/dev/stdout|/(dev|proc/self)/fd/1")) {
       // System.out would hide a full disk.
       return copy(in, new FileOutputStream(FileDescriptor.out));
     }
-    // A rename would replace a device or a pipe instead of writing to it. /dev/stdout is a link.
+    // A rename would replace a device or a pipe instead of writing to it. A descriptor is a link,
+    // to a file that the shell has already emptied if that was wanted.
     boolean exists = Files.exists(output);
     if (exists && (!Files.isRegularFile(output) || isDescriptor(output))) {
-      return copy(in, Files.newOutputStream(output));
+      return copy(in, Files.newOutputStream(output, StandardOpenOption.APPEND));
     }
     WholeFile.write(exists ? output.toRealPath() : linkedTo(output), out -> copy(in, out));
     return bytes.get();
