@@ -113,8 +113,11 @@ public record RoutedRows(
 
     private static final int SCHEMA_SLOTS = 1024;
 
+    /** A larger buffer grows by quarters, and is not kept for the next request. */
+    private static final int KEPT_BYTES = 48 << 20;
+
     private final Partitioner partitioner;
-    private final ByteWriter bodies = new ByteWriter();
+    private ByteWriter bodies = new ByteWriter();
 
     /** By a schema's hash, its likely place. One that loses its slot is listed again. */
     private final int[] schemaSlots = new int[SCHEMA_SLOTS];
@@ -135,6 +138,12 @@ public record RoutedRows(
 
     /** The array in which to write the next body, at {@link #end}. */
     public byte[] reserve(int bytes) {
+      int size = bodies.size();
+      if (size > KEPT_BYTES && bytes > bodies.array().length - size) {
+        ByteWriter larger = new ByteWriter(size + size / 4 + bytes);
+        larger.write(bodies.slice());
+        bodies = larger;
+      }
       return bodies.reserve(bytes);
     }
 
@@ -194,15 +203,19 @@ public record RoutedRows(
 
     /** Must be followed by {@link #reset} before the next use. */
     public RoutedRows build() {
+      ByteWriter written = bodies;
+      if (written.size() > KEPT_BYTES) {
+        bodies = new ByteWriter();
+      }
       return new RoutedRows(
-          bodies.toArray(),
+          written.toArray(),
           Arrays.copyOf(offsets, count + 1),
           Arrays.copyOf(partitions, count),
           Arrays.copyOf(schemaIndexes, count),
           Arrays.copyOf(schemas, schemaCount),
           points,
-          mostlyKeys(bodies.size(), points)
-              ? partitioner.digests().of(bodies.array(), offsets, count)
+          mostlyKeys(written.size(), points)
+              ? partitioner.digests().of(written.array(), offsets, count)
               : NO_DIGESTS);
     }
 
