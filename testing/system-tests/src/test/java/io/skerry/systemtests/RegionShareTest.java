@@ -22,15 +22,9 @@ class RegionShareTest {
         IntStream.rangeClosed(1, 100)
             .mapToObj("{'timeUnixNano':1700000000%09d,'asInt':1}"::formatted)
             .collect(joining(","));
-    String resource =
-        """
-        {'resource':{'attributes':[{'key':'replica','value':{'stringValue':'r%d'}},
-          {'key':'long','value':{'stringValue':'%s'}}]},
-         'scopeMetrics':[{'metrics':[{'name':'g','gauge':{'dataPoints':[%s]}}]}]}
-        """;
     String body =
         IntStream.range(0, 34)
-            .mapToObj(replica -> resource.formatted(replica, "x".repeat(16_000), points))
+            .mapToObj(replica -> resource(replica, points))
             .collect(joining(",", "{'resourceMetrics':[", "]}"))
             .replace('\'', '"');
     String options =
@@ -53,5 +47,14 @@ class RegionShareTest {
       assertThat(answer.get().statusCode()).isEqualTo(413);
       assertThat(answer.get().body()).contains("one region's share");
     }
+  }
+
+  private static String resource(int replica, String points) {
+    return """
+    {'resource':{'attributes':[{'key':'replica','value':{'stringValue':'r%d'}},
+      {'key':'long','value':{'stringValue':'%s'}}]},
+     'scopeMetrics':[{'metrics':[{'name':'g','gauge':{'dataPoints':[%s]}}]}]}
+    """
+        .formatted(replica, "x".repeat(16_000), points);
   }
 }
