@@ -1,12 +1,28 @@
-# Open: `collector_batch_passes_row_limit`
+# A collector's ordinary batch of histograms got 413
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/collector_batch_passes_row_limit.py) shows it.
+Found by an independent test of the clients, with the real collector too.
 
-- Kind: dropped points in plain use (refused by Skerry, after the collector had acknowledged them). Arguable:  lists the limit, but a collector cannot be set by it, and the manual gives no settings for one.
-- Trigger: a collector with default `batch` and `otlphttp`. 20 services with the Java agent's usual resource attributes each send 200 histogram points within its 200 ms. That is half of a default batch. No fault.
-- Expected: 4,000 histograms stored.
-- Got: 413, and none. The real collector, 0.152.0, built from Debian's source package, logged `Permanent error … 413 … "dropped_items": 4000` (1 of 1). It stored 2,000 such points, and got 250 through a 25 s loss of quorum.
-- Runs: 2 of 2. Control (two requests): holds.
-- Cause: `OtlpSeries` puts the whole resource into the key of each bucket, and `Output.addRow` counts each key in full against `Limits.ROWS_BYTES`. With 16 rows a point, a full batch passes it once keys are over about 380 bytes.
-- Fix: bound what the gateway really holds, or take such a request in several parts. At the least, give `send_batch_max_size` in the manual.
-- Same mistake (by reading): an SDK sends all its series in each request, so one service with about 3,000 such points is refused at every export.
+**How it showed.** 4,000 histograms from 20 Java services, half of a default batch, were dropped whole, though the body was 2 MiB.
+
+**Cause.** Each bucket is a row with all of the resource's labels, and a request's rows were limited to 48 MiB.
+
+**Fix** (62254091). What needs that limit is a log entry, so for OTLP it now bounds one region's share. All rows may take a third of
+`--gateway-buffer`, 170 MiB by default. The request is still admitted whole. Taking it in pieces would have broken that, and under a token's
+limit on points a later piece could be refused at each resend.
+
+Three mistakes in the first version were found by sending four requests at the limit at once, and by reading:
+
+| Mistake | Mended |
+| --- | --- |
+| The limit was at least 64 MiB. A `--small` gateway with a buffer of 64 MiB exited | d09ed637 |
+| Shares were judged before replicas were marked, which can bring all rows to one region | 006a98cc |
+| Marking copies the rows, in a buffer that doubled. A `--small` gateway with a replica label exited | 0bd11dba |
+
+**Left.** A full batch still gets 413 with a small buffer, under three regions, or `--partition-by` labels that all of it shares. The manual
+gives the collector's settings for those. A `--small` log node exited under four batches of 130 MiB. Those of 0.5.0 do so under entries of the
+same size, which is `large_writes_kill_log_nodes`. Nodes of the default size took them.
+
+**Tests.** `DecodedCostTest.aCollectorsBatchOfHistogramsIsTakenUnlessOneRegionWouldGetItAll` and `RegionShareTest`, which fail without the fix.
+The two exits have no test in the build.
+
+**Cost.** One request can hold over three times as much of a gateway's memory, so other large ones get 503 meanwhile.

@@ -1,10 +1,31 @@
 # Two InfluxDB series with one joined name overwrite each other
 
-**Open.** Admitted in the journal or the manual, and shown on real processes by an independent test. `grid_power max` and `grid power_max`, with
-the same tags and time in two requests, both get 204, and one value is left.
+**Open, and narrowed** (922bed33). Admitted in the manual, and shown on real processes by an independent test. `grid_power max` and
+`grid power_max`, with the same tags and time in two requests, both got 204, and one value was left.
 
-**Cause.** Both are `grid_power_max`, and `Spellings` [looks within one request](reading-input.md#two-spellings-of-one-point) only.
+**Cause.** Both are `grid_power_max`, and nothing that is stored says how a name was split. `Spellings`
+[looked within one request](reading-input.md#two-spellings-of-one-point) only.
 
-No fix was built. Each line alone must keep its documented name, so only shared memory of the split can tell a clash from a correction.
-The options are [those for OTLP](bug-known_otlp_resources_share_series.md). One more is to register each name's split with the
-controller. That would refuse lines that never clash, and new names could not be checked while no controller is up.
+**What was built.** `RecentPoints` is a table of a gateway's last million lines and OTLP points, by hash, which all of its parsers share.
+A line that would replace a point of another spelling gets 400, which names both. Corrections in the same spelling, and the other
+spelling at other times or tags, are taken as before, so no stored series and no query changes. A request that is refused withdraws
+its points, and a delete empties the table, so that a point that is not there refuses nothing.
+
+**What is left.** The second write still replaces the first if it comes through another gateway, after a restart or a delete, or once the
+table has turned over. That takes under a second at a gateway's full load. With two gateways the script shows the bug as before.
+
+| To end it | Why not |
+| --- | --- |
+| A label for the spelling, on all series or on all but one spelling | Each spelling alone is documented to give this one series, and users have stored both. Any rule without memory must move one of them |
+| One spelling for each name, registered with the controller or in the store | It refuses or moves series that never clash, and a new name could not be written while those are away |
+| The spelling stored with each point, and the leader refuses another | The one design that could work, and not built. Leaders acknowledge before they apply, and during a failover before they have read the region, so writes would wait for reads. It needs new entries, files and a partial answer from storage nodes. Points of 0.5.0 have no spelling, so nothing can protect those |
+
+**Tried first.** A claim for each point took a point's parsing from 23 to 144 ns, and keeping a row's claims in one page did not help.
+So a line is claimed whole under its schema, and names are compared once for each schema and request. In that version a resend replaced
+the earlier claim, which was then lost when the resend was withdrawn. A test caught it, and claims now lie side by side.
+
+**Tests.** `RecentPointsTest` and `ClashingNamesTest`. With the table switched off, all that expect a refusal fail.
+
+**Cost.** 18 MiB of a gateway's heap, and the spellings of up to 65,536 names. Lines of ten fields with an underscore in a measurement or field took 58 ns a point to
+parse in place of 27, and others the same as before. That is one JVM's best of eight, on 32 cores at a load of over 100. The whole
+cluster's cost was not measured. A sender that corrects a recent point under another spelling now gets 400.

@@ -1,14 +1,18 @@
 # OTLP resources that differ in spelling or type share a series
 
-**Open.** Admitted in the journal or the manual, and shown on real processes by an independent test. `meter.id` and `meter_id`, or 1 and "1", become
-one label, so the later request's point replaces the earlier one's.
+**Open, and narrowed** (922bed33). Admitted in the manual, and shown on real processes by an independent test. `meter.id` and `meter_id`,
+or 1 and "1", become one label, so the later point replaced the earlier. So did `req` and `req.total`, even within one request.
 
-**Cause.** `OtlpAttributes` names labels as Prometheus does, which is not one to one, and the original is not stored.
+**Cause.** `OtlpAttributes` and `OtlpNames` name things as Prometheus does, which is not one to one, and the original is not stored.
 
-No fix was built. A rule that sees one request cannot work: each spelling alone must give the documented series, and that is the same series.
+**What was built.** Each point has a hash of how it was sent: its metric's name and unit, and the key, type, value and level of each
+attribute, in any order. A gateway leaves out a point that it lately took with another hash, and counts it in `partialSuccess`.
+A value may still replace a stale marker. A sender may change its spelling for later points, and its series goes on.
 
-| Option | Against it |
-| --- | --- |
-| Keep the spelling and type in the labels | Nearly every attribute has a dot, so nearly every stored series would end at the upgrade, and a twin begin |
-| Remember spellings in each gateway | It misses two gateways, and a restart |
-| Store the spelling with the series, and have the region's leader refuse another | It could work. It needs new row and file formats and a refusal from storage nodes, and must let a sender change its spelling for later points |
+**What is left,** and why, is [as for line protocol](bug-known_measurement_and_field_clash.md): another gateway, a restart or a
+table that has turned over. Keeping the spelling in the labels would end nearly every stored series, since nearly every attribute has a dot.
+The manual used to say that resources which differ never share a series, and now names this exception.
+
+**Tests.** `RecentPointsTest`, whose two OTLP refusals fail with the table switched off.
+
+**Cost.** A hash and a look-up for each OTLP point, not measured.
