@@ -66,6 +66,7 @@ class RemovalScopeTest {
         "/api/v2/delete?bucket=kept&predicate=a%3Db",
         "/api/v2/delete?bucket=kept&bucketID=0123",
         "/api/v2/delete?bucket=kept&db=other",
+        "/api/v2/delete?bucket=kept&extra_label=db=other",
         "/api/v2/delete?bucket=kept/raw&rp=daily",
         "/admin/retention?period=100y&selector=other_v&confirm=true",
         "/admin/nodes/nobody/forget?dry_run=true"
@@ -111,6 +112,16 @@ class RemovalScopeTest {
     assertThat(values("{db='tags'}")).containsExactly(1L, 2L, 3L);
     assertThat(influx("bucket=tags", "customer!=\"a\"").statusCode()).isEqualTo(204);
     assertThat(values("{db='tags'}")).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void halfASurrogatePairSparesNothingAndIsRefused() throws Exception {
+    write("db=half", "m,site=Zürich v=1 1");
+    String body = body("site!=\"Z#rich\"").replace("#", "\\udcfc");
+    assertThat(post("/api/v2/delete?bucket=half", body).body()).contains("not valid UTF-8");
+    String selector = escape("{db='half',site!='Z\\udcfcrich'}");
+    assertThat(post(DELETE_SERIES + "match=" + selector, "").statusCode()).isEqualTo(400);
+    assertThat(values("{db='half'}")).containsExactly(1L);
   }
 
   @Test
@@ -168,7 +179,7 @@ class RemovalScopeTest {
   }
 
   @Test
-  void aWriteSplitsItsBucketAndADeleteStillFindsTheUnsplitName() throws Exception {
+  void aWriteSplitsItsBucketAndADeleteTakesNoDbOfTheUnsplitName() throws Exception {
     write("bucket=split/raw", "m v=1 1");
     write("bucket=split/autogen", "m v=2 1");
     write("bucket=split/", "m v=3 2");
@@ -176,6 +187,16 @@ class RemovalScopeTest {
     assertThat(values("{db='split',rp='raw'}")).containsExactly(1L);
     assertThat(values("{db='split',rp=''}")).containsExactly(2L, 3L);
     assertThat(post("/api/v2/write?bucket=/raw", "m v=1 1").statusCode()).isEqualTo(400);
+    write("db=split/raw&rp=week", "m v=5 1");
+    assertThat(influx("bucket=split/raw", "").body()).contains("nothing was deleted", "split/raw");
+    assertThat(values("{db=~'split.*'}")).containsExactly(1L, 2L, 3L, 4L, 5L);
+    assertThat(influx("db=split&rp=raw", "").statusCode()).isEqualTo(204);
+    for (String bucket : List.of("split/raw", "split/raw/week", "split/raw/autogen")) {
+      assertThat(influx("bucket=" + bucket, "").statusCode()).isEqualTo(400);
+    }
+    assertThat(values("{db=~'split.*'}")).containsExactly(2L, 3L, 4L, 5L);
+    assertThat(influx("db=split/raw&rp=week", "").statusCode()).isEqualTo(204);
+    assertThat(influx("db=split/raw", "").statusCode()).isEqualTo(204);
     assertThat(influx("bucket=split/raw", "").statusCode()).isEqualTo(204);
     assertThat(values("{db=~'split.*'}")).containsExactly(2L, 3L);
   }

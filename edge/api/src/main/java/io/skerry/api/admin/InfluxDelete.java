@@ -1,5 +1,7 @@
 package io.skerry.api.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.skerry.api.params.Database;
 import io.skerry.api.params.ExtraLabel;
 import io.skerry.api.read.StoredPoints;
@@ -15,11 +17,9 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -32,11 +32,13 @@ import tools.jackson.databind.json.JsonMapper;
  * InfluxDB's form of a delete: a bucket, a range of time and a predicate. It takes only what every
  * version of InfluxDB would. Where the stored series leave that open, it is refused.
  *
- * @param places the conditions that the parameters set, for each name that the bucket is stored by
+ * @param place the conditions that the parameters set
+ * @param namesakes the same for each other db that the bucket may mean
  * @param policyNamed whether the request says which retention policy it means
  */
 record InfluxDelete(
-    List<List<Condition>> places,
+    List<Condition> place,
+    List<List<Condition>> namesakes,
     boolean policyNamed,
     InfluxPredicate predicate,
     long startNanos,
@@ -60,29 +62,37 @@ record InfluxDelete(
     JsonNode text = body.path("predicate");
     if (!text.isString() && !text.isMissingNode() && !text.isNull()) {
       throw new HttpException(400, "predicate must be a string");
+    } else if (!UTF_8.newEncoder().canEncode(text.stringValue(""))) {
+      throw new HttpException(400, "predicate is not valid UTF-8: it has half a surrogate pair");
     }
 
     List<Condition> extra =
         ExtraLabel.of(exchange).stream().map(label -> equal(label.name(), label.value())).toList();
-    List<Condition> place = with(extra, equal("db", database.name()));
-    if (!database.policy().isEmpty()) {
-      place = with(place, equal("rp", database.policyLabel()));
-    }
+    List<Condition> place = placeOf(database, extra);
     Map<String, String> given = new HashMap<>();
-    place.forEach(label -> given.put(label.label(), label.value()));
+    for (Condition label : place) {
+      String earlier = given.put(label.label(), label.value());
+      if (earlier != null && !earlier.equals(label.value())) {
+        throw new HttpException(
+            400,
+            "the parameters give the label %s as both %s and %s"
+                .formatted(label.label(), Labels.quote(earlier), Labels.quote(label.value())));
+      }
+    }
     given.values().removeIf(String::isEmpty);
     var predicate = InfluxPredicate.parse(text.stringValue("").strip(), given);
     boolean policyNamed =
         Stream.concat(place.stream(), predicate.tags().stream())
             .anyMatch(condition -> condition.label().equals("rp"));
 
-    List<List<Condition>> places = new ArrayList<>(List.of(place));
-    String bucket = Objects.requireNonNullElse(exchange.parameter("bucket"), "");
-    if (!bucket.isEmpty() && !bucket.equals(database.name())) {
-      // Up to 0.4.0 a write to the bucket db/rp stored that whole name as the db.
-      places.add(with(extra, equal("db", bucket)));
-    }
-    return new InfluxDelete(places, policyNamed, predicate, start, stop);
+    List<List<Condition>> namesakes =
+        Database.otherReadings(exchange).stream().map(other -> placeOf(other, extra)).toList();
+    return new InfluxDelete(place, namesakes, policyNamed, predicate, start, stop);
+  }
+
+  private static List<Condition> placeOf(Database database, List<Condition> extra) {
+    List<Condition> place = with(extra, equal("db", database.name()));
+    return database.policy().isEmpty() ? place : with(place, equal("rp", database.policyLabel()));
   }
 
   /**
@@ -90,8 +100,19 @@ record InfluxDelete(
    * have had the request refused, so a series that begins after this look is safe too.
    */
   List<ReadTask.Filter> resolve(StoredPoints points) throws IOException {
-    List<ReadTask.Filter> certain = filters(predicate.certain());
-    List<ReadTask.Filter> ambiguous = filters(predicate.ambiguous());
+    refuseIfAny(
+        points,
+        namesakes.stream()
+            .flatMap(
+                other ->
+                    Stream.of(predicate.certain(), predicate.ambiguous())
+                        .flatMap(series -> filters(other, series).stream()))
+            .toList(),
+        "db",
+        "the bucket may also mean a db with a slash in its name, and points of these match: %s. In"
+            + " place of bucket, give db=DB and rp=RP for each that you mean");
+    List<ReadTask.Filter> certain = filters(place, predicate.certain());
+    List<ReadTask.Filter> ambiguous = filters(place, predicate.ambiguous());
     if (!policyNamed) {
       // A bucket without a policy is every policy to InfluxDB 1, but only its own to InfluxDB 2.
       var inPolicy = new Condition(Matcher.Type.NOT_EQUAL, "rp", "");
@@ -100,7 +121,7 @@ record InfluxDelete(
           narrow(Stream.concat(certain.stream(), ambiguous.stream()).toList(), inPolicy),
           "rp",
           "the bucket names no retention policy, and points of these match: %s. Delete from each"
-              + " with bucket=DB/RP, and from the default one with bucket=DB/autogen");
+              + " with bucket=DB/RP or with db=DB and rp=RP, where the default one is autogen");
       certain = narrow(certain, equal("rp", ""));
     }
     refuseIfAny(
@@ -126,12 +147,9 @@ record InfluxDelete(
     }
   }
 
-  private List<ReadTask.Filter> filters(Optional<List<Condition>> series) {
+  private List<ReadTask.Filter> filters(List<Condition> where, Optional<List<Condition>> series) {
     return series.stream()
-        .flatMap(
-            own ->
-                places.stream().map(place -> Stream.concat(place.stream(), own.stream()).toList()))
-        .map(this::filter)
+        .map(own -> filter(Stream.concat(where.stream(), own.stream()).toList()))
         .toList();
   }
 

@@ -2,6 +2,8 @@ package io.skerry.api.params;
 
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -15,17 +17,42 @@ public record Database(String name, String policy) {
   /** The policy whose series have no label {@code rp}. */
   public static final String DEFAULT_POLICY = "autogen";
 
+  private static final int SLASHES_MAX = 32;
+
   /** A bucket is {@code db} or {@code db/rp}, as in InfluxDB 1.8. */
   public static Database of(HttpExchange exchange) {
     String bucket = text(exchange, "bucket");
     // A token that is confined to a db with a slash in its name could reach no other.
-    int slash = bucket.equals(exchange.caller().db()) ? -1 : bucket.indexOf('/');
+    String own = exchange.caller().db();
+    int slash = bucket.indexOf('/', own != null && bucket.startsWith(own) ? own.length() : 0);
     if (slash == 0) {
       throw new HttpException(400, "bucket must be DB or DB/RP, unlike '" + bucket + "'");
     }
     return new Database(
         either("db", text(exchange, "db"), slash < 0 ? bucket : bucket.substring(0, slash)),
         either("rp", text(exchange, "rp"), slash < 0 ? "" : bucket.substring(slash + 1)));
+  }
+
+  /**
+   * What else a bucket may mean, since a db's name can have slashes, and 0.4.0 stored a whole
+   * bucket as the db. A token that is confined to a db leaves no doubt.
+   */
+  public static List<Database> otherReadings(HttpExchange exchange) {
+    String bucket = text(exchange, "bucket");
+    int slash = bucket.indexOf('/');
+    List<Database> readings = new ArrayList<>();
+    if (slash < 0 || exchange.caller().db() != null || !text(exchange, "db").isEmpty()) {
+      return readings;
+    }
+    while ((slash = bucket.indexOf('/', slash + 1)) >= 0) {
+      readings.add(new Database(bucket.substring(0, slash), bucket.substring(slash + 1)));
+      if (readings.size() == SLASHES_MAX) {
+        throw new HttpException(
+            400, "bucket has over " + SLASHES_MAX + " slashes; give db and rp instead");
+      }
+    }
+    readings.add(new Database(bucket, ""));
+    return readings;
   }
 
   /** The value of the label {@code rp}, which is empty if its series have none. */
