@@ -18,9 +18,6 @@ record WriteParameters(HttpExchange exchange) {
   private static final String PROTO_1 = "prometheus.writerequest";
   private static final String PROTO_2 = "io.prometheus.write.v2.request";
 
-  /** What a parameter's bytes turn into where they are not UTF-8. */
-  private static final char REPLACEMENT = '\uFFFD';
-
   /** From {@code db}, {@code bucket}, {@code rp} and {@code extra_label}. */
   RequestLabels labels() {
     Map<String, String> labels = new HashMap<>();
@@ -105,9 +102,6 @@ record WriteParameters(HttpExchange exchange) {
   }
 
   private static void add(Map<String, String> labels, String name, String value) {
-    if (name.indexOf(REPLACEMENT) >= 0 || value.indexOf(REPLACEMENT) >= 0) {
-      throw new HttpException(400, "the parameter for the label " + name + " is not valid UTF-8");
-    }
     String earlier = labels.put(name, value);
     if (earlier != null && !earlier.equals(value)) {
       throw new HttpException(

@@ -1,6 +1,6 @@
 package io.skerry.runtime.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
+import io.skerry.runtime.security.Access;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -243,7 +244,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         throw new HttpException(
             400, "parameters in a body must be application/x-www-form-urlencoded, uncompressed");
       }
-      exchange.addParameters(new String(body.array(), body.offset(), body.length(), UTF_8));
+      exchange.addParameters(new String(body.array(), body.offset(), body.length(), ISO_8859_1));
+    }
+    // A write is refused by its handler, in the words that keep its clients from repeating it.
+    if (route.access() != Access.WRITE) {
+      exchange.checkParameters();
     }
     exchange.setBody(body);
     try {

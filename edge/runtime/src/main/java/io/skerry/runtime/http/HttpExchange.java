@@ -48,7 +48,10 @@ public final class HttpExchange {
   private final HttpRequest request;
   private final HttpHeaders responseHeaders =
       DefaultHttpHeadersFactory.headersFactory().newHeaders();
+
+  /** The values have one character for each byte. */
   private final Map<String, List<String>> parameters = new LinkedHashMap<>();
+
   private final AtomicBoolean answered = new AtomicBoolean();
   private final CompletableFuture<Boolean> left = new CompletableFuture<>();
   private final long beganNanos = System.nanoTime();
@@ -124,16 +127,18 @@ public final class HttpExchange {
 
   /** The value of a parameter that may have only one, so that no other is silently ignored. */
   public @Nullable String parameter(String name) {
-    List<String> values = parameters.get(name);
-    if (values != null && Collections.frequency(values, values.getFirst()) < values.size()) {
+    List<String> values = parameters(name);
+    if (!values.isEmpty() && Collections.frequency(values, values.getFirst()) < values.size()) {
       throw new HttpException(400, "the parameter " + name + " is given with different values");
     }
-    return values == null ? null : values.getFirst();
+    return values.isEmpty() ? null : values.getFirst();
   }
 
   /** Every value of a parameter, those of the URL before those of a form. */
   public List<String> parameters(String name) {
-    return parameters.getOrDefault(name, List.of());
+    return parameters.getOrDefault(name, List.of()).stream()
+        .map(value -> SentText.of(value, "the parameter " + name))
+        .toList();
   }
 
   public Set<String> parameterNames() {
@@ -262,22 +267,24 @@ public final class HttpExchange {
     return gzip;
   }
 
-  /** Splits the target. Netty reads it as Latin-1, while clients that skip escaping send UTF-8. */
+  /** Splits the target, of which Netty gives one character for each byte. */
   void parseTarget() {
-    String target = new String(request.uri().getBytes(ISO_8859_1), UTF_8);
+    String target = request.uri();
     int query = target.indexOf('?');
-    path = query < 0 ? target : target.substring(0, query);
+    path = SentText.of(query < 0 ? target : target.substring(0, query), "the path");
     if (query >= 0) {
       addParameters(target.substring(query + 1));
     }
   }
 
+  /** Takes one character for each byte. */
   void addParameters(String encoded) {
     Map<String, List<String>> decoded;
     try {
       // The decoder would end at a #, as at a URL's fragment. Neither a form nor a target has one.
       String escaped = encoded.replace("#", "%23");
-      decoded = new QueryStringDecoder(escaped, UTF_8, false, MAX_PARAMETERS, true).parameters();
+      decoded =
+          new QueryStringDecoder(escaped, ISO_8859_1, false, MAX_PARAMETERS, true).parameters();
     } catch (IllegalArgumentException badEscape) {
       throw new HttpException(400, "a parameter has a bad percent escape");
     }
@@ -285,7 +292,16 @@ public final class HttpExchange {
       throw new HttpException(400, "a request must have under " + MAX_PARAMETERS + " parameters");
     }
     decoded.forEach(
-        (name, values) -> parameters.computeIfAbsent(name, _ -> new ArrayList<>()).addAll(values));
+        (name, values) ->
+            parameters
+                .computeIfAbsent(
+                    new String(name.getBytes(ISO_8859_1), UTF_8), _ -> new ArrayList<>())
+                .addAll(values));
+  }
+
+  /** Refuses the request now, where reading one of its parameters would later. */
+  void checkParameters() {
+    parameters.keySet().forEach(this::parameters);
   }
 
   void setCaller(Caller authorized) {

@@ -1,5 +1,6 @@
 package io.skerry.runtime.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
@@ -53,14 +54,17 @@ final class Router {
     for (int index = 0; index < pattern.length; index++) {
       String expected = pattern[index];
       if (expected.startsWith("{") && !segments[index].isEmpty()) {
-        // In a path, unlike a form, a plus sign stands for itself.
-        variables.put(
-            expected.substring(1, expected.length() - 1),
-            URLDecoder.decode(segments[index].replace("+", "%2B"), UTF_8));
+        variables.put(expected.substring(1, expected.length() - 1), decode(segments[index]));
       } else if (!expected.equals(segments[index])) {
         return null;
       }
     }
     return variables;
+  }
+
+  private static String decode(String segment) {
+    // In a path, unlike a form, a plus sign stands for itself.
+    String bytes = new String(segment.replace("+", "%2B").getBytes(UTF_8), ISO_8859_1);
+    return SentText.of(URLDecoder.decode(bytes, ISO_8859_1), "the path");
   }
 }

@@ -1,5 +1,6 @@
 package io.skerry.runtime.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -287,6 +288,29 @@ class HttpServerTest {
     assertThat(ask(server, post("/label/a%2Fb+c?q=é;1", 8) + form + CLOSE + "q=%C3%A5"))
         .endsWith("a/b+c[é;1, å]");
     assertThat(ask(server, "GET /label/a?q=%zz HTTP/1.1\r\n" + CLOSE)).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void bytesThatAreNotUtf8AreRefusedWhereverTheyStand() throws IOException {
+    String form = "Content-Type: application/x-www-form-urlencoded; charset=ISO-8859-1\r\n";
+    for (String bad : List.of("ü", "%FC", "%C3", "%ED%B3%BC")) {
+      for (String request :
+          List.of(
+              "GET /label/" + bad + " HTTP/1.1\r\n" + CLOSE,
+              "GET /label/a?q=" + bad + " HTTP/1.1\r\n" + CLOSE,
+              "GET /label/a?unread=" + bad + " HTTP/1.1\r\n" + CLOSE,
+              post("/label/a", 2 + bad.length()) + form + CLOSE + "q=" + bad)) {
+        try (Socket socket = send(server, "")) {
+          socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+          assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+              .as(request)
+              .startsWith("HTTP/1.1 400")
+              .contains("not valid UTF-8");
+        }
+      }
+    }
+    assertThat(ask(server, post("/label/à%C3%85?q=%EF%BF%BD", 6) + form + CLOSE + "q=😀"))
+        .endsWith("àÅ[\uFFFD, 😀]");
   }
 
   @Test
