@@ -55,6 +55,11 @@ public record Policy(long periodMillis, List<Rule> rules) {
             .toList());
   }
 
+  /** The selectors of the rules that have a condition on this label. */
+  public List<Selector> rulesOn(String label) {
+    return rules.stream().map(Rule::selector).filter(selector -> selector.names(label)).toList();
+  }
+
   /** The period of the rule with exactly this selector. */
   public OptionalLong periodOf(Selector selector) {
     return rules.stream()
@@ -89,7 +94,7 @@ public record Policy(long periodMillis, List<Rule> rules) {
                 ", "
                     + describe(rule.periodMillis)
                     + " for "
-                    + AuditLine.MaskedSelector.of(rule.selector, salt))
+                    + AuditLine.MaskedSelector.of(rule.selector, salt, true))
         .collect(Collectors.joining("", describe(periodMillis), ""));
   }
 

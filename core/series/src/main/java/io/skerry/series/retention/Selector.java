@@ -24,6 +24,20 @@ public record Selector(List<Condition> conditions) {
     return Selection.of(conditions.stream().map(Condition::compile).toArray(Matcher[]::new));
   }
 
+  public boolean names(String label) {
+    return conditions.stream().anyMatch(each -> each.label().equals(label));
+  }
+
+  /** Whether it asks for this value of a label with {@code =}, and for no other. */
+  public boolean isConfinedTo(String label, String value) {
+    return conditions.stream()
+        .filter(each -> each.type() == Matcher.Type.EQUAL && each.label().equals(label))
+        .map(Condition::value)
+        .distinct()
+        .toList()
+        .equals(List.of(value));
+  }
+
   /** As PromQL writes it. */
   @Override
   public String toString() {

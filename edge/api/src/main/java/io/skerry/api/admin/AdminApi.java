@@ -61,8 +61,7 @@ public final class AdminApi {
             "/admin/nodes/{id}/undrain", http -> new AdminRequest.Undrain(http.pathVariable("id"))),
         action("/admin/nodes/{id}/forget", AdminApi::forget),
         listing(RetentionApi.PATH, RetentionApi.SHOW),
-        Route.postOrPutForm(
-            RetentionApi.PATH, Access.ADMIN, http -> call(RetentionApi.change(http), http)),
+        Route.postOrPutForm(RetentionApi.PATH, Access.ADMIN, this::changeRetention),
         Route.get("/admin/lookback", Access.ADMIN, this::showLookback),
         action("/admin/lookback", AdminApi::setLookback),
         Route.get("/admin/replica-label", Access.ADMIN, this::showReplicaLabel),
@@ -142,11 +141,27 @@ public final class AdminApi {
   private AdminRequest setReplicaLabel(HttpExchange exchange) {
     String name = required(exchange, "name", "a label's name, or none");
     try {
-      return AdminRequest.Configure.of(
-          Replicas.LABEL, Replicas.labelOf(name, context.formats().level()));
+      String label = Replicas.labelOf(name, context.formats().level());
+      ReplicaLabelRules.objectionToLabel(label, link.settings()).ifPresent(AdminApi::conflict);
+      return AdminRequest.Configure.of(Replicas.LABEL, label);
     } catch (IllegalArgumentException bad) {
       throw new HttpException(400, String.valueOf(bad.getMessage()));
     }
+  }
+
+  private void changeRetention(HttpExchange exchange) {
+    AdminRequest.ChangeRetention request = RetentionApi.change(exchange);
+    request
+        .change()
+        .selector()
+        .filter(_ -> !request.change().removeRule())
+        .flatMap(rule -> ReplicaLabelRules.objectionToRule(rule, link.settings()))
+        .ifPresent(AdminApi::conflict);
+    call(request, exchange);
+  }
+
+  private static void conflict(String cause) {
+    throw new HttpException(409, cause);
   }
 
   private static String required(HttpExchange exchange, String name, String meaning) {

@@ -30,7 +30,7 @@ final class RetentionApi {
 
   private RetentionApi() {}
 
-  static AdminRequest change(HttpExchange exchange) {
+  static AdminRequest.ChangeRetention change(HttpExchange exchange) {
     RemovalParameters.takeOnly(
         exchange,
         "period",

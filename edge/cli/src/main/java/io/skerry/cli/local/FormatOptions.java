@@ -1,5 +1,6 @@
 package io.skerry.cli.local;
 
+import io.skerry.api.admin.ReplicaLabelRules;
 import io.skerry.api.read.Lookback;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
@@ -93,6 +94,13 @@ final class FormatOptions {
     checkSame("--regions", regions, cluster.regions());
     checkSame("--topics", topics, cluster.topics());
     checkSame("--partition-by", partitionBy == null ? null : labels(), cluster.partitionBy());
+    if (label.isPresent()) {
+      Optional<String> objection =
+          ReplicaLabelRules.objectionToLabel(label.get(), SettingsStore.load(store));
+      if (objection.isPresent()) {
+        throw new StartupException(objection.get());
+      }
+    }
     check.run(cluster);
     if (retention != null) {
       new RetentionFlag(retention).lengthen(store);

@@ -1,0 +1,31 @@
+package io.skerry.systemtests;
+
+import static io.skerry.bench.store.StoreClient.escape;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.systemtests.harness.LocalCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No retention rule seems to keep points by a label that they are stored without. */
+class ReplicaLabelRulesTest {
+  @Test
+  void aRuleAndTheReplicaLabelExcludeEachOther(@TempDir Path dir) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            dir,
+            "--small --storage 1 --controllers 1 --regions 1 --retention 1h --replica-label"
+                + " replica")) {
+      String rule = "/admin/retention?period=30d&match=";
+      assertThatThrownBy(() -> cluster.client().post(rule + escape("{replica=~'a|b'}")))
+          .hasMessageContaining("without the replica label replica");
+      cluster.client().post(rule + escape("{twin='a'}"));
+      assertThatThrownBy(() -> cluster.client().post("/admin/replica-label?name=twin"))
+          .hasMessageContaining("replace that rule first");
+      assertThat(cluster.client().get("/admin/retention").path("rules")).hasSize(1);
+      assertThat(cluster.client().get("/admin/replica-label").toString()).doesNotContain("twin");
+    }
+  }
+}
