@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.skerry.bench.store.StoreClient;
 import io.skerry.systemtests.harness.LocalCluster;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +22,7 @@ class TokenSightTest {
   private static final String ROOT = "r".repeat(16);
   private static final String GRID = "g".repeat(16);
   private static final String WRITER = "w".repeat(16);
+  private static final String WEST = "s".repeat(16);
 
   private static LocalCluster cluster;
 
@@ -27,7 +31,8 @@ class TokenSightTest {
     Path tokens =
         Files.writeString(
             dir.resolve("tokens"),
-            "admin %s\nadmin %s db=grid\nwrite %s\n".formatted(ROOT, GRID, WRITER));
+            "admin %s\nadmin %s db=grid\nwrite %s\nadmin %s db=grid/west\n"
+                .formatted(ROOT, GRID, WRITER, WEST));
     cluster =
         LocalCluster.start(
             dir,
@@ -65,13 +70,43 @@ class TokenSightTest {
     delete(GRID, "start=2");
     delete(ROOT, "start=3");
     delete(ROOT, "start=4&extra_filters=" + StoreClient.escape("{db!='grid'}"));
+    delete(ROOT, "start=5&extra_label=db=staff&extra_label=db=grid");
+    assertThat(as(GRID).get("/admin/deletes")).hasSize(1);
     as(ROOT).open("POST", "/api/v1/admin/tsdb/clean_tombstones").close();
 
-    assertThat(as(ROOT).get("/admin/deletes")).hasSize(4);
+    assertThat(as(ROOT).get("/admin/deletes")).hasSize(5);
     assertThat(as(GRID).get("/admin/deletes"))
         .singleElement()
         .asString()
         .contains("purged", "1970-01-01T00:00:02Z");
+  }
+
+  @Test
+  void aDbWithASlashHasPoliciesLikeAnyOther() throws Exception {
+    asWest("/write?db=grid/west", "west v=1 1");
+    asWest("/write?db=grid/west&rp=week", "west v=1 1");
+    String all = "{\"start\":\"1970-01-01T00:00:00Z\",\"stop\":\"1971-01-01T00:00:00Z\"}";
+    for (String policy : List.of("week", "autogen")) {
+      assertThat(asWest("/api/v2/delete?dry_run=true&bucket=grid/west/" + policy, all))
+          .contains("\"points\":1");
+    }
+    asWest("/api/v2/write?bucket=grid/west/week", "west v=1 2");
+    assertThat(asWest("/api/v2/delete?dry_run=true&bucket=grid/west/week", all))
+        .contains("\"points\":2");
+  }
+
+  private static String asWest(String target, String body) throws Exception {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      HttpResponse<String> answer =
+          http.send(
+              HttpRequest.newBuilder(cluster.url().resolve(target))
+                  .header("Authorization", "Bearer " + WEST)
+                  .POST(HttpRequest.BodyPublishers.ofString(body))
+                  .build(),
+              HttpResponse.BodyHandlers.ofString());
+      assertThat(answer.statusCode()).as(answer.body()).isIn(200, 204);
+      return answer.body();
+    }
   }
 
   private static void delete(String token, String parameters) throws IOException {

@@ -1,22 +1,32 @@
 package io.skerry.series.retention;
 
 import io.skerry.series.Condition;
+import io.skerry.series.retention.AuditLine.MaskedCondition;
 import java.util.List;
 
 /** Finds deletes by a label value, of which their {@link AuditLine}s have only the digest. */
 public final class AuditSearch {
   private AuditSearch() {}
 
-  /** The ids of the deletes in which every selector had this condition. */
-  public static List<Long> deletesRequiring(Condition clear, List<AuditLine> lines) {
+  /**
+   * The ids of the deletes whose selectors were all {@linkplain Selector#isConfinedTo confined}.
+   */
+  public static List<Long> deletesConfinedTo(String label, String value, List<AuditLine> lines) {
     return lines.stream()
-        .filter(line -> line.deleted().filter(masked -> requires(masked, clear)).isPresent())
+        .filter(line -> line.deleted().filter(each -> isConfined(each, label, value)).isPresent())
         .map(AuditLine::id)
         .toList();
   }
 
-  private static boolean requires(AuditLine.Masked delete, Condition clear) {
-    var masked = AuditLine.MaskedCondition.of(clear, delete.salt());
-    return delete.selectors().stream().allMatch(selector -> selector.conditions().contains(masked));
+  private static boolean isConfined(AuditLine.Masked delete, String label, String value) {
+    String digest = AuditLine.digest(delete.salt(), value);
+    return delete.selectors().stream()
+        .map(masked -> masked.conditions().stream().map(AuditSearch::onDigests).toList())
+        .allMatch(conditions -> new Selector(conditions).isConfinedTo(label, digest));
+  }
+
+  private static Condition onDigests(MaskedCondition masked) {
+    Condition blank = masked.condition();
+    return new Condition(blank.type(), blank.label(), String.join("|", masked.digests()));
   }
 }

@@ -13,8 +13,6 @@ import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.Whereabouts;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
-import io.skerry.series.Condition;
-import io.skerry.series.Matcher;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.AuditSearch;
 import io.skerry.series.retention.Deletes;
@@ -154,19 +152,18 @@ record DeleteApi(
   /** A purged delete has lost its selectors, so only its line in the audit can tell its db. */
   private static Set<Long> idsWithin(String db, List<Deletes.Delete> deletes, ObjectStore store)
       throws IOException {
-    var inDb = new Condition(Matcher.Type.EQUAL, "db", db);
     Set<Long> ids = new HashSet<>();
     long firstPurged = Long.MAX_VALUE;
     for (Deletes.Delete delete : deletes) {
       List<Selector> selectors = delete.deletion().selectors();
       if (selectors.isEmpty()) {
         firstPurged = Math.min(firstPurged, delete.id());
-      } else if (selectors.stream().allMatch(selector -> selector.conditions().contains(inDb))) {
+      } else if (selectors.stream().allMatch(selector -> selector.isConfinedTo("db", db))) {
         ids.add(delete.id());
       }
     }
     if (firstPurged != Long.MAX_VALUE) {
-      ids.addAll(AuditSearch.deletesRequiring(inDb, AuditLog.load(store, firstPurged)));
+      ids.addAll(AuditSearch.deletesConfinedTo("db", db, AuditLog.load(store, firstPurged)));
     }
     return ids;
   }
