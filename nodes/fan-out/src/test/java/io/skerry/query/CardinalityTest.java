@@ -41,6 +41,24 @@ class CardinalityTest {
     assertThat(merged.valuesByLabelName(1).getFirst().count()).isBetween(190_000L, 210_000L);
   }
 
+  @Test
+  void countsTenThousandLongNamesExactly() {
+    var merged = new Cardinality(ScanGuard.NONE);
+    for (int node = 0; node < 3; node++) {
+      var counts = new Cardinality(ScanGuard.NONE);
+      for (int id = 0; id < 9_999; id++) {
+        add(counts, Labels.of("__name__", "m".repeat(100) + id, "label" + id, "n" + node));
+      }
+      var out = new ByteWriter();
+      counts.write(out);
+      merged.merge(out.slice());
+    }
+    assertThat(merged.seriesByMetric(10_000).stream().filter(each -> each.count() == 3).count())
+        .isEqualTo(9_999);
+    assertThat(merged.valuesByLabelName(10_000).stream().filter(each -> each.count() == 3).count())
+        .isEqualTo(9_999);
+  }
+
   private static void add(Cardinality counts, Labels labels) {
     counts.add(new SeriesKey().set(labels.metric(), labels.key(), 0, labels.key().length));
   }

@@ -24,10 +24,10 @@ public final class Cardinality {
   public static final int LIMIT_MAX = 10_000;
 
   /** A scan's batches of keys should be no larger, so that each key's labels are counted once. */
-  public static final int BATCH_BYTES = Tally.BYTES_MAX / 2;
+  public static final int BATCH_BYTES = 192 << 10;
 
   /** Further label names have no count of values. */
-  private static final int NAMES_MAX = 2048;
+  private static final int NAMES_MAX = LIMIT_MAX;
 
   private final ScanGuard guard;
   private final Tally metrics;
@@ -59,7 +59,7 @@ public final class Cardinality {
       countMetric();
       metric = key.metric();
     }
-    if (keys.isFull()) {
+    if (keys.isFull() || keys.textBytes() >= 2 * BATCH_BYTES) {
       countKeys();
     }
     keys.add(key.bytes(), key.offset(), key.offset() + key.length(), 1);

@@ -18,7 +18,9 @@ import java.util.stream.Stream;
  */
 public final class Tally {
   private static final int STRINGS_MAX = 1 << 14;
-  static final int BYTES_MAX = 384 << 10;
+
+  /** Three tallies must fit in one message. */
+  private static final int BYTES_MAX = 16 << 20;
 
   /** A count, and the entry that ranks it. */
   private static final long HEAP_PER_COUNT = 72;
@@ -45,7 +47,11 @@ public final class Tally {
   }
 
   boolean isFull() {
-    return strings.size() >= STRINGS_MAX || strings.start(strings.size()) >= BYTES_MAX;
+    return strings.size() >= STRINGS_MAX || textBytes() >= BYTES_MAX;
+  }
+
+  int textBytes() {
+    return strings.start(strings.size());
   }
 
   private void put(byte[] bytes, int from, int to, long count) {
