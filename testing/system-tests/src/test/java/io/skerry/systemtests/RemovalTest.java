@@ -147,6 +147,9 @@ class RemovalTest {
     byte[] salted = (audit.get(1).path("salt").asString() + ":" + CUSTOMER).getBytes(ISO_8859_1);
     String digest = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(salted));
     assertThat(audit.get(1).path("match").toString()).contains(digest.substring(0, 32));
+    skerry("delete", "--yes", "--match", "{site=~\"" + CUSTOMER + "-.*\"}");
+    assertThat(skerry("delete", "--purge")).contains("purged from the store");
+    assertThat(objectsThatName(CUSTOMER)).isEmpty();
     assertThat(ages("m_v{site=\"a\"}")).containsExactly(20L, 9L);
     assertThat(ages("{site=\"b\"}")).containsExactly(3L, 1L);
   }

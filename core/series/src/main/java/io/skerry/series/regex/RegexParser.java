@@ -38,6 +38,16 @@ final class RegexParser {
       boolean overLimit,
       boolean foldsOldCyrillic) {}
 
+  /** Hears where the expression's text stands for plain characters, from left to right. */
+  interface Listener {
+    Listener NONE = new Listener() {};
+
+    default void onLiteral(Node.Literal literal, int start, int end) {}
+
+    /** A repetition applies to the last literal alone. */
+    default void onLiteralRepeated() {}
+  }
+
   /** A group that is still open. The whole expression is one. */
   private static final class Group {
     /** 0 if it does not capture. */
@@ -70,6 +80,7 @@ final class RegexParser {
 
   private final CharReader in;
   private final boolean limited;
+  private final Listener listener;
   private final Deque<Group> enclosing = new ArrayDeque<>();
   private final Map<String, List<Integer>> names = new HashMap<>();
   private Group group = new Group(0, 0, DOT_TAKES_NEWLINE);
@@ -78,7 +89,8 @@ final class RegexParser {
   private long lastPartSize;
   private boolean overLimit;
 
-  private RegexParser(String text, boolean limited) {
+  private RegexParser(String text, boolean limited, Listener listener) {
+    this.listener = listener;
     in = new CharReader(text);
     this.limited = limited;
   }
@@ -89,7 +101,12 @@ final class RegexParser {
    * @throws IllegalArgumentException if it is malformed, or is {@code limited} and too large
    */
   static Parsed parse(String text, boolean limited) {
-    return new RegexParser(text, limited).parse();
+    return new RegexParser(text, limited, Listener.NONE).parse();
+  }
+
+  /** Goes through an expression of any size. */
+  static void read(String text, Listener listener) {
+    var _ = new RegexParser(text, false, listener).parse();
   }
 
   private Parsed parse() {
@@ -120,6 +137,7 @@ final class RegexParser {
   }
 
   private void part() {
+    int start = in.position();
     if (in.accept("(")) {
       open();
     } else if (in.accept(")")) {
@@ -142,8 +160,10 @@ final class RegexParser {
     } else if (in.accept("\\B")) {
       add(Anchor.NO_WORD_EDGE, OPERATOR_SIZE);
     } else if (in.accept("\\Q")) {
-      while (!in.atEnd() && !in.accept("\\E")) {
-        addLiteral(in.next());
+      for (boolean ended = in.atEnd() || in.accept("\\E"); !ended; start = in.position()) {
+        int c = in.next();
+        ended = in.atEnd() || in.accept("\\E");
+        addLiteral(c, start);
       }
     } else {
       int unicodeClassesBefore = in.unicodeClasses();
@@ -154,7 +174,7 @@ final class RegexParser {
             new Node.OneOf(new CharSet(set)),
             Math.max(1, in.unicodeClasses() - unicodeClassesBefore));
       } else {
-        addLiteral(in.character());
+        addLiteral(in.character(), start);
       }
     }
   }
@@ -163,9 +183,11 @@ final class RegexParser {
     return (group.flags & flag) != 0;
   }
 
-  private void addLiteral(int c) {
+  private void addLiteral(int c, int start) {
     in.noteRange(c, c, has(IGNORES_CASE));
-    add(new Node.Literal(has(IGNORES_CASE) ? CaseFolding.fold(c) : c, has(IGNORES_CASE)), 1);
+    var literal = new Node.Literal(has(IGNORES_CASE) ? CaseFolding.fold(c) : c, has(IGNORES_CASE));
+    listener.onLiteral(literal, start, in.position());
+    add(literal, 1);
   }
 
   private void add(Node part, long partSize) {
@@ -255,6 +277,8 @@ final class RegexParser {
     boolean greedy = in.accept("?") == has(UNGREEDY);
     if (group.parts.isEmpty()) {
       throw in.error("missing argument to repetition operator", start);
+    } else if (group.parts.getLast() instanceof Node.Literal) {
+      listener.onLiteralRepeated();
     }
     int copies = Math.max(1, counts.max == Repeat.UNBOUNDED ? counts.min : counts.max);
     size -= lastPartSize;

@@ -22,6 +22,9 @@ import java.util.stream.Collectors;
 public record AuditLine(long id, long askedAtMillis, String asker, Optional<Masked> deleted) {
   private static final int DIGEST_BYTES = 16;
 
+  /** A node of an earlier format level cannot read a {@link MaskedPattern}. */
+  private static final int PATTERNS_MASKED_LEVEL = 3;
+
   /**
    * A {@link Deletion} without its label values.
    *
@@ -31,9 +34,11 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
 
   /** Conditions that must all hold. */
   public record MaskedSelector(List<MaskedCondition> conditions) {
-    static MaskedSelector of(Selector clear, String salt) {
+    static MaskedSelector of(Selector clear, String salt, boolean masksPatterns) {
       return new MaskedSelector(
-          clear.conditions().stream().map(each -> MaskedCondition.of(each, salt)).toList());
+          clear.conditions().stream()
+              .map(each -> MaskedCondition.of(each, salt, masksPatterns))
+              .toList());
     }
 
     @Override
@@ -44,10 +49,14 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
 
   /**
    * A condition with an empty value and the digests of the values that it lists. One on the
-   * metric's name, or with a pattern that lists no values, is as it was and has no digests.
+   * metric's name is as it was, and a pattern that lists no values is a {@link MaskedPattern}.
+   * These have no digests.
    */
   public record MaskedCondition(Condition condition, List<String> digests) {
-    static MaskedCondition of(Condition clear, String salt) {
+    static MaskedCondition of(Condition clear, String salt, boolean masksPatterns) {
+      if (clear.label().equals(Labels.METRIC_NAME)) {
+        return new MaskedCondition(clear, List.of());
+      }
       Matcher.Type listing =
           switch (clear.type()) {
             case EQUAL, NOT_EQUAL -> Matcher.Type.EQUAL;
@@ -55,29 +64,44 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
           };
       List<String> values =
           Matcher.accepted(listing, clear.label(), clear.value()).requiredValues();
-      return values == null || clear.label().equals(Labels.METRIC_NAME)
-          ? new MaskedCondition(clear, List.of())
-          : new MaskedCondition(
-              new Condition(clear.type(), clear.label(), ""),
-              values.stream().map(value -> digest(salt, value)).toList());
+      if (values != null) {
+        return new MaskedCondition(
+            new Condition(clear.type(), clear.label(), ""),
+            values.stream().map(value -> digest(salt, value)).toList());
+      }
+      // An equality comes here only with an empty value.
+      String pattern = masksPatterns ? MaskedPattern.mask(clear.value(), salt) : clear.value();
+      return new MaskedCondition(new Condition(clear.type(), clear.label(), pattern), List.of());
+    }
+
+    /** Whether its value is to be read as a {@link MaskedPattern}, which may be all in clear. */
+    boolean hasPattern() {
+      return digests.isEmpty() && !condition.label().equals(Labels.METRIC_NAME);
     }
 
     @Override
     public String toString() {
-      return digests.isEmpty()
-          ? condition.compile().toString()
-          : "%s%ssha256(%s)"
-              .formatted(
-                  Labels.quoteName(condition.label()),
-                  condition.type().symbol(),
-                  String.join("|", digests));
+      return Labels.quoteName(condition.label())
+          + condition.type().symbol()
+          + (digests.isEmpty()
+              ? Labels.quote(condition.value())
+              : "sha256(" + String.join("|", digests) + ")");
     }
   }
 
   public static AuditLine ofDelete(Deletes.Delete delete, String asker, String salt) {
+    return ofDelete(delete, asker, salt, PATTERNS_MASKED_LEVEL);
+  }
+
+  /** One that every node of a cluster at this format level can read. */
+  public static AuditLine ofDelete(
+      Deletes.Delete delete, String asker, String salt, int formatLevel) {
     Deletion clear = delete.deletion();
+    boolean masksPatterns = formatLevel >= PATTERNS_MASKED_LEVEL;
     List<MaskedSelector> selectors =
-        clear.selectors().stream().map(selector -> MaskedSelector.of(selector, salt)).toList();
+        clear.selectors().stream()
+            .map(selector -> MaskedSelector.of(selector, salt, masksPatterns))
+            .toList();
     return new AuditLine(
         delete.id(),
         delete.startedAtMillis(),

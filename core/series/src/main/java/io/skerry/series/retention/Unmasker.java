@@ -2,10 +2,12 @@ package io.skerry.series.retention;
 
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
+import io.skerry.series.regex.LiteralRuns;
 import io.skerry.series.retention.AuditLine.Masked;
 import io.skerry.series.retention.AuditLine.MaskedCondition;
 import io.skerry.series.retention.AuditLine.MaskedSelector;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,9 @@ public final class Unmasker {
   private final Set<String> salts = new HashSet<>();
   private final Set<String> wanted = new HashSet<>();
   private final Map<String, String> valueOfDigest = new ConcurrentHashMap<>();
+  private final Map<String, Set<MaskedPattern.Shape>> shapesOfLabel = new HashMap<>();
+  private final Set<MaskedPattern.Run> wantedRuns = new HashSet<>();
+  private final Map<MaskedPattern.Run, String> textOfRun = new ConcurrentHashMap<>();
 
   /** Takes the lines of deletes, oldest first. */
   public Unmasker(List<AuditLine> lines) {
@@ -35,12 +40,21 @@ public final class Unmasker {
       salts.add(deleted.salt());
       deleted.selectors().stream()
           .flatMap(selector -> selector.conditions().stream())
-          .filter(masked -> !masked.digests().isEmpty())
-          .forEach(
-              masked -> {
-                labels.add(masked.condition().label());
-                wanted.addAll(masked.digests());
-              });
+          .forEach(masked -> want(masked, deleted.salt()));
+    }
+  }
+
+  private void want(MaskedCondition masked, String salt) {
+    String label = masked.condition().label();
+    if (masked.hasPattern()) {
+      for (MaskedPattern.Run run : MaskedPattern.runsOf(masked.condition().value(), salt)) {
+        labels.add(label);
+        wantedRuns.add(run);
+        shapesOfLabel.computeIfAbsent(label, _ -> new HashSet<>()).add(run.shape());
+      }
+    } else if (!masked.digests().isEmpty()) {
+      labels.add(label);
+      wanted.addAll(masked.digests());
     }
   }
 
@@ -57,6 +71,19 @@ public final class Unmasker {
           valueOfDigest.put(digest, value);
         }
       }
+      shapesOfLabel.getOrDefault(label, Set.of()).forEach(shape -> offerParts(value, shape));
+    }
+  }
+
+  private void offerParts(String value, MaskedPattern.Shape shape) {
+    int[] codePoints = value.codePoints().toArray();
+    for (int start = 0; start + shape.length() <= codePoints.length; start++) {
+      String part = new String(codePoints, start, shape.length());
+      MaskedPattern.Run run = shape.runOf(part);
+      if (wantedRuns.contains(run)) {
+        // Folded, so that the outcome does not depend on which spelling came first.
+        textOfRun.put(run, shape.ignoresCase() ? LiteralRuns.fold(part) : part);
+      }
     }
   }
 
@@ -68,7 +95,9 @@ public final class Unmasker {
   private Deletes.Delete unmask(AuditLine line) {
     Masked deleted = line.deleted().orElseThrow();
     List<Selector> selectors =
-        deleted.selectors().stream().map(this::unmask).flatMap(Optional::stream).toList();
+        deleted.selectors().stream()
+            .flatMap(selector -> unmask(selector, deleted.salt()).stream())
+            .toList();
     return new Deletes.Delete(
         line.id(),
         0,
@@ -77,14 +106,17 @@ public final class Unmasker {
         Deletes.Reach.EVERYWHERE);
   }
 
-  private Optional<Selector> unmask(MaskedSelector selector) {
+  private Optional<Selector> unmask(MaskedSelector selector, String salt) {
     List<Condition> conditions = new ArrayList<>();
     for (MaskedCondition masked : selector.conditions()) {
       Condition blank = masked.condition();
       List<String> values =
           masked.digests().stream().map(valueOfDigest::get).filter(Objects::nonNull).toList();
       boolean regex = blank.type() == Matcher.Type.REGEX || blank.type() == Matcher.Type.NOT_REGEX;
-      if (masked.digests().isEmpty()) {
+      if (masked.hasPattern()) {
+        String pattern = MaskedPattern.unmask(blank.value(), salt, textOfRun);
+        conditions.add(new Condition(blank.type(), blank.label(), pattern));
+      } else if (masked.digests().isEmpty()) {
         conditions.add(blank);
       } else if (!values.isEmpty()) {
         String value =

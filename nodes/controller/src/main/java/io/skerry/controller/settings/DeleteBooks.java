@@ -17,15 +17,17 @@ import java.util.function.UnaryOperator;
 /** One change to the three settings that must agree: the deletes, their backlog and the audit. */
 final class DeleteBooks {
   private final String salt;
+  private final int formatLevel;
   private final List<AuditLine> audit;
   private final Set<Long> calls = new HashSet<>();
   private ClusterSettings stored;
   private Deletes deletes;
   private DeleteBacklog backlog;
 
-  DeleteBooks(ClusterSettings stored, String salt) {
+  DeleteBooks(ClusterSettings stored, String salt, int formatLevel) {
     this.stored = stored;
     this.salt = salt;
+    this.formatLevel = formatLevel;
     audit = new ArrayList<>(stored.get(AuditLog.RECENT).lines());
     deletes = stored.get(Deletes.SETTING);
     backlog = stored.get(DeleteBacklog.SETTING);
@@ -99,7 +101,7 @@ final class DeleteBooks {
     backlog = backlog.with(delete);
     // A restore lists its erasures without selectors, and has stored their true lines.
     if (!delete.deletion().selectors().isEmpty()) {
-      audit.add(AuditLine.ofDelete(delete, asker, salt));
+      audit.add(AuditLine.ofDelete(delete, asker, salt, formatLevel));
     }
   }
 }

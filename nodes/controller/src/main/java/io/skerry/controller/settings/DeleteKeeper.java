@@ -434,7 +434,8 @@ public final class DeleteKeeper {
   private void change(Consumer<DeleteBooks> change, Consumer<AdminReply> onStored) {
     settings.store(
         stored -> {
-          DeleteBooks books = new DeleteBooks(stored, around.cluster().id());
+          DeleteBooks books =
+              new DeleteBooks(stored, around.cluster().id(), around.context().formats().level());
           change.accept(books);
           return books.close();
         },
