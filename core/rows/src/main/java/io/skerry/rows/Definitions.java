@@ -37,6 +37,11 @@ public final class Definitions {
     size += texts.length();
   }
 
+  /** How many texts have a number. */
+  public int count() {
+    return count;
+  }
+
   public Slice text(int number) {
     byte[] array = bytes;
     int offset = offsets[number];

@@ -1,7 +1,9 @@
 package io.skerry.rows;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import java.util.function.IntPredicate;
 
 /**
  * A reusable cursor over rows as the log holds them, with numbers in place of key and schema.
@@ -28,6 +30,37 @@ public final class NumberedRows {
   /** How many bytes of a row follow its {@code lengths}. */
   static int bytesAfter(int lengths) {
     return (lengths & ((1 << STEP_BITS) - 1)) + (lengths >>> STEP_BITS);
+  }
+
+  /** A copy of the rows whose schema and key both have a number that passes the test. */
+  public static Slice filter(Slice rows, IntPredicate test) {
+    NumberedRows row = new NumberedRows();
+    row.reset(rows.array(), rows.offset(), rows.length());
+    ByteWriter out = new ByteWriter();
+    long lastNanos = 0;
+    while (row.next()) {
+      if (test.test(row.schema) && test.test(row.key)) {
+        out.writeVarInt(row.schema);
+        out.writeVarInt(row.key);
+        out.writeVarInt(row.valuesLength() << STEP_BITS | Long.BYTES);
+        out.writeLong(Bytes.zigzag(row.nanos - lastNanos));
+        out.write(row.array, row.valuesOffset, row.valuesLength());
+        lastNanos = row.nanos;
+      }
+    }
+    return out.slice();
+  }
+
+  /** Whether every number in the rows is below a count. */
+  public static boolean areBelow(Slice rows, int count) {
+    NumberedRows row = new NumberedRows();
+    row.reset(rows.array(), rows.offset(), rows.length());
+    while (row.next()) {
+      if (row.schema >= count || row.key >= count) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public void reset(byte[] source, int offset, int length) {

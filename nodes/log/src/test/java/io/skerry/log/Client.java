@@ -175,7 +175,7 @@ final class Client {
     }
 
     @Override
-    public void onLost() {
+    public void onLost(long through) {
       lost.add(region);
     }
   }

@@ -3,12 +3,16 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.cluster.Splits;
 import io.skerry.logclient.Baseline;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +41,21 @@ class ForcedRecoveryTest {
     ForcedRecovery.force(world.store(), 0, plan.get(0), () -> Baseline.NONE);
     cluster.ids().forEach(cluster::start);
     assertThat(client.takeOver(0).committed).isEqualTo(10);
+  }
+
+  @Test
+  void aTopicWhoseRegionsAreAllSplitIsLeftOut() throws IOException {
+    LogCluster cluster = new LogCluster(1, 4, 2, LogSettings.tiny());
+    cluster.awaitReady();
+    SimWorld world = cluster.world;
+    ClusterSpec spec = world.cluster();
+    assertThat(ForcedRecovery.members(world.store(), spec)).containsOnlyKeys(0, 1);
+
+    List<Integer> regions =
+        IntStream.range(0, spec.regions()).filter(id -> spec.topicOf(id) == 1).boxed().toList();
+    Splits splits = Splits.NONE.beginning(regions, List.of(cluster.ids())).finishing(regions);
+    SettingsStore.update(world.store(), old -> old.with(Splits.SETTING, splits));
+    assertThat(ForcedRecovery.members(world.store(), spec)).containsKey(0).doesNotContainKey(1);
   }
 
   @Test

@@ -104,6 +104,22 @@ class RegroupTest {
     }
   }
 
+  @Test
+  void replicasThatEachLackADifferentEntryOfOneChunkRepairEachOther() {
+    restartAt(2);
+    write(claimAll(), TICKS, 40);
+    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.ids().forEach(id -> cluster.host(id).losePower());
+    int sequence = 1;
+    for (String id : cluster.ids()) {
+      byte[] entry = History.entry(7, 1, ++sequence, 40).toArray();
+      assertThat(cluster.host(id).disk().corruptEvery(entry)).isPositive();
+    }
+    cluster.ids().forEach(cluster::start);
+    cluster.awaitReady();
+    assertThat(client.readAll(7, PAGE_BYTES)).isEqualTo(TICKS);
+  }
+
   private long newestSegment(String id) {
     return cluster.host(id).disk().fileNames().stream()
         .filter(name -> name.startsWith("index-"))

@@ -91,7 +91,7 @@ class BackupTest {
   }
 
   private String newestManifest(int region) {
-    return rig.log.state(region).checkpoint().manifest();
+    return rig.log.state(region).checkpoint().key();
   }
 
   private String newestFile(int region) {

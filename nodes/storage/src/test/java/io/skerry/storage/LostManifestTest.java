@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.format.LevelStore;
+import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.LostEntry;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.logclient.Origin;
 import io.skerry.lsm.Tombstones;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.AuditLine;
@@ -65,9 +68,9 @@ class LostManifestTest {
     writeAndDelete(laterDeletes);
     SimStore source = store.copy();
     if (damaged) {
-      source.put(after.manifest(), Slice.of(new byte[20]));
+      source.put(after.key(), Slice.of(new byte[20]));
     } else {
-      source.delete(after.manifest());
+      source.delete(after.key());
     }
 
     SimStore target = way == Way.FORCED_RECOVERY ? source : emptyStore();
@@ -100,6 +103,10 @@ class LostManifestTest {
     writeAndDelete(0);
     assertThat(RecoveryBaseline.prepare(store, rig.world.cluster(), 0))
         .isEqualTo(StoredRegion.baseline(store, rig.world.cluster(), 0));
+    assertThat(StoredRegion.baseline(store, rig.world.cluster(), 0).manifests())
+        .map(ManifestKey::checkpoint)
+        .containsExactly(after);
+    assertThat(after.origin()).contains(new Origin(rig.log.state(0).owner().claimOf(1), 0, ID));
     Deletes.Reach elsewhere = new Deletes.Reach(List.of(), 1);
     SettingsStore.update(
         store,
@@ -112,23 +119,40 @@ class LostManifestTest {
   }
 
   @Test
-  void aForcedRecoveryPassesOverAnUnflushedEntryThatTheLogHasLost() throws IOException {
+  void fromLevel3TheLogMayGoOnFromItsOwnCheckpointWithTheDeleteApplied() throws IOException {
+    writeAndDelete(0);
+    new LevelStore(store).format(new Levels(1, 3));
+    store.delete(after.key());
+
+    ManifestKey key =
+        RecoveryBaseline.prepare(store, rig.world.cluster(), 0).manifests().getFirst();
+    assertThat(key.checkpoint().origin()).contains(Origin.ofForcedRecovery(ID));
+    assertThat(key.sequence()).isEqualTo(before.sequence());
+    assertThat(key.supersedes(before) && key.supersedes(after)).isTrue();
+    assertThat(List.of(before, after))
+        .map(Checkpoint::origin)
+        .map(origin -> origin.orElseThrow().deletedThrough())
+        .containsExactly(0L, ID);
+    Manifest manifest =
+        Manifest.load(store, 0, new Checkpoint(key.version(), after.sequence(), key.key()));
+    assertThat(manifest.sequence()).isEqualTo(after.sequence());
+    assertThat(manifest.tombstones().list()).contains(new Tombstones.Tombstone(ID, SENDER, 0, 1));
+  }
+
+  @Test
+  void aForcedRecoveryNamesALostEntryAndLeavesTheOthersToBeReplayed() throws IOException {
     rig.world.cluster().format(store);
     rig.write(0, 2, 0);
     rig.flush(0);
-    Checkpoint flushed = rig.log.state(0).checkpoint();
     rig.write(0, 2, 0);
-    LostEntry.replace(store, 0, List.of(new LostEntry(0, flushed.sequence())));
+    LostEntry.replace(store, 0, List.of(new LostEntry(0, 2)));
+    assertThat(RecoveryBaseline.lostEntries(store, rig.world.cluster(), 0)).isEmpty();
+
+    LostEntry.replace(store, 0, List.of(new LostEntry(0, 3)));
+    assertThat(RecoveryBaseline.lostEntries(store, rig.world.cluster(), 0))
+        .containsExactly(new LostEntry(0, 3));
     assertThat(RecoveryBaseline.prepare(store, rig.world.cluster(), 0))
         .isEqualTo(StoredRegion.baseline(store, rig.world.cluster(), 0));
-
-    LostEntry.replace(store, 0, List.of(new LostEntry(0, flushed.sequence() + 1)));
-    ManifestKey key =
-        RecoveryBaseline.prepare(store, rig.world.cluster(), 0).manifests().getFirst();
-    assertThat(key.supersedes(flushed)).isTrue();
-    assertThat(key.sequence()).isGreaterThanOrEqualTo(rig.log.state(0).nextSequence());
-    assertThat(Manifest.load(store, 0, key.checkpoint()).files())
-        .isEqualTo(rig.manifest(0).files());
   }
 
   private void writeAndDelete(int laterDeletes) throws IOException {

@@ -72,7 +72,7 @@ class PurgeTest {
     Tombstones both = Tombstones.NONE.with(1, all, 1).with(2, all, 2);
     ObjectStore store = rig.world.store();
     Checkpoint checkpoint = rig.log.state(0).checkpoint();
-    String key = checkpoint.manifest();
+    String key = checkpoint.key();
     new Manifest(
             0, checkpoint.sequence(), files, List.of(), Slice.EMPTY, both, RulePurge.Progress.NONE)
         .save(store, key);

@@ -90,7 +90,7 @@ class RestoredDeletesTest {
     rig.write(0, 2, 0);
     rig.flush(0);
     if (asRestored) {
-      rig.manifest(0).withMarks(List.of()).save(store, rig.log.state(0).checkpoint().manifest());
+      rig.manifest(0).withMarks(List.of()).save(store, rig.log.state(0).checkpoint().key());
     }
     rig.write(0, 2, 0);
     Deletes deletes = Deletes.NONE.with(1, 7, ALL, Deletes.Reach.EVERYWHERE).reached(7, 0);

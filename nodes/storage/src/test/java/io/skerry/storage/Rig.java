@@ -215,7 +215,7 @@ final class Rig {
     List<String> keys = new ArrayList<>();
     manifest(region).files().stream().map(FileInfo::name).forEach(keys::add);
     if (log.state(region).checkpoint().version() > 0) {
-      keys.add(log.state(region).checkpoint().manifest());
+      keys.add(log.state(region).checkpoint().key());
     }
     return keys;
   }

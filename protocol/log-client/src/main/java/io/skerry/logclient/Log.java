@@ -90,8 +90,11 @@ public interface Log {
     /** Ends the call. */
     void onPage(Page page);
 
-    /** Every replica has said that it has no sound copy of the entry. The call goes on. */
-    void onLost();
+    /**
+     * Every replica has said that it has no sound copy of the entry, nor of those after it up to a
+     * sequence. The call goes on.
+     */
+    void onLost(long through);
   }
 
   /** Each region's epoch and next sequence, in the order asked. */

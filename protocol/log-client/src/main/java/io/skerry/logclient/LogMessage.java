@@ -173,9 +173,16 @@ public sealed interface LogMessage {
    * Why a replay has no entries from this node.
    *
    * @param replicas every node that has a copy of the topic
+   * @param lacksThrough after a gap, the last of the entries in a row that it is known to lack; 0
+   *     from release 0.5.0
    */
   @Tag(30)
-  record Unserved(int topic, long id, Cause cause, List<Address> replicas) implements Reply {
+  record Unserved(int topic, long id, Cause cause, List<Address> replicas, long lacksThrough)
+      implements Reply {
+    public Unserved(int topic, long id, Cause cause, List<Address> replicas) {
+      this(topic, id, cause, replicas, 0);
+    }
+
     /** Every cause but the first ends the request at this node. */
     public enum Cause {
       /** The read waits in a queue that moves. This is repeated ten times a second. */

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 
 /**
  * An unflushed entry that every replica of its topic lacks, as the leader notes it in the object
- * store. No replay gets past it, so a forced recovery has the region go on from its manifest.
+ * store. No replay gets past it without a {@link Waiver}, and a forced recovery names it first.
  */
 public record LostEntry(int region, long sequence) {
   private static final Pattern KEY = Pattern.compile("log/lost/\\d+/(\\d{1,9})-(\\d{1,18})");

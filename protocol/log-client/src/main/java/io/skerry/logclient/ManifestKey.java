@@ -83,6 +83,11 @@ public record ManifestKey(
     return new ManifestKey(otherKey, topic, region, epoch, counter, version, sequence);
   }
 
+  /** For a {@link Baseline}, which names a manifest as its checkpoint is to. */
+  public ManifestKey with(Origin origin) {
+    return at(origin.name(key));
+  }
+
   /** The key that marks its checkpoint as {@link Checkpoint#sealed}. */
   public ManifestKey sealed() {
     return at(key + SEALED_SUFFIX);
@@ -100,8 +105,9 @@ public record ManifestKey(
 
   /** Whether this manifest was written to follow the checkpoint's, directly or not. */
   public boolean supersedes(Checkpoint checkpoint) {
-    return sequence >= checkpoint.sequence()
-        && !key.equals(checkpoint.manifest())
-        && parse(checkpoint.manifest()).map(other -> version > other.version).orElse(true);
+    boolean forced = checkpoint().origin().filter(Origin::forced).isPresent();
+    return (sequence >= checkpoint.sequence() || forced)
+        && !checkpoint().key().equals(checkpoint.key())
+        && parse(checkpoint.key()).map(other -> version > other.version).orElse(true);
   }
 }

@@ -1,7 +1,9 @@
 package io.skerry.logclient;
 
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
+import java.nio.charset.StandardCharsets;
 
 /** The process that holds a region's epoch. */
 public record Owner(String node, long incarnation, Address address) {
@@ -10,5 +12,11 @@ public record Owner(String node, long incarnation, Address address) {
 
   public static Owner of(NodeContext context) {
     return new Owner(context.self().id(), context.incarnation(), context.self().address());
+  }
+
+  /** Tells its claim of an epoch from that of any other process, in another history. Never 0. */
+  public long claimOf(long epoch) {
+    byte[] name = (node + "/" + incarnation + "/" + epoch).getBytes(StandardCharsets.UTF_8);
+    return 1 + Integer.toUnsignedLong(Bytes.crc32c(name, 0, name.length));
   }
 }

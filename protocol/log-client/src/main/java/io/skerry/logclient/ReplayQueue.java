@@ -5,12 +5,11 @@ import io.skerry.base.env.Loop;
 import io.skerry.logclient.LogMessage.Unserved;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +38,8 @@ final class ReplayQueue {
     /** For each node that has declined, the tick from which it may be asked again. */
     final Map<Address, Long> declinedUntil = new HashMap<>();
 
-    /** The nodes whose last word was that they lack the entry. */
-    final Set<Address> lacking = new HashSet<>();
+    /** The nodes whose last word was that they lack the entry, and the last that they lack. */
+    final Map<Address, Long> lacking = new HashMap<>();
 
     /** The node that is expected to answer. */
     @Nullable Source source;
@@ -142,9 +141,10 @@ final class ReplayQueue {
     }
     if (reply instanceof Unserved unserved && unserved.cause() == Unserved.Cause.GAP) {
       page.declinedUntil.put(from, ticks + TICKS_AFTER_GAP);
-      page.lacking.add(from);
-      if (!unserved.replicas().isEmpty() && page.lacking.containsAll(unserved.replicas())) {
-        page.listener.onLost();
+      page.lacking.put(from, Math.max(page.request.fromSequence(), unserved.lacksThrough()));
+      if (!unserved.replicas().isEmpty()
+          && page.lacking.keySet().containsAll(unserved.replicas())) {
+        page.listener.onLost(Collections.min(page.lacking.values()));
       }
     } else {
       page.declinedUntil.put(from, ticks + TICKS_AFTER_REFUSAL);

@@ -5,6 +5,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.StoreLocation;
 import io.skerry.log.ForcedRecovery;
+import io.skerry.logclient.LostEntry;
 import io.skerry.runtime.StartupException;
 import io.skerry.storage.backup.RecoveryBaseline;
 import java.io.IOException;
@@ -86,9 +87,14 @@ public final class ForceRecoveryCommand implements Callable<Integer> {
     for (Map.Entry<Integer, List<String>> step : plan.entrySet()) {
       int id = step.getKey();
       describe(id, members.getOrDefault(id, List.of()), step.getValue());
-      for (int region : RecoveryBaseline.regionsWithLostEntry(objects, cluster, id)) {
+      for (LostEntry lost : RecoveryBaseline.lostEntries(objects, cluster, id)) {
         System.out.printf(
-            "region %d loses all its unflushed writes, since every replica lacks one%n", region);
+            "region %d loses entry %d, which every replica lacks, and %s%n",
+            lost.region(),
+            lost.sequence(),
+            lost.region() == cluster.controlRegion()
+                ? "the controller's later placements and drains"
+                : "the unflushed writes that cannot be read without it");
       }
     }
     if (!accepted) {

@@ -24,6 +24,7 @@ public final class ControlState {
   private final Map<Integer, Placement> placements = new TreeMap<>();
   private final Set<String> forgotten = new TreeSet<>();
   private long sequence;
+  private long skippedThrough;
 
   public Collection<NodeRecord> nodes() {
     return nodes.values();
@@ -44,6 +45,16 @@ public final class ControlState {
 
   public long sequence() {
     return sequence;
+  }
+
+  /** The last entry that was given up after a forced recovery; 0 if none was. */
+  long skippedThrough() {
+    return skippedThrough;
+  }
+
+  void skipThrough(long last) {
+    apply(new Changes(List.of()), last);
+    skippedThrough = last;
   }
 
   /**

@@ -22,6 +22,7 @@ public final class StateFollower {
   private final Log log;
   private final ControlState state;
   private final Consumer<RegionState> onCaughtUp;
+  private final GapWatch gaps;
   private Log.Call call = () -> {};
   private boolean loading;
   private boolean stopped;
@@ -37,6 +38,7 @@ public final class StateFollower {
     this.log = log;
     this.state = state;
     this.onCaughtUp = onCaughtUp;
+    gaps = new GapWatch(context, log, state, this::skipThrough);
     refresh();
   }
 
@@ -51,6 +53,18 @@ public final class StateFollower {
   public void stop() {
     stopped = true;
     call.cancel();
+    gaps.stop();
+  }
+
+  private void skipThrough(long last) {
+    if (!stopped && !loading) {
+      LOG.warn(
+          "after a forced recovery, gives up its entries {} to {}, since the first is lost",
+          state.sequence() + 1,
+          last);
+      state.skipThrough(last);
+      refresh();
+    }
   }
 
   private int region() {
@@ -58,6 +72,7 @@ public final class StateFollower {
   }
 
   private void onPage(Log.Page page) {
+    gaps.onProgress();
     for (Slice entry : page.entries()) {
       state.apply(ControlState.FORMAT.decode(entry), state.sequence() + 1);
     }

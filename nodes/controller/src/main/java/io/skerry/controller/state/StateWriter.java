@@ -43,6 +43,9 @@ public final class StateWriter {
     this.snapshotEvery = snapshotEvery;
     writer = claim.writer();
     checkpoint = claim.state().checkpoint();
+    if (state.skippedThrough() > checkpoint.sequence()) {
+      context.loop().post(this::snapshot);
+    }
   }
 
   public long epoch() {
@@ -75,7 +78,8 @@ public final class StateWriter {
       state.apply(new ControlState.Changes(entry.changes), entry.sequence);
       entry.callbacks.forEach(Runnable::run);
     }
-    if (state.sequence() - checkpoint.sequence() >= snapshotEvery) {
+    if (state.sequence() - checkpoint.sequence() >= snapshotEvery
+        || state.skippedThrough() > checkpoint.sequence()) {
       snapshot();
     }
   }

@@ -56,8 +56,8 @@ final class LossNotes {
               for (LostEntry entry : done) {
                 LOG.error(
                     "every replica lacks entry {} of region {}. Unless the region flushes or a"
-                        + " sound disk returns, force-recovery of topic {} lets it go on from what"
-                        + " it has flushed",
+                        + " sound disk returns, force-recovery of topic {} lets it go on without"
+                        + " that entry",
                     entry.sequence(),
                     entry.region(),
                     topic);

@@ -82,8 +82,10 @@ public final class Replays {
                   queued.remove(client);
                   if (entries.length() > 0) {
                     answer(client, asked, state, entries);
+                  } else if (from <= region.floor()) {
+                    tell(client, asked, Cause.BEHIND);
                   } else {
-                    tell(client, asked, from <= region.floor() ? Cause.BEHIND : Cause.GAP);
+                    tell(client, asked, Cause.GAP, region.gapEnd(from, state.nextSequence() - 1));
                   }
                 });
     if (!taken) {
@@ -99,10 +101,16 @@ public final class Replays {
   }
 
   private static void tell(Address client, Queued asked, Cause cause) {
+    tell(client, asked, cause, 0);
+  }
+
+  private static void tell(Address client, Queued asked, Cause cause, long lacksThrough) {
     Host host = asked.replica.host();
     var replicas = host.directory().addressesOf(asked.replica.membership().members());
     host.clients()
         .send(
-            client, new LogMessage.Unserved(asked.read.topic(), asked.read.id(), cause, replicas));
+            client,
+            new LogMessage.Unserved(
+                asked.read.topic(), asked.read.id(), cause, replicas, lacksThrough));
   }
 }

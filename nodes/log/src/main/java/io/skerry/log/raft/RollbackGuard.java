@@ -54,6 +54,7 @@ public final class RollbackGuard {
   private final Witnesses witnesses;
   private final Neighbours neighbours;
   private final ProgressNotes notes;
+  private final Waivers waivers;
 
   /** Those that have restarted since the topic last had a leader. */
   private final Set<String> restartedPeers = new HashSet<>();
@@ -96,6 +97,7 @@ public final class RollbackGuard {
     witnesses = new Witnesses(replica);
     neighbours = new Neighbours(replica);
     notes = new ProgressNotes(replica);
+    waivers = new Waivers(replica);
   }
 
   /** Forgets what it knew, as at a start. */
@@ -280,7 +282,9 @@ public final class RollbackGuard {
   }
 
   private void propose(Leader leader, Command.Advance advance) {
-    if (advancedInTerm != replica.log().term() && !leader.transferring()) {
+    if (advancedInTerm != replica.log().term()
+        && !leader.transferring()
+        && waivers.cover(advance)) {
       advancedInTerm = replica.log().term();
       LOG.info("topic {} goes on from the object store's manifests", replica.log().topic());
       leader.propose(advance);

@@ -5,6 +5,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.logclient.Origin;
 import io.skerry.logclient.RegionState;
 import io.skerry.logclient.migration.OldManifests;
 import java.io.IOException;
@@ -69,7 +70,9 @@ public final class HighWaterMark {
         ManifestKey manifest = newest.get(region);
         if (manifest != null && manifest.supersedes(checkpoint)) {
           long version = Math.max(checkpoint.version() + 1, manifest.version());
-          checkpoint = new Checkpoint(version, manifest.sequence(), manifest.key());
+          long sequence =
+              Math.max(manifest.sequence(), unfitThrough(manifest, state.region(region)));
+          checkpoint = new Checkpoint(version, sequence, manifest.key());
         }
         moved.add(new Command.Advance.Region(region, checkpoint));
       }
@@ -77,6 +80,35 @@ public final class HighWaterMark {
     return moved.isEmpty()
         ? Optional.empty()
         : Optional.of(new Command.Advance(baseline.epoch(), moved));
+  }
+
+  /** The last of a log's entries that must not be replayed over a manifest, wherever that is. */
+  private long unfitThrough(ManifestKey manifest, RegionState region) {
+    boolean fits =
+        manifest.checkpoint().origin().map(origin -> fits(manifest, origin, region)).orElse(true);
+    return fits ? region.checkpoint().sequence() : region.nextSequence() - 1;
+  }
+
+  /**
+   * A manifest's sequence counts only in the history that it was written in. One that a forced
+   * recovery wrote has deletes that the store had lost, and takes only entries from after those.
+   */
+  private boolean fits(ManifestKey manifest, Origin origin, RegionState region) {
+    Checkpoint checkpoint = region.checkpoint();
+    if (origin.forced()) {
+      return checkpoint
+          .origin()
+          .filter(logged -> logged.deletedThrough() >= origin.deletedThrough())
+          .isPresent();
+    } else if (manifest.epoch() > region.epoch()) {
+      return region.nextSequence() - 1 <= origin.inherited();
+    } else if (manifest.epoch() == region.epoch()) {
+      return origin.claim() == region.owner().claimOf(region.epoch());
+    }
+    // This log has all that the epoch committed. So if it is of that history, the manifest never
+    // was.
+    return manifest.version() <= checkpoint.version() + 1
+        && (checkpoint.version() == 0 || keys.contains(checkpoint.key()));
   }
 
   /**
@@ -108,7 +140,7 @@ public final class HighWaterMark {
         || manifest.sequence() >= region.nextSequence()
         || manifest.version() > checkpoint.version() + 1
         || (checkpoint.version() > 0
-            && !keys.contains(checkpoint.manifest())
+            && !keys.contains(checkpoint.key())
             && manifest.supersedes(checkpoint));
   }
 }

@@ -1,5 +1,8 @@
 package io.skerry.log.store;
 
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.DiskFile;
 import java.io.IOException;
@@ -59,5 +62,35 @@ final class ChunkCursor {
     return Chunks.matches(chunks, chunk, piece.first() + start, buffer)
         ? new Block(new Slice(buffer, 0, length()), Chunks.count(chunks, chunk))
         : null;
+  }
+
+  /**
+   * After a failed {@link #read}, the entries between {@link #from} and {@link #to}, with null for
+   * each that fails its own checksum. A damaged length takes the rest of the chunk with it.
+   */
+  @Nullable Slice[] salvage(DiskFile file, byte[] buffer) throws IOException {
+    @Nullable Slice[] entries = new Slice[to() - from()];
+    byte[] checksums = new byte[Integer.BYTES * entries.length];
+    long at = piece.slotStart() + (long) Integer.BYTES * (piece.skipped() + from());
+    if (at + checksums.length > piece.dataSize()) {
+      return entries;
+    }
+    file.read(at, checksums, 0, checksums.length);
+    Slots checker = new Slots();
+    ByteReader in = new ByteReader(new Slice(buffer, 0, length()));
+    try {
+      for (int entry = -skipped(); entry < entries.length; entry++) {
+        Slice bytes = in.readSized();
+        long sequence = piece.first() + from() + entry;
+        if (entry >= 0
+            && Bytes.getInt(checksums, Integer.BYTES * entry)
+                == checker.checksum(sequence, buffer, bytes.offset(), bytes.length())) {
+          entries[entry] = bytes;
+        }
+      }
+    } catch (MalformedException pastTheEnd) {
+      return entries;
+    }
+    return entries;
   }
 }

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -45,6 +46,14 @@ final class Chunks {
 
   static int size(int[] chunks) {
     return chunks.length / INTS;
+  }
+
+  static int entries(int[] chunks) {
+    return IntStream.range(0, size(chunks)).map(chunk -> count(chunks, chunk)).sum();
+  }
+
+  static long bytes(int[] chunks) {
+    return IntStream.range(0, size(chunks)).mapToLong(chunk -> length(chunks, chunk)).sum();
   }
 
   static int count(int[] chunks, int chunk) {

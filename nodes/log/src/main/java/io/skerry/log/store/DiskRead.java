@@ -1,5 +1,6 @@
 package io.skerry.log.store;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import java.io.IOException;
@@ -114,9 +115,21 @@ final class DiskRead {
       bytesRead += chunk.length();
       Block block = chunk.read(file, span);
       int wanted = chunk.to() - chunk.from();
-      if (block == null || page.add(block, chunk.skipped(), wanted) < wanted) {
+      if (block == null
+          ? !addWhileSound(chunk.salvage(file, span))
+          : page.add(block, chunk.skipped(), wanted) < wanted) {
         return false;
       }
+    }
+    return true;
+  }
+
+  private boolean addWhileSound(@Nullable Slice[] entries) {
+    for (Slice entry : entries) {
+      if (entry == null || !page.fits(entry.length())) {
+        return false;
+      }
+      page.add(entry.array(), entry.offset(), entry.length());
     }
     return true;
   }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One job that checks a file against its checksums. It reads the file front to back, however its
@@ -100,7 +101,10 @@ final class FileCheck {
       bytesRead += chunk.length();
       byte[] buffer = chunk.length() <= window.length ? window : new byte[chunk.length()];
       if (chunk.read(file, buffer) == null) {
-        cursor.damaged.set(chunk.from(), chunk.to());
+        @Nullable Slice[] entries = chunk.salvage(file, buffer);
+        for (int entry = 0; entry < entries.length; entry++) {
+          cursor.damaged.set(chunk.from() + entry, entries[entry] == null);
+        }
       }
       cursor.next = chunk.to();
     }

@@ -17,6 +17,7 @@ record Layout(Optional<Image> image, List<Placed> runs, long size) {
    * A run, and where it lies.
    *
    * @param dataStart where its first chunk is, or what its slots' positions count from
+   * @param slotStart where its slots are, or if it has chunks, its entries' own checksums
    * @param chunks null if it has slots
    */
   record Placed(IndexFile.Run run, long dataStart, long slotStart, int @Nullable [] chunks) {

@@ -96,6 +96,14 @@ public final class RegionIndex {
     return earliest;
   }
 
+  /** The last entry up to a limit before any that is held after an unreadable one. */
+  public long gapEnd(long unreadable, long limit) {
+    return extents.stream()
+        .filter(extent -> extent.last() > unreadable)
+        .mapToLong(extent -> Math.max(unreadable, extent.first - 1))
+        .reduce(limit, Math::min);
+  }
+
   /** Notes how a read that began at this sequence went. */
   void noteRead(long sequence, boolean intact) {
     if (!intact) {

@@ -15,8 +15,9 @@ import java.util.Optional;
 /**
  * A file of runs, each the consecutive entries of one region: a regrouped segment, a side file or a
  * copy from a peer. It is a header with the runs' {@link Chunks}, and then their entries as a page
- * holds them. Below format level 2 it is written as an {@link IndexFile}, with a slot for each
- * entry.
+ * holds them. Last comes a checksum for each entry, which is read only if its chunk is damaged.
+ * Release 0.5.0 neither writes those nor minds them. Below format level 2 it is written as an
+ * {@link IndexFile}, with a slot for each entry.
  */
 final class RunFile {
   static final StoredFormat<Header> FORMAT = StoredFormat.of("skerry-log-runs", 1, Header.class);
@@ -48,6 +49,7 @@ final class RunFile {
       int[] chunks = Chunks.of(content.first, content.blocks, settings.chunkBytes());
       runs.add(new Run(content.topic, content.region, content.first, chunks));
     }
+    body.add(checksumsOf(contents));
     Header header = new Header(runs);
     Slice encoded = FORMAT.encode(header);
     long size = Framed.write(context.disk(), name, encoded, body);
@@ -57,18 +59,32 @@ final class RunFile {
   static Layout layoutOf(Header header, long bodyStart, long size) {
     List<Layout.Placed> placed = new ArrayList<>();
     long position = bodyStart;
+    long checksums =
+        bodyStart + header.runs.stream().mapToLong(run -> Chunks.bytes(run.chunks)).sum();
     for (Run run : header.runs) {
-      int count = 0;
-      long bytes = 0;
-      for (int chunk = 0; chunk < Chunks.size(run.chunks); chunk++) {
-        count += Chunks.count(run.chunks, chunk);
-        bytes += Chunks.length(run.chunks, chunk);
-      }
+      int count = Chunks.entries(run.chunks);
+      long bytes = Chunks.bytes(run.chunks);
       var whole = new IndexFile.Run(run.topic, run.region, run.first, count, bytes, 0);
-      placed.add(new Layout.Placed(whole, position, 0, run.chunks));
+      placed.add(new Layout.Placed(whole, position, checksums, run.chunks));
+      checksums += (long) Integer.BYTES * count;
       position += bytes;
     }
     return new Layout(Optional.empty(), placed, size);
+  }
+
+  private static Slice checksumsOf(List<Content> contents) {
+    Slots checksums = new Slots();
+    ByteWriter out = new ByteWriter();
+    for (Content content : contents) {
+      long sequence = content.first;
+      for (Block block : content.blocks) {
+        for (ByteReader in = new ByteReader(block.bytes()); in.hasRemaining(); sequence++) {
+          int length = in.readVarInt();
+          out.writeInt(checksums.checksum(sequence, in.array(), in.skip(length), length));
+        }
+      }
+    }
+    return out.slice();
   }
 
   private static List<IndexFile.Run> addSlots(List<Content> contents, ByteWriter slots) {

@@ -36,7 +36,7 @@ final class Slots {
         == checksum(sequence, array, offset, length(slots, slot));
   }
 
-  private int checksum(long sequence, byte[] array, int offset, int length) {
+  int checksum(long sequence, byte[] array, int offset, int length) {
     crc.reset();
     crc.update(array, offset, length);
     return mix(crc, sequence);

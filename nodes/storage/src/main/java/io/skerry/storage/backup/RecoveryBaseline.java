@@ -6,9 +6,12 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.FormatLevel;
+import io.skerry.base.format.LevelStore;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.LostEntry;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.logclient.Origin;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
@@ -31,7 +34,6 @@ import org.slf4j.LoggerFactory;
  * Where a forced recovery has a topic go on from. A delete finishes only once each region that it
  * reaches has committed a manifest with it. If the best that is left of a region lacks a finished
  * delete, the store has lost that manifest, and the region gets a new one that applies the delete.
- * It also gets one if the log has {@linkplain LostEntry lost} an entry, which no replay could pass.
  */
 public final class RecoveryBaseline {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryBaseline.class);
@@ -41,12 +43,14 @@ public final class RecoveryBaseline {
 
   private final ObjectStore store;
   private final RegionLayout layout;
+  private final boolean namesOrigins;
   private final Deletes listed;
   private final List<AuditLine> unlisted;
 
   private RecoveryBaseline(ObjectStore store, ClusterSpec cluster) throws IOException {
     this.store = store;
     ClusterSettings settings = SettingsStore.load(store);
+    namesOrigins = new FormatLevel(new LevelStore(store).level()).allows(Origin.class);
     layout = RegionLayout.of(cluster, settings);
     listed = settings.get(Deletes.SETTING);
     unlisted =
@@ -62,35 +66,33 @@ public final class RecoveryBaseline {
     Baseline found = StoredRegion.baseline(store, cluster, topic);
     Map<Integer, ManifestKey> byRegion = new TreeMap<>();
     found.manifests().forEach(key -> byRegion.put(key.region(), key));
-    List<Integer> stuck = regionsWithLostEntry(store, cluster, topic);
     for (int region : recovery.layout.leaves().toArray()) {
       if (cluster.topicOf(region) == topic) {
         recovery
-            .mend(region, byRegion.get(region), found.epoch(), stuck.contains(region))
+            .mend(region, byRegion.get(region), found.epoch())
             .ifPresent(mended -> byRegion.put(region, mended));
       }
     }
     return new Baseline(found.epoch(), List.copyOf(byRegion.values()));
   }
 
-  /** Blocks. The regions whose unflushed entries {@link #prepare} gives up, as one is lost. */
-  public static List<Integer> regionsWithLostEntry(
-      ObjectStore store, ClusterSpec cluster, int topic) throws IOException {
-    List<Integer> regions = new ArrayList<>();
+  /** Blocks. The unflushed entries that a topic's leader has found every replica to lack. */
+  public static List<LostEntry> lostEntries(ObjectStore store, ClusterSpec cluster, int topic)
+      throws IOException {
+    List<LostEntry> unflushed = new ArrayList<>();
     for (LostEntry lost : LostEntry.list(store, topic)) {
       Optional<ManifestKey> best = StoredRegion.of(cluster, lost.region()).best(store);
-      if (lost.region() != cluster.controlRegion()
-          && best.map(ManifestKey::sequence).orElse(0L) < lost.sequence()) {
-        regions.add(lost.region());
+      if (best.map(ManifestKey::sequence).orElse(0L) < lost.sequence()) {
+        unflushed.add(lost);
       }
     }
-    return regions;
+    return unflushed;
   }
 
   /** Empty if the region's best manifest, which may be none, is right to go on from. */
-  private Optional<ManifestKey> mend(
-      int region, @Nullable ManifestKey best, long epoch, boolean entryLost) throws IOException {
-    if (!entryLost && listed.appliedThrough() == listed.purgedThrough()) {
+  private Optional<ManifestKey> mend(int region, @Nullable ManifestKey best, long epoch)
+      throws IOException {
+    if (listed.appliedThrough() == listed.purgedThrough()) {
       return Optional.empty();
     }
     StoredManifest manifest;
@@ -101,25 +103,27 @@ public final class RecoveryBaseline {
       return Optional.empty();
     }
     Collection<Delete> lacking = lacking(region, manifest);
-    if (!entryLost && lacking.isEmpty()) {
+    if (lacking.isEmpty()) {
       return Optional.empty();
     }
     LOG.warn(
-        "region {} loses its latest points: {}",
-        region,
-        entryLost
-            ? "every replica of the log lacks one of its entries"
-            : "the store has lost the manifest of a finished delete");
-    // Nothing tells any more which of the entries that a log still has came before the delete.
-    long sequence = (best == null ? 0 : best.sequence()) + JUMP;
+        "the store has lost the manifest of a finished delete in region {}. The region loses what"
+            + " it flushed since the manifest before, and all writes that are not known to have"
+            + " come after the delete",
+        region);
+    // The log knows from its checkpoint's origin whether its entries came after the delete.
+    long sequence = (best == null ? 0 : best.sequence()) + (namesOrigins ? 0 : JUMP);
     long version = (best == null ? 0 : best.version()) + JUMP;
     ManifestKey key = ManifestKey.of(layout.cluster(), region, epoch, 1, version, sequence);
+    long latest = lacking.stream().mapToLong(Delete::id).max().orElseThrow();
+    Optional<Origin> origin =
+        Optional.of(Origin.ofForcedRecovery(latest)).filter(_ -> namesOrigins);
     manifest
         .followedBy(lacking)
         .pastDelete(listed.appliedThrough())
         .skippingTo(sequence)
-        .save(store, key.key());
-    return Optional.of(key);
+        .save(store, key.key(), origin);
+    return Optional.of(origin.map(key::with).orElse(key));
   }
 
   /** A child with no manifest starts from that of an ancestor whose split is unfinished. */

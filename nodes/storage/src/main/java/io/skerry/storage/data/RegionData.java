@@ -6,7 +6,6 @@ import io.skerry.logclient.Checkpoint;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.TombstoneIndex;
 import io.skerry.lsm.Tombstones;
-import io.skerry.rows.Definitions;
 import io.skerry.rows.migration.BatchUnpacker;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.Mark;
@@ -15,8 +14,9 @@ import io.skerry.storage.services.Services;
 import io.skerry.write.PartEntry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A region's content: a prefix of its committed log, whichever role the node has.
@@ -39,15 +39,17 @@ public final class RegionData {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(RegionData.class);
+
   private final Services services;
   private final boolean child;
   private final List<Frozen> frozen = new ArrayList<>();
+  private final KnownNumbers numbers = new KnownNumbers();
   private Checkpoint checkpoint = Checkpoint.NONE;
   private Manifest manifest;
   private TombstoneIndex tombstones;
   private Tombstones held = Tombstones.NONE;
   private Marks marks = new Marks(List.of());
-  private @Nullable Definitions definitions;
   private @Nullable Buffer live;
   private @Nullable List<Runnable> waiters;
   private long frozenThrough;
@@ -170,17 +172,13 @@ public final class RegionData {
         freeze();
       }
     }
-    if (!hasLiveEntries()) {
-      Invariant.check(!awaitsParent(), "a child's entries follow its parent's");
-      liveSinceNanos = services.loop().nowNanos();
-    }
-    applied++;
+    step();
     // A repeat's numbers count all the same, since its leader did not know it for one.
-    if (part.defines()) {
-      define(part.definitions());
-    }
+    learnNumbers(part);
     boolean hasRoom = true;
-    if (marks.advance(part.slot(), part.generation(), part.cut())) {
+    if (numbers.adrift()) {
+      LOG.debug("region {}: entry {} needs one that is lost", manifest.region(), applied);
+    } else if (marks.advance(part.slot(), part.generation(), part.cut())) {
       hasRoom = append(part);
     } else {
       services.metrics().repeatsSkipped.increment();
@@ -192,28 +190,60 @@ public final class RegionData {
     }
   }
 
-  private boolean append(PartEntry part) {
-    if (live == null) {
-      live = new Buffer(services.memory());
+  /** Passes over the entries up to a sequence, which are lost and given up. */
+  public void skipThrough(long sequence) {
+    freeze();
+    while (applied < sequence) {
+      step();
+      numbers.onEntryLost();
+      if (applied == boundary) {
+        freezeAtBoundary();
+      }
     }
-    return part.numbered()
-        ? live.append(Objects.requireNonNull(definitions, "numbers are defined"), part.rows())
-        : live.append(new BatchUnpacker().unpack(part.rows()));
   }
 
-  private void define(Slice texts) {
-    if (definitions == null) {
-      definitions = new Definitions();
+  private void step() {
+    if (!hasLiveEntries()) {
+      Invariant.check(!awaitsParent(), "a child's entries follow its parent's");
+      liveSinceNanos = services.loop().nowNanos();
     }
-    definitions.add(texts);
-    services.memory().addNumbers(definitions.heapBytes() - definitionBytes);
-    definitionBytes = definitions.heapBytes();
+    applied++;
+  }
+
+  private boolean append(PartEntry part) {
+    Slice rows =
+        part.numbered() ? numbers.readable(part.rows()) : new BatchUnpacker().unpack(part.rows());
+    if (rows.length() == 0) {
+      return true;
+    } else if (live == null) {
+      live = new Buffer(services.memory());
+    }
+    return part.numbered() ? live.append(numbers.definitions(), rows) : live.append(rows);
+  }
+
+  private void learnNumbers(PartEntry part) {
+    boolean whole = numbers.whole();
+    numbers.learn(part);
+    chargeNumbers();
+    if (whole && !numbers.whole()) {
+      LOG.warn(
+          "region {}: entry {} builds on entries that a forced recovery gave up. Rows whose series"
+              + " only those named are left out",
+          manifest.region(),
+          applied);
+    }
+  }
+
+  private void chargeNumbers() {
+    if (numbers.heapBytes() != definitionBytes) {
+      services.memory().addNumbers(numbers.heapBytes() - definitionBytes);
+      definitionBytes = numbers.heapBytes();
+    }
   }
 
   private void forgetDefinitions() {
-    services.memory().addNumbers(-definitionBytes);
-    definitionBytes = 0;
-    definitions = null;
+    numbers.forget();
+    chargeNumbers();
   }
 
   /**
@@ -243,15 +273,15 @@ public final class RegionData {
   }
 
   public void freeze() {
-    if (!hasLiveEntries()) {
+    // A manifest could not say that the entries after it are unreadable. None has added a row.
+    if (!hasLiveEntries() || numbers.adrift()) {
       return;
     }
     if (live != null) {
       live.freeze();
       frozenBytes += live.bytes();
     }
-    Slice inUse = definitions == null ? Slice.EMPTY : definitions.all();
-    frozen.add(new Frozen(live, applied, marks.toList(), inUse));
+    frozen.add(new Frozen(live, applied, marks.toList(), numbers.save()));
     frozenThrough = applied;
     live = null;
   }
@@ -340,10 +370,8 @@ public final class RegionData {
     applied = checkpoint.sequence();
     frozenThrough = applied;
     marks = new Marks(manifest.marks());
-    forgetDefinitions();
-    if (manifest.definitions().length() > 0) {
-      define(manifest.definitions());
-    }
+    numbers.load(manifest.definitions());
+    chargeNumbers();
   }
 
   /** Frees all memory, for good. */

@@ -3,6 +3,7 @@ package io.skerry.storage.files;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
+import io.skerry.logclient.Origin;
 import io.skerry.lsm.FileInfo;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.storage.data.Marks;
@@ -271,17 +272,19 @@ public final class Checkpointer {
   private void save(Manifest manifest, boolean withRewrite, boolean sealed) {
     publishing = true;
     String key = objects.reserveManifest(manifest.sequence(), sealed);
+    Optional<Origin> origin = intake.origin(manifest.tombstones().appliedThrough());
+    String name = origin.map(known -> known.name(key)).orElse(key);
     Loop loop = services.loop();
     upload(
         Loop.Pool.IO,
-        () -> manifest.save(services.context().store(), key),
+        () -> manifest.save(services.context().store(), key, origin),
         _ -> {
           backoff.reset();
           if (closed) {
             stopPublishing();
             return;
           }
-          Checkpoint next = data.checkpoint().next(manifest.sequence(), key);
+          Checkpoint next = data.checkpoint().next(manifest.sequence(), name);
           lifecycle.onStored(
               sealed, () -> writer.publish(next, () -> onCommitted(next, manifest, withRewrite)));
         },

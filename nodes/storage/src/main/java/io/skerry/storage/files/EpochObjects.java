@@ -69,7 +69,7 @@ final class EpochObjects {
    * stay until there is one.
    */
   void deleteOnceSuperseded(List<String> garbage) {
-    boolean superseded = ObjectKeys.epochOf(data.checkpoint().manifest()).orElse(0) == epoch;
+    boolean superseded = ObjectKeys.epochOf(data.checkpoint().key()).orElse(0) == epoch;
     for (String key : garbage) {
       if (!superseded && ObjectKeys.isData(key) && ObjectKeys.epochOf(key).orElse(0) < epoch) {
         deferred.add(key);
@@ -88,7 +88,7 @@ final class EpochObjects {
     Set<String> listed = objectsOf(checkpoint, manifest);
     // The manifest goes first, so that one that is in the store finds its files there.
     if (data.checkpoint().version() > 0) {
-      janitor.deleteLater(data.checkpoint().manifest());
+      janitor.deleteLater(data.checkpoint().key());
     }
     for (FileInfo file : data.manifest().files()) {
       if (!listed.contains(file.name()) && !SharedFiles.isShared(file, manifest.region())) {
@@ -107,7 +107,7 @@ final class EpochObjects {
 
   private static Set<String> objectsOf(Checkpoint checkpoint, Manifest manifest) {
     Set<String> keys = new HashSet<>();
-    keys.add(checkpoint.manifest());
+    keys.add(checkpoint.key());
     manifest.files().forEach(file -> keys.add(file.name()));
     return keys;
   }

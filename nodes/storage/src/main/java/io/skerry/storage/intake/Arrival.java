@@ -87,14 +87,16 @@ public final class Arrival {
     return late;
   }
 
-  /** A part's log entry, valid until the next call. */
-  Slice encode(int part, Numbers numbers) {
+  /** A part's log entry, valid until the next call. See {@link Numbers#placeOfNext}. */
+  Slice encode(int part, Numbers numbers, int nextNumbering) {
     boolean restartsNumbers = numbers.ended();
+    PartEntry.Place place = numbers.placeOfNext(nextNumbering);
     definitions.reset();
     rows.reset();
     entry.reset();
     numbers.write(parts, part, session().slot(), definitions, rows);
-    PartEntry.write(entry, Objects.requireNonNull(frame), restartsNumbers, definitions, rows);
+    PartEntry.write(
+        entry, Objects.requireNonNull(frame), restartsNumbers, place, definitions, rows);
     return entry.slice();
   }
 }

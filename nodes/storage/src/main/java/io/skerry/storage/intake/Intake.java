@@ -4,8 +4,11 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
+import io.skerry.base.format.FormatLevel;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.logclient.Log;
+import io.skerry.logclient.Origin;
+import io.skerry.logclient.Owner;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.services.Lineage;
 import io.skerry.storage.services.MemoryBudget;
@@ -17,6 +20,7 @@ import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.PartEntry;
 import io.skerry.write.WriteMessage;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +55,8 @@ public final class Intake {
 
   private final Numbers numbers;
   private final Loop loop;
+  private final FormatLevel formats;
+  private final long claim;
 
   /** Runs while gateways are being told that their numbers will end. */
   private Loop.@Nullable Timer renumbering;
@@ -87,6 +93,8 @@ public final class Intake {
     memory = services.memory();
     lineage = services.lineage();
     loop = services.loop();
+    formats = services.context().formats();
+    claim = Owner.of(services.context()).claimOf(writer.epoch());
     numbers = new Numbers(memory);
     metrics = services.metrics();
     scratchEntry = services.scratchEntry();
@@ -250,7 +258,7 @@ public final class Intake {
   }
 
   private void log(Arrival arrival, int part) {
-    Slice entry = arrival.encode(part, numbers);
+    Slice entry = arrival.encode(part, numbers, numbers.ended() ? nextNumbering() : 0);
     logged = writer.append(entry, arrival.recipient(), arrival.cut());
     inFlightBytes += entry.length();
     memory.addInFlight(entry.length());
@@ -259,6 +267,17 @@ public final class Intake {
       case FrameReader spelled -> sampleKeys(spelled, part);
       case NumberedFrameReader numbered -> takeSample(numbered, part);
     }
+  }
+
+  /** Differs within an epoch, and between epochs but for one chance in 2^32. */
+  private int nextNumbering() {
+    return formats.allows(PartEntry.Place.class) ? (int) (1 + (claim + logged) % 0xFFFF_FFFFL) : 0;
+  }
+
+  /** What this epoch's manifests are to say of themselves, if the format level lets them. */
+  public Optional<Origin> origin(long deletedThrough) {
+    return Optional.of(new Origin(claim, inherited, deletedThrough))
+        .filter(_ -> formats.allows(Origin.class));
   }
 
   private void sampleKeys(FrameReader frame, int part) {

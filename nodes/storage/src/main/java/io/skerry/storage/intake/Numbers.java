@@ -8,6 +8,7 @@ import io.skerry.storage.services.MemoryBudget;
 import io.skerry.write.FrameParts;
 import io.skerry.write.FrameReader;
 import io.skerry.write.NumberedFrameReader;
+import io.skerry.write.PartEntry;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -33,6 +34,9 @@ final class Numbers {
 
   private long heapBytes;
 
+  /** What entries call these numbers; 0 if they do not say. */
+  private int id;
+
   Numbers(MemoryBudget memory) {
     this.memory = memory;
   }
@@ -44,6 +48,14 @@ final class Numbers {
   /** Whether the next entry starts the numbers again. */
   boolean ended() {
     return own == null;
+  }
+
+  /** The next entry's place, if it is to have one. New numbers take the given id. */
+  PartEntry.@Nullable Place placeOfNext(int nextId) {
+    if (own == null) {
+      id = nextId;
+    }
+    return id == 0 ? null : new PartEntry.Place(id, own == null ? 0 : own.count());
   }
 
   /** Reads what a part will need, one pointer further at each step. See {@link Intake#warm}. */

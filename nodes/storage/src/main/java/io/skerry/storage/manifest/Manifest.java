@@ -4,7 +4,10 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Since;
 import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.logclient.Origin;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.SharedSelectors;
 import io.skerry.lsm.Tombstones;
@@ -13,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -36,6 +40,12 @@ public record Manifest(
 
   private static final int LARGE_BYTES = 256 << 10;
   private static final Object DECODING_LARGE = new Object();
+
+  private static final StoredFormat<Traced> TRACED_FORMAT =
+      StoredFormat.of("skerry-manifest", 4, Traced.class);
+
+  @Since(3)
+  record Traced(Manifest manifest, Origin origin) {}
 
   /** A manifest with no deletes, after which the region's numbers start again. */
   public Manifest(int region, long sequence, List<FileInfo> files, List<Mark> marks) {
@@ -104,8 +114,31 @@ public record Manifest(
     }
   }
 
+  /** Blocks. Empty if the manifest does not say. */
+  static Optional<Origin> originOf(ObjectStore store, Checkpoint checkpoint) throws IOException {
+    return traced(fetch(store, checkpoint)).map(Traced::origin);
+  }
+
+  private static Optional<Traced> traced(Slice bytes) {
+    return Optional.of(bytes).filter(TRACED_FORMAT::isNamedBy).map(TRACED_FORMAT::decode);
+  }
+
+  /** Blocks. */
+  public Manifest save(ObjectStore store, String key, Optional<Origin> origin) throws IOException {
+    if (origin.isEmpty()) {
+      return save(store, key);
+    }
+    store.put(key, TRACED_FORMAT.encode(new Traced(this, origin.get())));
+    return this;
+  }
+
+  /** The same as of a later entry, so that those up to there are never replayed. */
+  Manifest skippingTo(long later) {
+    return new Manifest(region, later, files, marks, Slice.EMPTY, tombstones, rules);
+  }
+
   private static Slice fetch(ObjectStore store, Checkpoint checkpoint) throws IOException {
-    String key = checkpoint.manifest();
+    String key = checkpoint.key();
     return Slice.of(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
   }
 
@@ -113,12 +146,19 @@ public record Manifest(
     Manifest manifest =
         EarlierManifest.decode(bytes)
             .map(old -> new Manifest(old.region(), old.sequence(), old.files(), old.marks()))
+            .or(() -> traced(bytes).map(Traced::manifest))
             .orElseGet(() -> FORMAT.decode(bytes));
-    if (manifest.region != region || manifest.sequence != checkpoint.sequence()) {
+    // A forced recovery may have the region go on from a later entry.
+    boolean skips = checkpoint.origin().isPresent() && manifest.sequence < checkpoint.sequence();
+    long expected =
+        skips
+            ? ManifestKey.parse(checkpoint.key()).map(ManifestKey::sequence).orElse(-1L)
+            : checkpoint.sequence();
+    if (manifest.region != region || manifest.sequence != expected) {
       throw new MalformedException(
-          checkpoint.manifest() + " is not the manifest that its checkpoint describes");
+          checkpoint.key() + " is not the manifest that its checkpoint describes");
     }
-    return manifest;
+    return skips ? manifest.skippingTo(checkpoint.sequence()) : manifest;
   }
 
   /** Blocks. */

@@ -3,12 +3,14 @@ package io.skerry.storage.manifest;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.logclient.Origin;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
 import io.skerry.series.retention.Deletes.Delete;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** A manifest, for those who copy it to another store. Calls that take a store block. */
@@ -71,29 +73,29 @@ public final class StoredManifest {
         all = all.with(delete.id(), delete.deletion(), files().size());
       }
     }
-    return with(manifest.sequence(), manifest.definitions(), all);
+    return with(all);
   }
 
   /** Records that no delete up to an id is left to apply, so that none takes later writes. */
   public StoredManifest pastDelete(long id) {
     Tombstones past =
         new Tombstones(Math.max(id, tombstones().appliedThrough()), tombstones().list());
-    return with(manifest.sequence(), manifest.definitions(), past);
+    return with(past);
   }
 
   /** The same as of a later entry, so that those up to there are never replayed. */
   public StoredManifest skippingTo(long sequence) {
-    return with(sequence, Slice.EMPTY, tombstones());
+    return new StoredManifest(manifest.skippingTo(sequence));
   }
 
-  private StoredManifest with(long sequence, Slice definitions, Tombstones tombstones) {
+  private StoredManifest with(Tombstones tombstones) {
     return new StoredManifest(
         new Manifest(
             manifest.region(),
-            sequence,
+            manifest.sequence(),
             files(),
             manifest.marks(),
-            definitions,
+            manifest.definitions(),
             tombstones,
             manifest.rules()));
   }
@@ -104,5 +106,9 @@ public final class StoredManifest {
 
   public void save(ObjectStore store, String key) throws IOException {
     manifest.save(store, key);
+  }
+
+  public void save(ObjectStore store, String key, Optional<Origin> origin) throws IOException {
+    manifest.save(store, key, origin);
   }
 }

@@ -9,6 +9,7 @@ import io.skerry.logclient.ManifestKey;
 import io.skerry.logclient.migration.OldManifests;
 import io.skerry.lsm.FileInfo;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -86,10 +87,21 @@ public final class StoredRegion {
     for (StoredRegion region : ofTopic(store, cluster, topic)) {
       epoch = Math.max(epoch, region.newest(store).map(ManifestKey::epoch).orElse(0L));
       // A retired region is never read again, so its files need not be there.
-      (layout.isRetired(region.id) ? region.newest(store) : region.best(store))
-          .ifPresent(chosen::add);
+      Optional<ManifestKey> key =
+          layout.isRetired(region.id) ? region.newest(store) : region.best(store);
+      if (key.isPresent()) {
+        chosen.add(withOrigin(store, key.get()));
+      }
     }
     return new Baseline(epoch + EPOCH_JUMP, chosen);
+  }
+
+  private static ManifestKey withOrigin(ObjectStore store, ManifestKey key) throws IOException {
+    try {
+      return Manifest.originOf(store, key.checkpoint()).map(key::with).orElse(key);
+    } catch (NoSuchFileException | MalformedException _) {
+      return key;
+    }
   }
 
   public int id() {

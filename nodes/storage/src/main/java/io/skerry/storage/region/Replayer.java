@@ -5,6 +5,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
+import io.skerry.logclient.WaiverCheck;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.services.Backoff;
@@ -34,6 +35,7 @@ final class Replayer {
   private final Region region;
   private final RegionData data;
   private final Services services;
+  private final WaiverCheck waiver;
   private final Backoff backoff = new Backoff();
 
   /** Ends the step under way, if it is only a wait. */
@@ -49,6 +51,7 @@ final class Replayer {
     this.region = region;
     this.services = services;
     data = region.data();
+    waiver = new WaiverCheck(services.context(), region.id());
   }
 
   /** Takes the next step, unless one is under way. */
@@ -260,14 +263,38 @@ final class Replayer {
     }
 
     @Override
-    public void onLost() {
-      if (!data.unreadable()) {
+    public void onLost(long through) {
+      if (!data.unreadable() && from > waiver.through()) {
         LOG.warn(
-            "region {}: entry {} is damaged on every log replica; no writes until one has it",
+            "region {}: no log replica has a sound copy of entry {}. No writes until one has, or"
+                + " force-recovery has given it up",
             region.id(),
             from);
       }
       data.markLost(from);
+      // Followers get past the entry with the leader's checkpoint.
+      if (region.role() instanceof Leader) {
+        waiver.ifWaived(from, () -> skipThrough(Math.min(through, waiver.through())));
+      }
+    }
+
+    private void skipThrough(long last) {
+      Leader leader = region.openLeader();
+      if (closed || leader == null || page == null || from != data.applied() + 1) {
+        return;
+      }
+      LOG.warn(
+          "region {}: after a forced recovery, gives up the lost entries {} to {}, and any later"
+              + " unflushed rows that cannot be read without them",
+          region.id(),
+          from,
+          last);
+      endPage();
+      data.skipThrough(last);
+      leader.flushThrough(Long.MAX_VALUE);
+      region.onReplayed();
+      stepEnded();
+      proceed();
     }
   }
 }

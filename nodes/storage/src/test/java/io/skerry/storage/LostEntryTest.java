@@ -1,0 +1,146 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.control.wire.RegionOrder;
+import io.skerry.logclient.Baseline;
+import io.skerry.logclient.LogMessage;
+import io.skerry.logclient.Waiver;
+import io.skerry.series.SeriesSnapshot;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every replica of the log lacks an unflushed entry of region 0, which s2 is to take over. */
+class LostEntryTest {
+  private final Rig rig = new Rig(1, 1);
+  private long lost;
+  private boolean cutOff;
+
+  @Test
+  void itCostsOnlyItselfAndTheRowsThatItDefined() throws IOException {
+    rig.write(0, 2, 0);
+    loseTheNextEntry();
+    rig.write(0, 2, 10);
+    Sender other = anotherSender();
+    write(other, 2);
+    waiveThrough(6);
+    takeOver();
+
+    assertThat(values("left", rig.sender)).containsExactly(1, 2, 4);
+    assertThat(values("last", rig.sender)).containsExactly(4);
+    assertThat(values("padding", rig.sender)).isEmpty();
+    assertThat(values("right", other)).containsExactly(1, 2);
+
+    rig.await("a flush past the gap", () -> rig.log.state(0).checkpoint().sequence() == 6);
+    rig.lead("s3", 0);
+    assertThat(values("left", rig.sender)).containsExactly(1, 2, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void noRowShowsUnderAnotherSeriesIfItStartedTheNumbersAgain(int level) throws IOException {
+    restartAt(level);
+    rig.write(0, 2, 0);
+    rig.lead("s1", 0);
+    loseTheNextEntry();
+    Sender other = anotherSender();
+    write(other, 4);
+    rig.lead("s1", 0);
+    write(other, 1);
+    waiveThrough(7);
+    takeOver();
+
+    assertThat(values("left", rig.sender)).containsExactly(1, 2);
+    assertThat(values("last", rig.sender)).containsExactly(2);
+    assertThat(values("left", other)).containsExactly(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void theRegionTakesWritesAgainIfItWasTheLast(int level) throws IOException {
+    restartAt(level);
+    rig.write(0, 2, 0);
+    loseTheNextEntry();
+    rig.write(0, 1, 0);
+    waiveThrough(3);
+    takeOver();
+
+    rig.await("a flush past the gap", () -> rig.log.state(0).checkpoint().sequence() == 3);
+    rig.write(0, 1, 0);
+    assertThat(values("left", rig.sender)).containsExactly(1, 2, 4);
+  }
+
+  @Test
+  void oneThatWasWrittenAfterTheForcedRecoveryIsWaitedFor() throws IOException {
+    rig.write(0, 2, 0);
+    loseTheNextEntry();
+    rig.write(0, 2, 0);
+    waiveThrough(2);
+    takeOver();
+    rig.runMillis(5_000);
+    assertThat(rig.read("s2", 0, false)).isEmpty();
+
+    lost = 0;
+    rig.runMillis(2_000);
+    rig.assertWhole(0);
+  }
+
+  private void restartAt(int level) {
+    for (String id : List.of("s1", "s2")) {
+      rig.host(id).kill();
+      rig.host(id).setFormatLevel(level);
+      rig.start(id);
+    }
+    rig.lead("s1", 0);
+  }
+
+  /** The model log serves whole pages, so s2 gets what comes before the entry as a follower. */
+  private void loseTheNextEntry() {
+    lost = rig.log.state(0).nextSequence();
+    rig.order("s2", new RegionOrder.Follow(0));
+    rig.runMillis(100);
+    assertThat(rig.node("s2").regions().get(0).data().applied()).isEqualTo(lost - 1);
+    cutOff = true;
+    rig.world
+        .network()
+        .addFilter(
+            (_, to, message) -> {
+              if (message instanceof LogMessage.Read read && read.replay()) {
+                rig.log.setDamaged(0, read.fromSequence() == lost);
+              }
+              return !(cutOff && to.equals("s2") && message instanceof LogMessage.Entries);
+            });
+  }
+
+  private void waiveThrough(long sequence) throws IOException {
+    new Baseline(100, List.of()).store(rig.world.store(), 0);
+    new Waiver(List.of(new Waiver.Region(0, sequence))).store(rig.world.store(), 0, 100);
+  }
+
+  private void takeOver() {
+    rig.host("s1").kill();
+    rig.lead("s2", 0);
+    cutOff = false;
+  }
+
+  private Sender anotherSender() {
+    return rig.addSender(2);
+  }
+
+  private void write(Sender sender, int parts) {
+    for (int part = 0; part < parts; part++) {
+      long before = sender.acknowledged(0);
+      rig.host(sender.name()).post(() -> sender.write(0));
+      rig.await("an acknowledgement", () -> sender.acknowledged(0) > before);
+    }
+  }
+
+  private long[] values(String metric, Sender sender) {
+    try (SeriesSnapshot snapshot = rig.pin(rig.owner(0), 0, false).orElseThrow()) {
+      return Content.values(snapshot, metric, sender);
+    }
+  }
+}

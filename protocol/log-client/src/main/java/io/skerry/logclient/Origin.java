@@ -1,0 +1,34 @@
+package io.skerry.logclient;
+
+import io.skerry.base.format.Since;
+
+/**
+ * What a forced recovery must know of a manifest to tell whether a log's entries can follow it. The
+ * manifest holds it, and so does its {@link Checkpoint}, in case the store loses the manifest.
+ *
+ * @param claim {@link Owner#claimOf} its writer; 0 if a forced recovery wrote it
+ * @param inherited the region's last entry when that claim was committed
+ * @param deletedThrough the latest delete that it has applied. If a forced recovery wrote it, the
+ *     latest that it made up for
+ */
+@Since(3)
+public record Origin(long claim, long inherited, long deletedThrough) {
+  public static Origin ofForcedRecovery(long madeUpThrough) {
+    return new Origin(0, 0, madeUpThrough);
+  }
+
+  static Origin parse(String text) {
+    String[] numbers = text.split("-", -1);
+    return new Origin(
+        Long.parseLong(numbers[0]), Long.parseLong(numbers[1]), Long.parseLong(numbers[2]));
+  }
+
+  public boolean forced() {
+    return claim == 0;
+  }
+
+  /** What a checkpoint calls a manifest with this key and origin. */
+  public String name(String key) {
+    return key + Checkpoint.BEFORE_ORIGIN + claim + "-" + inherited + "-" + deletedThrough;
+  }
+}
