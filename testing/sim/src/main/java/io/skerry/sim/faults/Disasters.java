@@ -13,7 +13,6 @@ import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.SimCluster;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Copier;
-import io.skerry.storage.backup.DataLossException;
 import io.skerry.storage.backup.RecoveryBaseline;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
@@ -272,15 +271,7 @@ public final class Disasters {
     onLoss.accept(flushedNanos);
     ObjectStore source = backups.orElseGet(world.store()::copy);
     SimStore restored = emptyStore();
-    try {
-      restore(source, restored, false);
-    } catch (DataLossException uncommitted) {
-      // A manifest that failed to upload may land after its files were deleted.
-      if (backups.isPresent()) {
-        throw uncommitted;
-      }
-      restore(source, restored, true);
-    }
+    restore(source, restored);
     world.store().list("").forEach(world.store()::delete);
     for (String key : restored.list("")) {
       world.store().put(key, Slice.of(restored.get(key).orElseThrow()));
@@ -352,10 +343,9 @@ public final class Disasters {
     }
   }
 
-  private void restore(ObjectStore source, ObjectStore target, boolean acceptLoss)
-      throws IOException {
-    LOG.info("RESTORE, accepting a loss: {}", acceptLoss);
-    new Restore(new Copier(source, target, Workforce.SERIAL), OptionalLong.empty(), acceptLoss)
+  private void restore(ObjectStore source, ObjectStore target) throws IOException {
+    LOG.info("RESTORE");
+    new Restore(new Copier(source, target, Workforce.SERIAL), OptionalLong.empty(), false)
         .run(world.cluster().id(), world.cluster().founders());
   }
 
