@@ -1,13 +1,11 @@
-# Open: `forced_recovery_leaves_region_unreadable`
+# A region stayed unreadable after a forced recovery if its survivor lacked an entry
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/forced_recovery_leaves_region_unreadable.py) shows it.
+Admitted in the manual, and shown on real processes by an independent test.
 
-If the survivor of a `force-recovery` lacks one entry, its region's flushed points stay unreadable after that recovery.
+**How it showed.** Two log disks were lost while the third lacked an unflushed entry. `force-recovery` exited with 0, and the region's flushed points got 503 until a second one.
 
-- Kind: Unreadable. Already admitted.
-- Promise, and so expected: force-recovery keeps all that was flushed, and the topic goes on.
-- Trigger: Two log disks are lost while the third lacks one unflushed entry, which it would have fetched from them. force-recovery exits 0 and names no region, but the region's flushed points cannot be read until the cluster is stopped and forced a second time. --control leaves the survivor's entry sound.
-- Got: BUG: 20 s after the cluster is back, an export of the flushed point gives (503, '{"status":"error","errorType":"unavailable","error":"region 0 cannot be read: storage node 127.0.0.1:9441 does not lead it"}\n')
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: The command sees only the store. A damaged entry stands in for one that was being fetched. The runbook's second forcing was not run.
-- 0.5.0: not run.
+**Cause.** The command mended only regions whose loss a leader had noted in the store. Here the entry became lost only with the disks.
+
+**Fix** (36216920). The command no longer decides. The replay passes over any entry from before the recovery that every replica turns out to lack. [The main account](bug-forced_recovery_drops_sound_entries.md) has the design, the tests and the cost.
+
+The script holds. So does a variant with `--survivors l3`, in which the topic also gets back to three replicas in sync.

@@ -1,12 +1,11 @@
-# Open: `lost_entry_in_splitting_region`
+# A splitting region with a lost entry stayed unreadable
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/lost_entry_in_splitting_region.py) shows it.
+Found by an independent test of the first fix for lost entries.
 
-- Kind: flushed points stay unreadable (the damage itself is outside the fault model). What is left of `known_entry_damaged_on_all_replicas`.
-- Promise: docs/runbook.md, Lost quorum ("The command then names that region, which goes on from its manifest").
-- Trigger: every replica lacks an unflushed entry of a region whose split is unfinished. The split is accepted while the entry is lost (the region shows as `active`), and can then never finish.
-- Expected: after force-recovery the flushed point can be read.
-- Got: the command prints "region 0 loses all its unflushed writes" and exits 0. The region stays `splitting`, and reads get 503, after two forced recoveries.
-- Runs: showed in 2 of 2, and in an earlier draft; the control held in 1 of 1.
-- Cause: `RecoveryBaseline.prepare` mends only `layout.leaves()`, which leaves out a parent, while `regionsWithLostEntry` names it.
-- 0.5.0: has no way out for any region. 408f36d9 did not bring it, but misses it.
+**How it showed.** A region was split while every replica lacked one of its entries. `force-recovery` named it and exited with 0, but the split never ended, and reads got 503.
+
+**Cause.** The command mended only the layout's leaves, and a parent is none.
+
+**Fix** (36216920). That mending is gone. Whoever leads a region, in any stage, passes over the entry itself, and the split then goes on. [The main account](bug-forced_recovery_drops_sound_entries.md) has the design, the tests and the cost.
+
+**The script** insisted on the words "loses all its unflushed writes", which are no longer true. With the new words, and with one forced recovery in place of two, it holds. No unit test has a split and a lost entry together.

@@ -1,13 +1,16 @@
-# Open: `scrub_misses_bad_sectors`
+# The log's scrub read the page cache, not the disk
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/scrub_misses_bad_sectors.py) shows it.
+Admitted in the manual, and shown on real processes by an independent test.
 
-The log's scrub reads through the page cache, so bad sectors can add up unseen on all replicas and lose a write.
+**How it showed.** One entry's sector went bad on each log disk in turn, with several passes between. No node noticed, and after the machines restarted the entry was lost.
 
-- Kind: Loss. Already admitted.
-- Promise, and so expected: a topic survives one corrupt disk at a time, since each node checks its files continually and fetches what is damaged.
-- Trigger: The check reads through the page cache. One entry's sector goes bad on each log disk in turn, with time for several passes between, and no node notices. After the machines restart, the entry is lost. Each disk is an ext4 image of the script's own, changed from below. --control evicts the files from the page cache after each fault.
-- Got: BUG: the damage was noticed by []; of the acknowledged point after a restart: every replica lacks it
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: Scrubber uses cached reads. Needs loop devices.
-- 0.5.0: not run.
+**Cause.** The scrub used ordinary reads, and a log's live files are mostly cached.
+
+**Fix** (4e960c93). Every pass after the first reads with `O_DIRECT`. A file system that refuses it is read as before, since to take the refusal for damage would condemn every file. The first pass, which a start waits for,
+still uses the cache.
+
+**Tests.** `ScrubTest.oneEntryDamagedBelowEachReplicasPageCacheInTurnSurvives`, for which the simulated disk can be damaged below its cache. It failed without the fix. `LocalDiskTest` has the block arithmetic. The script holds.
+
+**Cost.** The scrub's 4 MiB/s now reach the device, rounded up to whole blocks.
+
+**Not taken.** Evicting the pages first would slow replays, and leaves those that are mapped. Naming the JDK's option draws a warning that javac cannot suppress, so it is looked up by name.
