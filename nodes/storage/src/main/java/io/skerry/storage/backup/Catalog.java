@@ -1,6 +1,7 @@
 package io.skerry.storage.backup;
 
 import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
@@ -65,6 +66,16 @@ public record Catalog(
   private static final StoredFormat<Catalog> FORMAT =
       StoredFormat.of("skerry-backup", 1, Catalog.class);
 
+  /** From this format level on files may hold HA pairs' copies, and 0.5.0 looks at no level. */
+  private static final int VERSION_2_LEVEL = 3;
+
+  /** It differs only in that an earlier release refuses it. */
+  @Since(VERSION_2_LEVEL)
+  record Version2(Catalog catalog) {}
+
+  private static final StoredFormat<Version2> FORMAT_2 =
+      StoredFormat.of("skerry-backup", 2, Version2.class);
+
   /** The numbers of a store's backups, ascending. */
   static List<Long> numbers(ObjectStore store) throws IOException {
     return store.list(PREFIX).stream()
@@ -77,7 +88,8 @@ public record Catalog(
 
   static Catalog load(ObjectStore store, long number) throws IOException {
     String key = PREFIX + number;
-    return FORMAT.decode(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
+    Slice bytes = Slice.of(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
+    return FORMAT.isNamedBy(bytes) ? FORMAT.decode(bytes) : FORMAT_2.decode(bytes).catalog();
   }
 
   /** Empty if it is damaged or has just been pruned. */
@@ -138,6 +150,8 @@ public record Catalog(
 
   /** Returns false if the number is taken. */
   boolean store(ObjectStore store) throws IOException {
-    return store.putIfAbsent(PREFIX + number, FORMAT.encode(this));
+    return store.putIfAbsent(
+        PREFIX + number,
+        formatLevel < VERSION_2_LEVEL ? FORMAT.encode(this) : FORMAT_2.encode(new Version2(this)));
   }
 }
