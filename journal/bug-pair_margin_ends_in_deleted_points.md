@@ -1,8 +1,14 @@
-# Open: a pair's margin can end among deleted points
+# A pair's margin could end among deleted points
 
-Found by an independent test of [the fix that brought it](bug-fast_pair_fails_short_query.md), 2cdad886. No fix has been tried.
+**Found by** an independent tester of [the fix that brought it](bug-fast_pair_fails_short_query.md), 2cdad886. After a delete of over 8,192 points of each copy, one window counted 99 in an instant
+query and 100 in a range query.
 
-**How it shows.** After a delete of over 8,192 unflushed points of each copy, one window counts 99 in an instant query and 100 in a range query.
+**Cause.** `Margins` bisected for a margin that was both light and had enough samples. Where none was, it took the narrowest heavy one, which could hold no sample at all. Deleted points, stale markers,
+rewrites and [long texts](bug-pair_long_text_depends_on_range.md) all weigh without counting.
 
-**Cause,** by reading. Deleted points count towards the margin's weight, so it ends in the hole with no sample in it. `Margins.width` returns `heavy` without checking that it holds
-`REACH_SAMPLES` samples. Returning `widest` when it does not should mend this and [long texts](bug-pair_long_text_depends_on_range.md). Many stale markers or rewrites should act alike.
+**Fix** (0b6a381d). A margin grows by light slices until it has enough samples, whatever they weigh together. Falling back on the whole reach would have been shorter, but would refuse
+short queries of a fast pair again, beside any delete.
+
+**Test.** `PairReadsTest.pointsThatAreDeletedBesideARangeDoNotChangeWhatItShows` failed without the fix. The script holds with and without its control.
+
+**Cost.** A read passes through the deleted points beside its range, a slice at a time. No format changed.

@@ -50,10 +50,19 @@ One run each on a busy machine: a pair with 2,000 counters and 240 scrapes of 15
 
 Limits on points count both replicas. Scans without pairs pay one look at each selected key of a buffer, which was not measured.
 
+## Under faults
+
+8936e743 put a pair into the simulator's seeded runs and into the fault suite, in place of the election's own fault test. Both demand that each scrape that either replica had acknowledged shows, and
+shows once. 500 new seeds passed, as did 35 scenarios of the suite with kills, freezes, cuts, stalls and power loss. The simulator's checker caught both bugs that were planted for it, one that shows
+both copies and one that fills no gap of one scrape. It excuses one case: the second replica's newest scrape, while the first's next is not yet due. In both, a replica that comes back takes three scrapes at least,
+since lone samples do not tell the interval.
+
+`FillPermits` was looked at again, and stays for this release. It is all that is left of the election, and 0.5.0's gateways outlast the upgrade of the controllers.
+
 ## What is left
 
-- Scrapes from the stretch before an upgrade is finalized stay doubled. The manual gives the step that avoids it, but that is no fix: this wrong answer is still open.
+- Scrapes from the stretch before an upgrade is finalized [stay doubled](bug-pair_counted_twice_in_upgrade.md).
 - With three or more copies of a series, a point's fate can depend on points up to twice the reach away. That matters only for polls many minutes apart.
-- Deleting a stretch, or its expiry, can uncover the other replica's sample just beside it.
-- A replica's clock that is off by more than two intervals can still fake a reset.
-- Pairs are not in the simulator's seeded runs or the fault suite, and two vmagents were not tried.
+- The expiry of a stretch can uncover the other replica's sample just after it. For deletes, see [their own note](bug-pair_delete_uncovers_twin.md).
+- Clocks that are [over 2 minutes apart](bug-pair_skew_fakes_reset.md) can still fake a reset, and polls that are [rarer than daily](bug-rare_pair_counted_twice.md) can count twice.
+- Two vmagents were not tried.
