@@ -2,6 +2,7 @@ package io.skerry.bench;
 
 import io.skerry.bench.grid.Grid;
 import io.skerry.bench.grid.Workload;
+import io.skerry.bench.load.Schedule;
 import io.skerry.bench.load.Tempo;
 import io.skerry.bench.store.StoreKind;
 import io.skerry.bench.wire.Encoder;
@@ -178,7 +179,9 @@ final class BenchOptions {
   @Option(
       names = "--interval-rate",
       converter = Count.class,
-      description = "Space timestamps as if points came at this rate (default: --rate, or 5M).")
+      description =
+          "Space timestamps as if points came at this rate (default: --rate less its repeats, or"
+              + " 5M).")
   long intervalRate;
 
   @Option(names = "--check-threads", description = "Exports read at once (default: up to 8).")
@@ -217,7 +220,8 @@ final class BenchOptions {
     boolean scattered = remoteWrite && shuffled;
     int size = batch != null ? batch : remoteWrite ? 2000 : 1000;
     long now = System.currentTimeMillis();
-    long pace = intervalRate > 0 ? intervalRate : rate > 0 ? rate : NOMINAL_POINTS_PER_SECOND;
+    long newPoints = orderly ? rate : Schedule.newPointsOf(rate);
+    long pace = intervalRate > 0 ? intervalRate : rate > 0 ? newPoints : NOMINAL_POINTS_PER_SECOND;
     return new Workload(
         name != null ? name : Long.toString(now % (1L << 30), Character.MAX_RADIX),
         seed,

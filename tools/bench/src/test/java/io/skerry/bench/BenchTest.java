@@ -1,6 +1,7 @@
 package io.skerry.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.skerry.bench.FakeStore.Flaw;
 import io.skerry.bench.check.Verdict;
@@ -113,6 +114,20 @@ class BenchTest {
 
   private static int run(FakeStore store, String options) {
     return new CommandLine(new BenchCommand()).execute(arguments(store, options));
+  }
+
+  @Test
+  void timestampsAreSpacedByTheNewPointsAlone() throws Exception {
+    try (FakeStore store = new FakeStore(Flaw.NONE)) {
+      String[] arguments = arguments(store, "--rate 200k --points 200k");
+      Bench bench = Bench.of(arguments);
+      bench.write();
+      BenchOptions options = new BenchOptions();
+      new CommandLine(options).setOverwrittenOptionsAllowed(true).parseArgs(arguments);
+      // One second's worth was sent.
+      assertThat(bench.check().points())
+          .isCloseTo(options.workload().pointsPerSecond(), withinPercentage(0.7));
+    }
   }
 
   private static String[] arguments(FakeStore store, String options) {

@@ -53,6 +53,11 @@ public final class Schedule {
     return new Ticket(ledger.nextBatch(), false, true, due);
   }
 
+  /** The part of a rate that is left for new points, beside the repeats. */
+  public static long newPointsOf(long rate) {
+    return Math.ceilDiv(rate * REPEAT_ODDS, REPEAT_ODDS + 2);
+  }
+
   /** Sleeps until a request is due, and returns the time from which its wait counts. */
   long awaitTurn(Ticket ticket) {
     if (tempo.isClosedLoop()) {
