@@ -356,4 +356,15 @@ class MemoryTest {
     rig.runMillis(3_000);
     assertThat(rig.log.state(0).checkpoint().sequence()).isEqualTo(1);
   }
+
+  @Test
+  void aMoveDoesNotRestartAnEntrysAge() {
+    Rig rig = new Rig(6, 1, SETTINGS.withFlushAge(Duration.ofSeconds(160)));
+    rig.write(0, 1, 0);
+    rig.runMillis(145_000);
+    assertThat(rig.log.state(0).checkpoint().sequence()).isZero();
+    rig.move(0, rig.owner(0).equals("s1") ? "s2" : "s1");
+    rig.runMillis(14_000);
+    assertThat(rig.log.state(0).checkpoint().sequence()).isEqualTo(1);
+  }
 }

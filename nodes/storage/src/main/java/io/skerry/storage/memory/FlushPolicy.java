@@ -48,10 +48,14 @@ final class FlushPolicy {
     }
   }
 
-  /** From three quarters of the flush age to all of it, so that regions drift apart. */
+  /**
+   * From 12 to 15 sixteenths of the flush age, so that regions drift apart. The last sixteenth is
+   * for the next leader, which cannot know how old the entries that it inherits are.
+   */
   private long flushAgeOf(Leader leader) {
     double share = leader.region() * GOLDEN_RATIO % 1;
-    return (long) (services.settings().flushAge().toNanos() * (1 - share / 4));
+    double sixteenths = leader.holdsInherited() ? 1 - share / 2 : 15 - 3 * share;
+    return (long) (services.settings().flushAge().toNanos() * (sixteenths / 16));
   }
 
   /**

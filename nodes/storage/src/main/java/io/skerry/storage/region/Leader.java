@@ -126,6 +126,11 @@ public final class Leader implements Role {
     return data.applied() < claimed.nextSequence() - 1;
   }
 
+  /** Whether it has applied all entries of earlier epochs, and has yet to freeze some. */
+  public boolean holdsInherited() {
+    return !replaying() && data.frozenThrough() < claimed.nextSequence() - 1;
+  }
+
   /** The time from the claim until it took writes. */
   long pauseNanos() {
     return pauseNanos;
