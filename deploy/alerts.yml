@@ -59,12 +59,15 @@ groups:
         annotations:
           summary: "{{ $value }} regions have killed their leaders, and cannot be read"
 
+      # Only the controller knows of a topic whose replicas are all down.
       - alert: SkerryTopicWithoutLeader
-        expr: max by (topic) (skerry_log_leader) == 0
+        expr: >
+          max by (topic) (skerry_log_leader) == 0
+          or (max(skerry_controller_topics_without_leader) > 0 unless on () max by (topic) (skerry_log_leader) == 0)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Topic {{ $labels.topic }} has no leader"
+          summary: "{{ with $labels.topic }}Topic {{ . }}{{ else }}A topic{{ end }} has no leader"
 
       - alert: SkerryTopicLeaderWaits
         expr: max by (topic) (skerry_log_leader * skerry_log_waiting) == 1
@@ -80,8 +83,11 @@ groups:
         annotations:
           summary: "{{ $value }} topics would stop if one more log node restarted"
 
+      # Damage that a node finds as it starts is counted before its first scrape.
       - alert: SkerryLogDamaged
-        expr: increase(skerry_log_damaged_total[1h]) > 0
+        expr: >
+          increase(skerry_log_damaged_total[1h]) > 0
+          or (skerry_log_damaged_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has found damaged records on its disk"

@@ -327,6 +327,9 @@ public final class ReplayCost implements Loop, LogStore.Listener {
         }
 
         @Override
+        public void removeGauge(String name, String... labels) {}
+
+        @Override
         public Durations durations(String name, String help, String... labels) {
           return _ -> {};
         }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
@@ -79,6 +80,11 @@ public final class PrometheusMetrics implements Metrics {
                         .register(registry))
             .labelValues(everyOther(labels, 1))
         ::set;
+  }
+
+  @Override
+  public void removeGauge(String name, String... labels) {
+    Objects.requireNonNull(gauges.get(name)).remove(everyOther(labels, 1));
   }
 
   @Override

@@ -28,6 +28,13 @@ class ExampleAlertsTest {
   }
 
   @Test
+  void theyFireForALostTopicAndForDamageAtAStart() throws Exception {
+    Installed.require("promtool");
+    assertThat(Programs.run("promtool", "test", "rules", "src/test/resources/example-alerts.yml"))
+        .contains("SUCCESS");
+  }
+
+  @Test
   void aRunningClusterHasEveryMetricThatTheyName(@TempDir Path dir) throws Exception {
     List<String> named =
         Pattern.compile("skerry_\\w+")

@@ -3,6 +3,7 @@ package io.skerry.testkit;
 import io.skerry.base.env.Metrics;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Metrics that a test can read back, to see that a rare branch was reached. */
@@ -18,6 +19,11 @@ public final class SimMetrics implements Metrics {
   public double value(String name, String... labels) {
     return values.getOrDefault(name, Map.of())
         .getOrDefault(Arrays.toString(labels), new double[1])[0];
+  }
+
+  /** How many sets of labels a name has. */
+  public int series(String name) {
+    return values.getOrDefault(name, Map.of()).size();
   }
 
   private double[] cell(String name, String[] labels) {
@@ -36,6 +42,11 @@ public final class SimMetrics implements Metrics {
   public Gauge gauge(String name, String help, String... labels) {
     double[] cell = cell(name, labels);
     return value -> cell[0] = value;
+  }
+
+  @Override
+  public void removeGauge(String name, String... labels) {
+    Objects.requireNonNull(values.get(name)).remove(Arrays.toString(labels));
   }
 
   @Override

@@ -10,6 +10,9 @@ public interface Metrics {
 
   Gauge gauge(String name, String help, String... labels);
 
+  /** Stops showing a gauge whose subject is gone. */
+  void removeGauge(String name, String... labels);
+
   /** A histogram of durations, with a name that ends in {@code _seconds}. */
   Durations durations(String name, String help, String... labels);
 

@@ -1,0 +1,34 @@
+# Cases for promtool, on the rules in deploy/alerts.yml.
+rule_files: [../../../../../deploy/alerts.yml]
+tests:
+  - name: every replica of a topic is down
+    interval: 1m
+    input_series:
+      - {series: 'skerry_controller_topics_without_leader', values: 0 1 1 1}
+      - {series: 'skerry_log_leader{topic="0"}', values: 1 1 1 1}
+    alert_rule_test:
+      - {alertname: SkerryTopicWithoutLeader, eval_time: 0m}
+      - alertname: SkerryTopicWithoutLeader
+        eval_time: 3m
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: A topic has no leader}}]
+
+  - name: a topic that a replica names raises one alert
+    interval: 1m
+    input_series:
+      - {series: 'skerry_controller_topics_without_leader', values: 1 1 1 1}
+      - {series: 'skerry_log_leader{topic="7"}', values: 0 0 0 0}
+    alert_rule_test:
+      - alertname: SkerryTopicWithoutLeader
+        eval_time: 3m
+        exp_alerts: [{exp_labels: {severity: critical, topic: "7"}, exp_annotations: {summary: Topic 7 has no leader}}]
+
+  - name: damage is found before the first scrape
+    interval: 1m
+    input_series:
+      - {series: 'skerry_log_damaged_total{instance="l1"}', values: 1+0x70}
+      - {series: 'process_start_time_seconds{instance="l1"}', values: 0+0x70}
+    alert_rule_test:
+      - alertname: SkerryLogDamaged
+        eval_time: 3m
+        exp_alerts: [{exp_labels: {severity: warning, instance: l1}, exp_annotations: {summary: l1 has found damaged records on its disk}}]
+      - {alertname: SkerryLogDamaged, eval_time: 65m}
