@@ -90,6 +90,23 @@ class RecoveryTest {
   }
 
   @Test
+  void damageThatAStartFindsIsCounted() {
+    client.write(lease, 25, 1000);
+    String id = cluster.followers(0).getFirst();
+    cluster.host(id).losePower();
+    cluster.start(id);
+    cluster.awaitReady();
+    assertThat(cluster.sum("skerry_log_damaged_total")).isZero();
+
+    SimDisk disk = cluster.host(id).disk();
+    cluster.host(id).losePower();
+    disk.fileNames().stream().filter(name -> name.startsWith("index")).forEach(disk::corrupt);
+    cluster.start(id);
+    cluster.awaitReady();
+    assertThat(cluster.sum("skerry_log_damaged_total")).isPositive();
+  }
+
+  @Test
   void damageToAnyFileIsMadeGoodAtTheNextStart() {
     lease.flushesWhenAsked = false;
     client.write(lease, 25, 1000);

@@ -2,13 +2,16 @@ package io.skerry.log.store;
 
 import io.skerry.base.env.Metrics;
 
-/** Counts the reads and scrubs that met damage. */
+/** Counts the damage that a start, reads and scrubs met. */
 final class DamageCount {
   private final Metrics.Counter counter;
   private long count;
 
-  DamageCount(Metrics metrics) {
-    counter = metrics.counter("skerry_log_damaged_total", "Reads and scrubs that met damage");
+  DamageCount(Metrics metrics, int atStart) {
+    counter =
+        metrics.counter(
+            "skerry_log_damaged_total", "Damage met at the start, by reads and by scrubs");
+    counter.add(atStart);
   }
 
   void increment() {

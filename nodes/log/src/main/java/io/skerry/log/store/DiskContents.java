@@ -31,6 +31,9 @@ public final class DiskContents implements TopicLog.Recorder {
   long freeBytes;
   boolean anyAside;
 
+  /** How many files were found damaged or missing. */
+  int damagedFiles;
+
   /** The generation of the image that was loaded; 0 if none was. */
   long imageGeneration;
 
@@ -118,6 +121,7 @@ public final class DiskContents implements TopicLog.Recorder {
     Optional<Image> found = layout.flatMap(Layout::image);
     if (found.isEmpty()) {
       LOG.warn("{} is damaged, so every topic will be fetched from its peers", newest.name());
+      damagedFiles++;
       return;
     }
     Image image = found.get();
@@ -142,6 +146,7 @@ public final class DiskContents implements TopicLog.Recorder {
       for (Image.Located located : topic.unapplied()) {
         StoredFile segment = segments.get(located.segment());
         if (segment == null) {
+          damagedFiles++;
           damaged = true;
           break;
         }
@@ -154,6 +159,7 @@ public final class DiskContents implements TopicLog.Recorder {
     for (StoredFile segment : segments.values()) {
       if (segment.generation >= imageGeneration && !replay(segment)) {
         LOG.warn("{} is damaged; the entries after the damage will be fetched", segment.name());
+        damagedFiles++;
         damaged = true;
         return;
       }
@@ -233,6 +239,7 @@ public final class DiskContents implements TopicLog.Recorder {
       Optional<Layout> layout = Layout.read(disk, file.name());
       if (layout.isEmpty()) {
         LOG.warn("{} is damaged; its entries will be fetched from a peer", file.name());
+        damagedFiles++;
         continue;
       }
       layout.get().runs().forEach(placed -> loadExtent(placed, file));

@@ -74,7 +74,7 @@ public final class LogStore {
     }
     long firstBatch = BatchHeader.firstNumber(context.loop().random());
     journal = new Journal(context, settings.pageBytes() / 4, segment, firstBatch, this::onDurable);
-    damage = new DamageCount(context.metrics());
+    damage = new DamageCount(context.metrics(), contents.damagedFiles);
     reader = new EntryReader(context, journal, damage);
     copies = new CopyWriter(context, settings, catalog);
     trimmer = new Trimmer(this, catalog, copies, settings, context.metrics());
