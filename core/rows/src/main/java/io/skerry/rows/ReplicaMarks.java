@@ -3,6 +3,7 @@ package io.skerry.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.Setting;
 
 /**
  * The mark that ends the key of one replica's <em>copy</em> of a series. It is a label with no
@@ -10,6 +11,9 @@ import io.skerry.base.bytes.Slice;
  * zero, so in the order of keys a series' copies follow its unmarked key, with nothing between.
  */
 public final class ReplicaMarks {
+  /** The label in which the senders of a pair differ, or an empty text. */
+  public static final Setting<String> LABEL = Setting.of("replica-label", String.class, "");
+
   /** No UTF-8 text has this byte, so one look clears an unmarked key. */
   private static final byte LAST = (byte) 0xFF;
 

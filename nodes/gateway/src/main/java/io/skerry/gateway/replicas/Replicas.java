@@ -19,8 +19,7 @@ import java.util.stream.IntStream;
  * then written like any other, and reads choose between the copies.
  */
 public final class Replicas {
-  /** The label in which the senders of a pair differ, or an empty text. */
-  public static final Setting<String> LABEL = Setting.of("replica-label", String.class, "");
+  public static final Setting<String> LABEL = ReplicaMarks.LABEL;
 
   /** A gateway of an earlier format level would go on storing each replica with its label. */
   private static final int LABEL_LEVEL = 2;

@@ -16,6 +16,7 @@ import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.RulePurge;
 import io.skerry.storage.services.Backoff;
 import io.skerry.storage.services.Services;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -48,6 +49,10 @@ public final class Checkpointer {
   private final RulePurge rulePurge = new RulePurge();
   private final Flusher.Turn turn = new Flusher.Turn();
   private final Compactor.Turns rewriteTurns = new Compactor.Turns();
+
+  /** Those written since the last checkpoint. Each try at a manifest makes its own. */
+  private final List<String> voidFiles = new ArrayList<>();
+
   private boolean rewritesAllowed;
   private boolean publishing;
   private boolean closed;
@@ -257,7 +262,7 @@ public final class Checkpointer {
     boolean sealed = next.sequence() >= sealedFrom;
     if (draft.changed() || objects.awaitManifest() || sealed != data.checkpoint().sealed()) {
       boolean forgets = mayForgetMarks(next.sequence(), sealed);
-      save(
+      saveWithVoids(
           forgets ? next.withMarks(Marks.newestOnly(next.marks())) : next,
           draft.withRewrite(),
           sealed);
@@ -269,12 +274,37 @@ public final class Checkpointer {
     return sequence >= intake.uncheckedThrough() && !sealed;
   }
 
+  /** A delete and the voids over the twins of its points take effect in the same manifest. */
+  private void saveWithVoids(Manifest manifest, boolean withRewrite, boolean sealed) {
+    TwinSearch search = new TwinSearch(services, data.manifest(), manifest);
+    if (!search.isNeeded()) {
+      save(manifest, withRewrite, sealed);
+      return;
+    }
+    publishing = true;
+    String key = objects.reserveFile();
+    upload(
+        Loop.Pool.FLUSH,
+        () -> search.run(key),
+        voids -> {
+          if (voids.isEmpty()) {
+            objects.release(key);
+          }
+          if (closed) {
+            stopPublishing();
+          } else {
+            voids.ifPresent(file -> voidFiles.add(file.name()));
+            save(voids.map(search::manifestWith).orElse(manifest), withRewrite, sealed);
+          }
+        },
+        failure -> onFailure(key, failure));
+  }
+
   private void save(Manifest manifest, boolean withRewrite, boolean sealed) {
     publishing = true;
     String key = objects.reserveManifest(manifest.sequence(), sealed);
     Optional<Origin> origin = intake.origin(manifest.tombstones().appliedThrough());
     String name = origin.map(known -> known.name(key)).orElse(key);
-    Loop loop = services.loop();
     upload(
         Loop.Pool.IO,
         () -> manifest.save(services.context().store(), key, origin),
@@ -289,15 +319,19 @@ public final class Checkpointer {
               sealed, () -> writer.publish(next, () -> onCommitted(next, manifest, withRewrite)));
         },
         failure -> {
-          services.metrics().storeFailures.increment();
-          if (!backoff.failing()) {
-            LOG.warn("region {}: cannot store {}: {}", region, key, failure.toString());
-          }
           putInDoubt = true;
           workers.janitor().deleteLater(key);
-          abandon(key);
-          loop.after(backoff.next(), this::stopPublishing);
+          onFailure(key, failure);
         });
+  }
+
+  private void onFailure(String key, Exception failure) {
+    services.metrics().storeFailures.increment();
+    if (!backoff.failing()) {
+      LOG.warn("region {}: cannot store {}: {}", region, key, failure.toString());
+    }
+    abandon(key);
+    services.loop().after(backoff.next(), this::stopPublishing);
   }
 
   /** Only for when the log was not asked: otherwise a closed epoch cannot tell what is listed. */
@@ -313,6 +347,9 @@ public final class Checkpointer {
     putInDoubt = false;
     objects.onCommitted(checkpoint, manifest);
     changes.onCommitted(manifest, withRewrite);
+    manifest.files().forEach(file -> voidFiles.remove(file.name()));
+    voidFiles.forEach(this::abandon);
+    voidFiles.clear();
     boolean inherited = data.awaitsParent();
     data.install(checkpoint, manifest);
     countFiles();

@@ -3,6 +3,7 @@ package io.skerry.storage.services;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.lsm.SharedSelectors;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Policy;
@@ -19,10 +20,12 @@ public final class Removals {
   private Deletes deletes = Deletes.NONE;
   private Cutoffs visible = Cutoffs.NONE;
   private Cutoffs purgeable = Cutoffs.NONE;
+  private boolean mayHavePairs;
 
   public void update(ClusterSettings settings) {
     Retention retention = settings.get(Retention.SETTING);
     deletes = settings.get(Deletes.SETTING);
+    mayHavePairs = settings.has(ReplicaMarks.LABEL);
     policy = retention.policy();
     visible = retention.visible();
     purgeable = retention.purgeable();
@@ -30,6 +33,11 @@ public final class Removals {
 
   public Deletes deletes() {
     return deletes;
+  }
+
+  /** Whether the cluster has ever had a replica label. */
+  public boolean mayHavePairs() {
+    return mayHavePairs;
   }
 
   /** Those of the deletes that the node's regions have tombstones of. */

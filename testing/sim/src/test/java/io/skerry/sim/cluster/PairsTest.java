@@ -12,11 +12,17 @@ import io.skerry.gateway.replicas.Replicas;
 import io.skerry.log.LogSettings;
 import io.skerry.query.node.RegionSource;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
+import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Selector;
 import io.skerry.storage.StorageNode;
+import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
@@ -44,11 +50,7 @@ final class PairsTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void whileReplicasAndNodesComeAndGo(long seed) {
-    cluster =
-        new SimCluster(seed, new Shape(3, 2, 2, 1, 2, 1, 0, 4 << 20, 0), LogSettings.defaults());
-    world = cluster.world();
-    world.hosts().forEach(cluster::start);
-    cluster.awaitReady(PATIENCE);
+    start(seed);
     Random random = new Random(seed);
     int[] silentUntil = new int[2];
     for (int scrape = 0; scrape < SCRAPES; scrape++) {
@@ -81,6 +83,49 @@ final class PairsTest {
         .allSatisfy(
             scrapes ->
                 assertThat(scrapes).containsAll(acknowledged).doesNotHaveDuplicates().isSorted());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aDeletedScrapeIsGoneFromBothReplicasThoughTheStoreFailsOrALeaderDies(long seed) {
+    start(seed);
+    call(
+        new AdminRequest.Configure(
+            ReplicaMarks.LABEL.name(), ReplicaMarks.LABEL.codec().encode("replica")));
+    for (int scrape = 0; scrape < 10; scrape++) {
+      send(0, scrape);
+      send(1, scrape);
+      world.runFor(ofSeconds(1));
+    }
+    call(new AdminRequest.Split(0));
+    long nanos = ofSeconds(15 * 4).toNanos();
+    Selector all = Selector.of(List.of(Matcher.metric("kwh")));
+    world.store().failPuts(key -> ObjectKeys.epochOf(key).isPresent() && world.chance(0.3));
+    if (seed % 2 == 0) {
+      SimHost leader = world.hosts(Role.STORAGE).getFirst();
+      world.after(Duration.ofMillis(world.random().nextInt(300)), leader::kill);
+      world.after(ofSeconds(3), () -> cluster.start(leader));
+    }
+    new Operator(cluster)
+        .await(
+            new AdminRequest.Delete(
+                new Deletion(List.of(all), nanos, nanos), Deletes.Reach.EVERYWHERE),
+            PATIENCE,
+            reply -> !(reply instanceof AdminReply.Failed));
+    world.store().failPuts(_ -> false);
+    world.runFor(ofSeconds(20));
+    List<Integer> left = List.of(0, 1, 2, 3, 5, 6, 7, 8, 9);
+    assertThat(read().values()).hasSize(DEVICES).containsOnly(left);
+    call(new AdminRequest.Purge());
+    assertThat(read().values()).hasSize(DEVICES).containsOnly(left);
+  }
+
+  private void start(long seed) {
+    cluster =
+        new SimCluster(seed, new Shape(3, 2, 2, 1, 2, 1, 0, 4 << 20, 0), LogSettings.defaults());
+    world = cluster.world();
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
   }
 
   private void send(int replica, int scrape) {
