@@ -109,7 +109,21 @@ public final class S3Store implements ObjectStore {
               + none.getMessage(),
           none);
     }
-    return new S3Store(location, service, credentials, BASE_DEADLINE);
+    return new S3Store(location, service, credentials, BASE_DEADLINE).checked();
+  }
+
+  /**
+   * Amazon takes a doubled slash as it stands. MinIO and many proxies drop it from an object's path
+   * and not from a listing's prefix, so that a full store would pass for empty. Such a location is
+   * therefore good only for a store that is listed there already.
+   */
+  S3Store checked() throws IOException {
+    if (("/" + root).contains("//")
+        && list("cluster/").isEmpty()
+        && list("backup/catalogs/").isEmpty()) {
+      throw new IOException(name("") + " has a doubled slash; give it with single ones");
+    }
+    return this;
   }
 
   @Override
@@ -224,7 +238,13 @@ public final class S3Store implements ObjectStore {
     while (true) {
       XmlElement page = call(prefix, () -> expect("ListBucketResult", send(list)));
       for (XmlElement object : page.getElementsByName("Contents")) {
-        String key = S3Calls.text(object, "Key").substring(root.length());
+        String listed = S3Calls.text(object, "Key");
+        if (!listed.startsWith(root + prefix)) {
+          throw new IOException(
+              "%s: the service lists %s, which is not under that prefix; look for a doubled slash in the store's location"
+                  .formatted(name(prefix), listed));
+        }
+        String key = listed.substring(root.length());
         if (StoreKeys.isValid(key)) {
           entries.put(key, entry.apply(key, object));
         }

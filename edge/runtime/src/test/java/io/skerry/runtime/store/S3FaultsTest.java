@@ -130,6 +130,38 @@ class S3FaultsTest {
         .contains("key/20000101/eu-west-1/s3/");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "s3://bucket//site, ''",
+    "s3://bucket/one//site, ''",
+    "s3://bucket//site, <Contents><Key>site/cluster/spec</Key></Contents>"
+  })
+  void aDoubledSlashThatTheServiceDoesNotListIsRefused(String location, String contents) {
+    assertThatIOException()
+        .isThrownBy(() -> openListing(location, contents))
+        .withMessageContaining("doubled slash");
+  }
+
+  @Test
+  void aStoreThatIsListedUnderADoubledSlashStillOpens() throws IOException {
+    assertThat(
+            openListing("s3://bucket//site", "<Contents><Key>/site/cluster/spec</Key></Contents>"))
+        .containsExactly("cluster/spec");
+  }
+
+  private static List<String> openListing(String location, String contents) throws IOException {
+    try (MockAws s3 =
+        new MockAws(_ -> new Reply(200, "<ListBucketResult>" + contents + "</ListBucketResult>"))) {
+      return new S3Store(
+              location,
+              new S3Store.Service(s3.url(), "us-east-1", true),
+              StaticCredentialsProvider.create(AwsBasicCredentials.create("key", "secret")),
+              Duration.ofMinutes(1))
+          .checked()
+          .list("cluster/");
+    }
+  }
+
   @Test
   void anErrorUnderStatus200IsNoEmptyListing() throws IOException {
     try (MockAws s3 = new MockAws(_ -> Reply.error(200, "InternalError"))) {
