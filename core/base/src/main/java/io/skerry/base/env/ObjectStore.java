@@ -34,6 +34,15 @@ public interface ObjectStore {
     }
   }
 
+  /** Says that {@link #clearUploads} took an upload before it was stored. */
+  final class UploadClearedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public UploadClearedException(String key, IOException cause) {
+      super("the upload of " + key + " was cleared away while it was written", cause);
+    }
+  }
+
   void put(String key, Slice content) throws IOException;
 
   /** Stores the object unless the key exists, and says whether it did. */

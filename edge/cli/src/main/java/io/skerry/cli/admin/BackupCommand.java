@@ -59,7 +59,7 @@ public final class BackupCommand extends AdminCommand {
 
   @Spec CommandSpec command = CommandSpec.create();
 
-  private boolean damaged;
+  private boolean unverified;
 
   @Override
   public Integer call() throws IOException {
@@ -73,7 +73,7 @@ public final class BackupCommand extends AdminCommand {
       throw new ParameterException(command.commandLine(), "--backup goes with --verify");
     }
     int status = super.call();
-    return damaged ? 1 : status;
+    return unverified ? 1 : status;
   }
 
   @Override
@@ -112,7 +112,7 @@ public final class BackupCommand extends AdminCommand {
         withProgress(
             () -> backups.verify(chosen, new CopyThreads()),
             () -> "read " + backups.bytesRead() / 1_000_000 + " MB");
-    damaged = !verdict.problems().isEmpty();
+    unverified = !verdict.problems().isEmpty() || !verdict.unread().isEmpty();
     ObjectNode summary =
         JsonMapper.shared()
             .createObjectNode()
@@ -120,17 +120,27 @@ public final class BackupCommand extends AdminCommand {
             .put("files", verdict.files())
             .put("bytes", verdict.bytes());
     verdict.problems().forEach(summary.putArray("problems")::add);
-    return new Result(
-        summary,
-        damaged
-            ? "backup %d is not whole:%n  %s%ndelete the damaged files, and the next backup copies again those that the cluster still has"
-                .formatted(chosen, String.join("\n  ", verdict.problems()))
-            : String.format(
-                Locale.ROOT,
-                "backup %d is whole: read %d files (%.1f MB)",
-                chosen,
-                verdict.files(),
-                (double) verdict.bytes() / 1e6));
+    verdict.unread().forEach(summary.putArray("unread")::add);
+    StringJoiner text =
+        new StringJoiner("\n")
+            .setEmptyValue(
+                String.format(
+                    Locale.ROOT,
+                    "backup %d is whole: read %d files (%.1f MB)",
+                    chosen,
+                    verdict.files(),
+                    (double) verdict.bytes() / 1e6));
+    if (!verdict.problems().isEmpty()) {
+      text.add(
+          "backup %d is not whole:%n  %s%ndelete the damaged files, and the next backup copies again those that the cluster still has"
+              .formatted(chosen, String.join("\n  ", verdict.problems())));
+    }
+    if (!verdict.unread().isEmpty()) {
+      text.add(
+          "the store failed while backup %d was read:%n  %s%nthese files may be sound, so keep them and verify again"
+              .formatted(chosen, String.join("\n  ", verdict.unread())));
+    }
+    return new Result(summary, text.toString());
   }
 
   private Result backUp(ClusterClient client, String admin) throws IOException {

@@ -100,10 +100,12 @@ public final class DirectoryStore implements ObjectStore {
     Path target = resolve(key);
     Path upload = staging.resolve(UUID.randomUUID().toString());
     boolean stored = true;
+    boolean begun = false;
     checkPresent();
     try {
       stage();
       try (LocalFile file = new LocalFile(upload, CREATE_NEW, WRITE)) {
+        begun = true;
         file.write(0, content.array(), content.offset(), content.length());
         file.sync();
       }
@@ -116,7 +118,7 @@ public final class DirectoryStore implements ObjectStore {
     } catch (IOException failure) {
       // Someone may have removed a directory, so the next call looks again.
       durableDirectories.removeIf(directory -> !directory.equals(root));
-      throw failure;
+      throw begun && Files.notExists(upload) ? new UploadClearedException(key, failure) : failure;
     } finally {
       Files.deleteIfExists(upload);
     }

@@ -38,6 +38,28 @@ class DirectoryStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void anUploadThatIsClearedWhileItIsWrittenSaysSo() throws IOException {
+    ObjectStore store = emptyStore();
+    store.put("a/key", ONE);
+    var writing =
+        new FutureTask<Void>(
+            () -> {
+              while (true) {
+                store.put("a/key", ONE);
+              }
+            });
+    Thread.ofPlatform().daemon().start(writing);
+    while (!writing.isDone()) {
+      try (var uploads = Files.list(directory.resolve("store/.staging"))) {
+        for (Path upload : uploads.toList()) {
+          Files.deleteIfExists(upload);
+        }
+      }
+    }
+    assertThat(writing.exceptionNow()).isInstanceOf(ObjectStore.UploadClearedException.class);
+  }
+
+  @Test
   void clearingUploadsLeavesOtherProgramsFilesAlone() throws IOException {
     ObjectStore store = emptyStore();
     store.put("a/key", ONE);

@@ -36,6 +36,11 @@ final class AuditedDeletes {
         && line.id() < listed.list().getFirst().id();
   }
 
+  /** Whether it is the line of a delete that was purged after a copy began. */
+  static boolean isPurgedSince(AuditLine line, long finishedBefore, Deletes listed) {
+    return !line.isPurge() && line.id() > finishedBefore && line.id() <= listed.purgedThrough();
+  }
+
   boolean needsValues() {
     return !labels.isEmpty();
   }

@@ -110,7 +110,11 @@ public final class Backup {
 
   private List<String> copiesInTarget() throws IOException {
     List<String> keys = new ArrayList<>(target.list(Catalog.FOLDER));
-    keys.removeIf(key -> ObjectKeys.epochOf(key.substring(Catalog.FOLDER.length())).isEmpty());
+    // No backup puts a data file in that folder, so any there is another store's.
+    keys.removeIf(
+        key ->
+            ObjectKeys.isData(key)
+                || ObjectKeys.epochOf(key.substring(Catalog.FOLDER.length())).isEmpty());
     keys.addAll(copier.filesInTarget());
     return keys;
   }

@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Looks into a store of backups, and changes nothing. */
@@ -22,9 +23,11 @@ public final class Backups {
   /**
    * What reading a backup whole has shown.
    *
-   * @param problems none if it is whole
+   * @param problems what is missing or damaged
+   * @param unread the files that the store lists and failed to give, which may well be sound
    */
-  public record Verdict(long number, long files, long bytes, List<String> problems) {}
+  public record Verdict(
+      long number, long files, long bytes, List<String> problems, List<String> unread) {}
 
   private final ObjectStore store;
   private final FileMemory memory = new FileMemory();
@@ -77,7 +80,7 @@ public final class Backups {
     try {
       catalog = Catalog.load(store, number);
     } catch (MalformedException damage) {
-      return new Verdict(number, 0, 0, List.of("its catalog: " + damage.getMessage()));
+      return new Verdict(number, 0, 0, List.of("its catalog: " + damage.getMessage()), List.of());
     }
     List<String> problems = new ArrayList<>();
     Claim.damageToFirst(store).ifPresent(problems::add);
@@ -89,12 +92,20 @@ public final class Backups {
       }
     }
     Set<FileInfo> read = ConcurrentHashMap.newKeySet();
-    workforce.map(catalog.manifests(), key -> problemsOf(key, read)).forEach(problems::addAll);
+    Set<String> unread = new ConcurrentSkipListSet<>();
+    workforce
+        .map(catalog.manifests(), key -> problemsOf(key, read, unread))
+        .forEach(problems::addAll);
     return new Verdict(
-        number, read.size(), read.stream().mapToLong(FileInfo::bytes).sum(), problems);
+        number,
+        read.size(),
+        read.stream().mapToLong(FileInfo::bytes).sum(),
+        problems,
+        List.copyOf(unread));
   }
 
-  private List<String> problemsOf(ManifestKey key, Set<FileInfo> read) throws IOException {
+  private List<String> problemsOf(ManifestKey key, Set<FileInfo> read, Set<String> unread)
+      throws IOException {
     StoredManifest manifest;
     try {
       manifest = StoredManifest.load(store, key);
@@ -104,7 +115,11 @@ public final class Backups {
     List<String> problems = new ArrayList<>();
     for (FileInfo file : manifest.files()) {
       if (read.add(file)) {
-        memory.damageIn(store, file).ifPresent(problems::add);
+        try {
+          memory.damageIn(store, file).ifPresent(problems::add);
+        } catch (IOException failure) {
+          unread.add(file.name() + " cannot be read: " + failure.getMessage());
+        }
         bytesRead.addAndGet(file.bytes());
       }
     }

@@ -13,9 +13,10 @@ import java.util.Optional;
  * block.
  *
  * @param owner tells apart the claims of one purpose
+ * @param epoch of a restore's {@link Draft}: the new cluster writes only under later ones
  */
 @Since(3)
-record Claim(long number, Purpose purpose, String owner) {
+record Claim(long number, Purpose purpose, String owner, long epoch) {
   enum Purpose {
     /** Any {@code init} or {@code up} may go on with it. */
     CLUSTER,
@@ -29,6 +30,10 @@ record Claim(long number, Purpose purpose, String owner) {
 
   private static final String PREFIX = "cluster/claims/";
   private static final StoredFormat<Claim> FORMAT = StoredFormat.of("skerry-claim", 1, Claim.class);
+
+  Claim(long number, Purpose purpose, String owner) {
+    this(number, purpose, owner, 0);
+  }
 
   static Optional<Claim> latest(ObjectStore store) throws IOException {
     Optional<Claim> latest = Optional.empty();
@@ -66,7 +71,7 @@ record Claim(long number, Purpose purpose, String owner) {
 
   /** Returns false if the number is taken. */
   boolean store(ObjectStore store) throws IOException {
-    return store.putIfAbsent(PREFIX + number, FORMAT.encode(this));
+    return Uploads.putIfAbsent(store, PREFIX + number, FORMAT.encode(this));
   }
 
   /** Not if another has followed it, nor if the store has been emptied since. */

@@ -5,6 +5,7 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,13 @@ final class ClaimedStore implements ObjectStore {
     claim = Claims.forRestore(store, run);
   }
 
-  void claimFor(Draft draft) throws IOException {
-    claim = Claims.forDraft(store, checked(), draft.digest());
+  void claimFor(Draft draft, long epoch) throws IOException {
+    claim = Claims.forDraft(store, checked(), draft.digest(), epoch);
+  }
+
+  /** The epoch of the draft to which it is {@linkplain #isBound bound}. */
+  long boundEpoch() {
+    return Objects.requireNonNull(claim).epoch();
   }
 
   boolean isForRestore() {
@@ -56,14 +62,21 @@ final class ClaimedStore implements ObjectStore {
 
   @Override
   public void put(String key, Slice content) throws IOException {
-    checked();
-    store.put(key, content);
+    Uploads.repeatIfCleared(
+        () -> {
+          checked();
+          store.put(key, content);
+          return true;
+        });
   }
 
   @Override
   public boolean putIfAbsent(String key, Slice content) throws IOException {
-    checked();
-    return store.putIfAbsent(key, content);
+    return Uploads.repeatIfCleared(
+        () -> {
+          checked();
+          return store.putIfAbsent(key, content);
+        });
   }
 
   @Override

@@ -71,6 +71,9 @@ public final class Claims {
       claim = Claim.latest(store);
       if (ClusterSpec.load(store).isPresent()) {
         throw new IOException("the target is a cluster's own store" + advice);
+      } else if (holdsAClusterInItsFolder(store)) {
+        throw new IOException(
+            "the target's folder " + Catalog.FOLDER + " is a cluster's own store" + advice);
       } else if (claim.isPresent() && claim.get().purpose() != Purpose.BACKUPS) {
         throw new IOException("the target is claimed for a new or restored cluster" + advice);
       } else if (!holdsBackups(store, claim)) {
@@ -84,8 +87,15 @@ public final class Claims {
         }
       }
     } while (claim.isEmpty() && !wanted.store(store));
-    store.putIfAbsent(BACKED_UP, Slice.of(cluster.getBytes(StandardCharsets.UTF_8)));
+    Uploads.putIfAbsent(store, BACKED_UP, Slice.of(cluster.getBytes(StandardCharsets.UTF_8)));
     return wanted;
+  }
+
+  /** Its manifests have the keys of a backup's copies. Those of a store of backups there do not. */
+  private static boolean holdsAClusterInItsFolder(ObjectStore store) throws IOException {
+    return store.get(Catalog.FOLDER + "cluster/spec").isPresent()
+        || (store.get(Catalog.FOLDER + "cluster/claims/1").isPresent()
+            && store.get(Catalog.FOLDER + BACKED_UP).isEmpty());
   }
 
   /** The cluster whose backups these are. A catalog comes first, since it has a checksum. */
@@ -129,7 +139,8 @@ public final class Claims {
    * Settles what a restore's target will hold. Every run that goes on from here stores the same
    * bytes, so one that stalls and wakes later can spoil nothing.
    */
-  static Claim forDraft(ObjectStore store, Claim held, String digest) throws IOException {
+  static Claim forDraft(ObjectStore store, Claim held, String digest, long epoch)
+      throws IOException {
     if (held.purpose() == Purpose.RESTORING) {
       if (!held.owner().equals(digest)) {
         throw new IOException(
@@ -138,7 +149,7 @@ public final class Claims {
       }
       return held;
     }
-    Claim claim = new Claim(held.number() + 1, Purpose.RESTORING, digest);
+    Claim claim = new Claim(held.number() + 1, Purpose.RESTORING, digest, epoch);
     if (!held.counts(store) || !claim.store(store)) {
       throw ClaimedStore.takenOver();
     }

@@ -2,17 +2,21 @@ package io.skerry.storage.backup;
 
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.cluster.Splits;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileCheck;
 import io.skerry.lsm.FileInfo;
+import io.skerry.series.retention.Deletes;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class Copier {
   private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
 
-  /** Two do, unless the hold is overruled by a purge, lapses or cannot be taken. */
+  /** Two do, unless the hold lapses or cannot be taken. */
   private static final int ATTEMPTS = 20;
 
   private final ObjectStore source;
@@ -74,7 +78,7 @@ public final class Copier {
   /** The keys of its data files, and of no other program's files. */
   List<String> filesInTarget() throws IOException {
     return target.list("regions/").stream()
-        .filter(key -> ObjectKeys.epochOf(key).isPresent())
+        .filter(key -> ObjectKeys.isData(key) && ObjectKeys.epochOf(key).isPresent())
         .toList();
   }
 
@@ -143,19 +147,28 @@ public final class Copier {
   private Optional<ManifestKey> chase(
       ClusterSpec cluster, StoredRegion region, Hold hold, RegionJob job) throws IOException {
     Optional<ManifestKey> newest = region.newest(source);
-    for (int attempt = 1; newest.isPresent(); attempt++) {
+    int attempts = 0;
+    long purgedBefore = 0;
+    while (newest.isPresent()) {
       try {
         return job.run(newest.get(), hold);
       } catch (IOException | MalformedException failure) {
         hold.take();
-        if (RegionLayout.load(cluster, source).isRetired(region.id())) {
+        ClusterSettings settings = SettingsStore.load(source);
+        if (RegionLayout.of(cluster, settings).isRetired(region.id())) {
           // Its children have the data, and the next listing shows them.
           break;
         }
         Optional<ManifestKey> next = region.newest(source);
-        if (next.isEmpty() || next.equals(newest) || attempt == ATTEMPTS) {
+        // No hold stops an operator's purge, so what one has taken says nothing of the next try.
+        Deletes deletes = settings.get(Deletes.SETTING);
+        boolean overruled =
+            deletes.hastenedThrough() > purgedBefore
+                && (failure instanceof DataLossException || failure instanceof NoSuchFileException);
+        if (next.isEmpty() || next.equals(newest) || (!overruled && ++attempts == ATTEMPTS)) {
           throw failure;
         }
+        purgedBefore = deletes.purgedThrough();
         newest = next;
       }
     }
@@ -182,7 +195,7 @@ public final class Copier {
       if (rightSize && sound.contains(file)) {
         continue;
       }
-      if (rightSize && memory.damageIn(target, file).isEmpty()) {
+      if (rightSize && memory.isSound(target, file)) {
         keep(file);
       } else {
         if (exists && !listed.contains(file) && !target.isForRestore()) {
@@ -283,6 +296,6 @@ public final class Copier {
           throw loss;
         };
 
-    void handle(FileInfo file, DataLossException loss) throws DataLossException;
+    void handle(FileInfo file, DataLossException loss) throws IOException;
   }
 }

@@ -5,7 +5,6 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.lsm.FileCheck;
 import io.skerry.lsm.FileInfo;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
@@ -26,17 +25,36 @@ final class FileMemory {
     }
   }
 
-  /** Reads a file whole, and says what keeps it from being restored. */
-  Optional<String> damageIn(ObjectStore store, FileInfo file) {
+  /**
+   * Reads a file whole, and says what keeps it from being restored.
+   *
+   * @throws IOException if the read fails though the store lists the whole file
+   */
+  Optional<String> damageIn(ObjectStore store, FileInfo file) throws IOException {
     try {
       with(file, _ -> FileCheck.readVerified(store, file));
       return Optional.empty();
     } catch (MalformedException damage) {
       return Optional.of(String.valueOf(damage.getMessage()));
-    } catch (NoSuchFileException _) {
-      return Optional.of(file.name() + " is missing");
     } catch (IOException failure) {
-      return Optional.of(file.name() + " cannot be read: " + failure.getMessage());
+      // The read of a missing or short file may fail just as any does in an outage.
+      Optional<ObjectStore.Listed> listed =
+          store.describe(file.name().substring(0, file.name().lastIndexOf('/') + 1)).stream()
+              .filter(object -> object.key().equals(file.name()))
+              .findAny();
+      if (listed.isPresent() && listed.get().bytes() >= file.bytes()) {
+        throw failure;
+      }
+      return Optional.of(file.name() + (listed.isEmpty() ? " is missing" : " is cut short"));
+    }
+  }
+
+  /** Not if it cannot be read, as on a bad sector. */
+  boolean isSound(ObjectStore store, FileInfo file) {
+    try {
+      return damageIn(store, file).isEmpty();
+    } catch (IOException _) {
+      return false;
     }
   }
 }

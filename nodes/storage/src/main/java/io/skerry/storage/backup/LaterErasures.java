@@ -157,7 +157,7 @@ public final class LaterErasures {
   }
 
   /**
-   * The erasures as deletes, oldest first, with those that the copied settings no longer list. The
+   * The erasures as deletes, oldest first, with those whose selectors the copied settings lack. The
    * log has only digests of label values, so they are exact for the files of these manifests alone.
    * One that is undone selects nothing, and is there so that the new cluster counts it as finished.
    */
@@ -172,7 +172,10 @@ public final class LaterErasures {
     Set<Long> blank = new HashSet<>(undone);
     blank.retainAll(lines.keySet());
     own.stream()
-        .filter(line -> AuditedDeletes.isUnlisted(line, listed))
+        .filter(
+            line ->
+                AuditedDeletes.isUnlisted(line, listed)
+                    || AuditedDeletes.isPurgedSince(line, afterId, listed))
         .forEach(line -> lines.put(line.id(), line));
     for (AuditLine line : foreignErasures()) {
       // No manifest may seem to have it already, and it must displace no other.

@@ -13,6 +13,7 @@ import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
 import io.skerry.series.retention.Deletes;
+import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -108,8 +110,9 @@ public final class Restore {
       Census census = Census.take(source, original, copier.workforce());
       manifests =
           copier.forNewestManifests(
-              original, _ -> new Hold(source, null), (key, _) -> copy(usable(key)));
+              original, _ -> new Hold(source, null), (key, _) -> copyNewest(key));
       settings = SettingsStore.load(source);
+      learnOfDeletesMeanwhile();
       level = new LevelStore(source).level();
       for (int region : census.omittedBy(RegionLayout.of(original, settings), manifests)) {
         giveUp(
@@ -120,7 +123,7 @@ public final class Restore {
       }
     } else {
       manifests =
-          copier.forRegions(backup.manifests(), key -> copy(Optional.of(key))).stream()
+          copier.forRegions(backup.manifests(), key -> copy(key, _ -> false)).stream()
               .flatMap(Optional::stream)
               .toList();
       settings = backup.clusterSettings();
@@ -141,21 +144,19 @@ public final class Restore {
         _ -> placed.has(Splits.SETTING) ? placed.with(Splits.SETTING, layout.splits()) : placed);
     List<ManifestKey> ofLeaves = inheritWhereMissing(layout, manifests);
     ofLeaves.addAll(emptyForTheRest(layout, ofLeaves, placed.get(Deletes.SETTING).lastId()));
-    long epoch =
-        Stream.concat(manifests.stream(), ofLeaves.stream())
-            .mapToLong(ManifestKey::epoch)
-            .max()
-            .orElse(0);
+    long epoch = epochPast(Stream.concat(manifests.stream(), ofLeaves.stream()));
     for (int topic = 0; topic < layout.topics(); topic++) {
       int id = topic;
       new Baseline(epoch, ofLeaves.stream().filter(key -> key.topic() == id).toList())
           .store(draft, topic);
     }
-    target.claimFor(draft);
+    target.claimFor(draft, epoch);
     // An earlier run may have copied another backup.
     Set<String> wanted = copier.filesListedBy(draft, manifests);
     copier.deleteFromTarget(
-        copier.filesInTarget().stream().filter(key -> !wanted.contains(key)).toList());
+        copier.filesInTarget().stream()
+            .filter(key -> !wanted.contains(key) && epochOf(key) <= epoch)
+            .toList());
     target.clearUploads();
     copier.copyPostponed(wanted);
     draft.publish(copier.workforce());
@@ -164,6 +165,33 @@ public final class Restore {
     }
     copier.progress().finish(layout);
     return cluster;
+  }
+
+  /** The settings that were just read may have no more than the audit's lines of those. */
+  private void learnOfDeletesMeanwhile() throws IOException {
+    List<String> accepted = erasures.unreadPages();
+    erasures.learnFrom(source);
+    for (String page : erasures.unreadPages()) {
+      if (!accepted.contains(page)) {
+        throw new IOException(page + " is damaged, so the deletes during the restore are unknown");
+      }
+    }
+  }
+
+  /**
+   * The deletion of an earlier run's file may land at any later time, so the new cluster must never
+   * use its name. Once the files may be gone, the claim remembers their epoch.
+   */
+  private long epochPast(Stream<ManifestKey> manifests) throws IOException {
+    LongStream ofFiles =
+        target.isBound()
+            ? LongStream.of(target.boundEpoch())
+            : copier.filesInTarget().stream().mapToLong(Restore::epochOf);
+    return LongStream.concat(manifests.mapToLong(ManifestKey::epoch), ofFiles).max().orElse(0);
+  }
+
+  private static long epochOf(String file) {
+    return ObjectKeys.epochOf(file).orElseThrow();
   }
 
   /** Every split counts as finished, and added topics go on the new cluster's log nodes. */
@@ -221,25 +249,52 @@ public final class Restore {
             });
   }
 
-  private Optional<ManifestKey> usable(ManifestKey newest) throws IOException {
-    return acceptLoss ? StoredRegion.of(original, newest).best(source) : Optional.of(newest);
+  /**
+   * What a running cluster has replaced is not lost, so the copier is to go on from what follows.
+   */
+  private Optional<ManifestKey> copyNewest(ManifestKey newest) throws IOException {
+    if (!acceptLoss) {
+      return copy(newest, _ -> false);
+    }
+    Optional<ManifestKey> best = StoredRegion.of(original, newest).best(source);
+    if (!best.equals(Optional.of(newest)) && isReplaced(newest, newest.key())) {
+      throw new IOException(newest.key() + " was replaced while it was read");
+    }
+    return best.isEmpty() ? best : copy(best.get(), object -> isReplaced(newest, object));
   }
 
-  private Optional<ManifestKey> copy(Optional<ManifestKey> wanted) throws IOException {
-    if (wanted.isEmpty()) {
-      return wanted;
+  /** Whether a region has gone on from a manifest, to one that does not need the object. */
+  private boolean isReplaced(ManifestKey from, String object) throws IOException {
+    if (RegionLayout.load(original, source).isRetired(from.region())) {
+      return true;
     }
-    ManifestKey key = wanted.get();
+    Optional<ManifestKey> now = StoredRegion.of(original, from).newest(source);
+    return now.isPresent()
+        && !now.get().equals(from)
+        && !now.get().key().equals(object)
+        && StoredManifest.load(source, now.get()).files().stream()
+            .noneMatch(file -> file.name().equals(object));
+  }
+
+  private Optional<ManifestKey> copy(ManifestKey key, Workforce.Job<String, Boolean> replaced)
+      throws IOException {
     StoredManifest manifest;
     try {
       manifest = StoredManifest.load(source, key);
     } catch (NoSuchFileException | MalformedException _) {
-      giveUp(key.region(), new DataLossException(key.key() + " is missing or damaged"));
+      DataLossException loss = new DataLossException(key.key() + " is missing or damaged");
+      if (replaced.run(key.key())) {
+        throw loss;
+      }
+      giveUp(key.region(), loss);
       return Optional.empty();
     }
     Set<FileInfo> lost = new HashSet<>();
     Copier.LossPolicy onLoss =
         (file, loss) -> {
+          if (replaced.run(file.name())) {
+            throw loss;
+          }
           giveUp(key.region(), loss);
           lost.add(file);
         };

@@ -56,8 +56,8 @@ final class RestoredDeletes {
   }
 
   /**
-   * The deletes that a copy may have missed, oldest first. Those that were purged by then are not
-   * among them, since a purge leaves no manifest from before.
+   * The deletes that a copy may have missed, oldest first. The list has no selectors of purged
+   * ones, so those that were purged while the copy was made must be among the others.
    */
   static Collection<Delete> late(Deletes listed, List<Delete> others) {
     NavigableMap<Long, Delete> byId = new TreeMap<>();
