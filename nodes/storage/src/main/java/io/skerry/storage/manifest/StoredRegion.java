@@ -145,7 +145,17 @@ public final class StoredRegion {
         return Optional.of(key);
       }
     }
-    return version == 1 ? Optional.empty() : newest;
+    // The first manifest of a restored region or of a child lists all that came before it.
+    return version == 1 && hasNoFileLeft(store, newest.get()) ? Optional.empty() : newest;
+  }
+
+  private static boolean hasNoFileLeft(ObjectStore store, ManifestKey key) throws IOException {
+    try {
+      StoredManifest manifest = StoredManifest.load(store, key);
+      return manifest.missingFrom(store).equals(manifest.files());
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   private List<ManifestKey> listed(ObjectStore store) throws IOException {
