@@ -1,13 +1,15 @@
-# Open: `purges_fail_slow_backup`
+# Purges failed a slow backup
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/purges_fail_slow_backup.py) shows it.
+**Found by.** An independent test, on real processes at c41f74ae.
 
-A slow backup fails if erasures make one region start again 20 times.
+**How it showed.** Customers were erased one after another while a backup read through a slow link. After 20 erasures it exited with 1, saying that a file was missing from the source.
 
-- Kind: Promise. Already admitted.
-- Promise, and so expected: a backup "finishes however slow it is".
-- Trigger: Customers are erased one after another while a backup reads through a slow link. A purge overrules the backup's hold, so the region starts again each time, and the 20th start fails the backup. The link is as slow as it takes for one erasure to finish before each file is read. --control deletes without purging.
-- Got: BUG: beside 20 erasures the backup exits 1: skerry: regions/0/1-58.data is missing from the source
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: Purges overrule holds, and Copier.ATTEMPTS is 20.
-- 0.5.0: not run.
+**Cause.** An operator's purge overrules holds, and every new start of a region counted towards the limit of 20.
+
+**Fix.** cfd49caf. A start does not count if an object went missing while such a purge was under way.
+
+**Test.** `CopyBesideOthersTest.aBackupOutlastsAnyNumberOfPurges`, which fails without the fix.
+
+**Cost.** None.
+
+**What failed, and what is left.** While every copy of a file is overtaken by another erasure, the backup goes on trying and does not end. To hold the file would hold up the erasure. Excusing one start for each purge was too few, since a purge rewrites a region in several steps.
