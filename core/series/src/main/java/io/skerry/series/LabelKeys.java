@@ -65,6 +65,20 @@ public final class LabelKeys {
     return ABSENT;
   }
 
+  /** A copy of the key, less the named label if it has that. */
+  public static byte[] without(byte[] key, int offset, int length, byte[] name) {
+    byte[] rest = new byte[length];
+    int size = 0;
+    for (int position = offset, end; position < offset + length; position = end) {
+      end = labelEnd(key, position);
+      if (!spanEquals(key, spanAt(key, position), name)) {
+        System.arraycopy(key, position, rest, size, end - position);
+        size += end - position;
+      }
+    }
+    return Arrays.copyOf(rest, size);
+  }
+
   /** Where the name and value that start at {@code position} end. */
   public static int labelEnd(byte[] key, int position) {
     return end(spanAt(key, end(spanAt(key, position))));

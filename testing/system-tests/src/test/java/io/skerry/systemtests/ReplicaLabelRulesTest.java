@@ -4,13 +4,35 @@ import static io.skerry.bench.store.StoreClient.escape;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.gateway.replicas.Replicas;
+import io.skerry.runtime.store.DirectoryStore;
 import io.skerry.systemtests.harness.LocalCluster;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** No retention rule seems to keep points by a label that they are stored without. */
 class ReplicaLabelRulesTest {
+  @Test
+  void aRuleThatAnEarlierReleaseTookLetsNoExpiredPointIn(@TempDir Path dir) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(dir, "--small --storage 1 --controllers 1 --regions 1 --retention 1h")) {
+      cluster.client().post("/admin/retention?period=30d&match=" + escape("{replica='a'}"));
+      cluster.killAll();
+      SettingsStore.update(
+          new DirectoryStore(cluster.dataDir().resolve("store")),
+          old -> old.with(Replicas.LABEL, "replica"));
+      cluster.reopen();
+      long dayAgo = Instant.now().minus(Duration.ofDays(1)).getEpochSecond();
+      var answer = cluster.write("m,replica=a v=1 " + dayAgo + "000000000");
+      assertThat(answer.statusCode()).as(answer.body()).isEqualTo(400);
+      assertThat(answer.body()).contains("retention");
+    }
+  }
+
   @Test
   void aRuleAndTheReplicaLabelExcludeEachOther(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster =

@@ -1,9 +1,13 @@
 package io.skerry.api.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.control.ControlLink;
 import io.skerry.gateway.limits.Limit;
 import io.skerry.ingest.Expiry;
+import io.skerry.series.LabelKeys;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Retention;
@@ -13,7 +17,12 @@ import java.util.concurrent.TimeUnit;
  * Keeps the cluster's cutoffs and its bound on the future ready for the threads that parse writes.
  */
 final class ClusterExpiry {
-  private record Current(Cutoffs cutoffs, long maxFutureMillis) implements Expiry {
+  /**
+   * Judges a key as it will be stored.
+   *
+   * @param takenOff the label that keys lose after they are parsed, or an empty text
+   */
+  private record Current(Cutoffs cutoffs, long maxFutureMillis, String takenOff) implements Expiry {
     @Override
     public long horizon() {
       return maxFutureMillis == Limit.NONE
@@ -28,7 +37,8 @@ final class ClusterExpiry {
 
     @Override
     public boolean singlesOutKey(byte[] key, int offset, int length) {
-      return cutoffs.singlesOutKey(key, offset, length);
+      Slice stored = stored(key, offset, length);
+      return cutoffs.singlesOutKey(stored.array(), stored.offset(), stored.length());
     }
 
     @Override
@@ -43,24 +53,34 @@ final class ClusterExpiry {
 
     @Override
     public long cutoff(String metric, byte[] key, int offset, int length) {
-      return cutoffs.of(new SeriesKey().set(metric, key, offset, length));
+      Slice stored = stored(key, offset, length);
+      return cutoffs.of(
+          new SeriesKey().set(metric, stored.array(), stored.offset(), stored.length()));
+    }
+
+    private Slice stored(byte[] key, int offset, int length) {
+      return takenOff.isEmpty()
+          ? new Slice(key, offset, length)
+          : Slice.of(LabelKeys.without(key, offset, length, takenOff.getBytes(UTF_8)));
     }
   }
 
-  private volatile Expiry current = Expiry.NONE;
+  private volatile Current current;
 
   /** Called on the loop. */
   ClusterExpiry(ControlLink link) {
-    update(link.settings());
-    link.watchSettings(this::update);
+    current = of(link.settings());
+    link.watchSettings(settings -> current = of(settings));
   }
 
-  Expiry current() {
-    return current;
+  /** For a write whose rows lose this label, or none if it is empty. */
+  Expiry current(String takenOff) {
+    Current now = current;
+    return new Current(now.cutoffs, now.maxFutureMillis, takenOff);
   }
 
-  private void update(ClusterSettings settings) {
-    current =
-        new Current(settings.get(Retention.SETTING).visible(), settings.get(Limit.MAX_FUTURE));
+  private static Current of(ClusterSettings settings) {
+    return new Current(
+        settings.get(Retention.SETTING).visible(), settings.get(Limit.MAX_FUTURE), "");
   }
 }

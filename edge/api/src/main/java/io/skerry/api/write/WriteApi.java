@@ -222,7 +222,9 @@ public final class WriteApi {
     private Mailbox.Letter letterOf(WriteParser parser, Slice body, RecentPoints.Claims claims) {
       WriteParameters parameters = new WriteParameters(exchange);
       boolean acceptsPartial = parameters.acceptsPartial();
-      parser.setExpiry(expiry.current());
+      // An import is a copy, so it keeps each replica's series as they were.
+      String takenOff = exchange.path().equals(IMPORT) ? "" : replicaLabel;
+      parser.setExpiry(expiry.current(takenOff));
       parser.setClaims(claims);
       parser.setOtlpRowsBytes(otlpRowsBytes);
       Parsed parsed = decoder.decode(parser, parameters, body);
@@ -232,11 +234,7 @@ public final class WriteApi {
         throw new HttpException(
             400, "nothing was stored, as accept_partial is false: " + answer.causes());
       }
-      // An import is a copy, so it keeps each replica's series as they were.
-      RoutedRows rows =
-          exchange.path().equals(IMPORT)
-              ? parsed.rows()
-              : Replicas.mark(parsed.rows(), replicaLabel, formatLevel.getAsInt(), partitioner);
+      RoutedRows rows = Replicas.mark(parsed.rows(), takenOff, formatLevel.getAsInt(), partitioner);
       if (style instanceof Style.Otlp) {
         // Rows that differed only in a replica's label now go to one region.
         RegionShares.check(rows, partitioner);
