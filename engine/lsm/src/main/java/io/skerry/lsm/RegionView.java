@@ -67,7 +67,13 @@ record RegionView(
         selection,
         guard,
         index -> {
-          names.accept(Labels.METRIC_NAME);
+          // Deletes may have left it no series.
+          index.metrics(
+              guard,
+              (_, _, _) -> {
+                names.accept(Labels.METRIC_NAME);
+                return false;
+              });
           // An index lists a replica's mark as a label with no name.
           index.labelNames(guard, (bytes, from, to) -> from == to || names.accept(bytes, from, to));
         },

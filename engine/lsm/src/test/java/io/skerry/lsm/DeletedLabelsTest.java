@@ -50,6 +50,22 @@ final class DeletedLabelsTest {
         .containsExactly("gone", "kept");
   }
 
+  @Test
+  void norIsTheMetricsLabelListedWhenNoSeriesIsLeft() throws IOException {
+    var batch = new BatchBuilder().point("bill", Map.of("customer", "gone"), 900 * MILLI, 1);
+    FileStore store = new Fixtures().start(LsmSettings.defaults());
+    List<FileInfo> files = List.of(store.flush(Fixtures.buffer(batch.build()), "f"));
+    var erasures = new Erasures(Cutoffs.NONE, OF_THE_LATER);
+    Set<String> found = new TreeSet<>();
+    store
+        .view(files, List.of(), Long.MIN_VALUE, erasures, () -> {})
+        .labelNames(
+            Selection.of().withNeed(Selection.Need.LABELS),
+            ScanGuard.NONE,
+            LabelSink.of(found::add));
+    assertThat(found).isEmpty();
+  }
+
   private static Set<String> customersInTheMiddle(Cutoffs cutoffs, Tombstones tombstones)
       throws IOException {
     return customers(cutoffs, tombstones, 400 * MILLI, 600 * MILLI);
