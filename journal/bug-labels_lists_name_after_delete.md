@@ -6,7 +6,7 @@
 
 **Cause.** `RegionView.labelNames` listed it for each file and buffer in the range, whatever deletes had left of it.
 
-**Fix.** "List no `__name__` once every series is deleted": it is listed only if the source still lists a metric.
+**Fix.** 3648d353. It is listed only if the source still lists a metric.
 
 **Test.** `DeletedLabelsTest.norIsTheMetricsLabelListedWhenNoSeriesIsLeft`, which fails without the fix.
 

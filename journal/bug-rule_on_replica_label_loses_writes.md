@@ -8,7 +8,7 @@
 
 **Fix.** Two parts.
 - 89d7b6e5 refuses a new rule on the replica label, and a replica label that a rule names, over HTTP and on `init` and `up`. What is set already can be set again or removed.
-- "Judge a replica's late point by its series as it is stored" has `ClusterExpiry` judge the key without the label, except in an import, which keeps it. So such a point gets 400 where 0.5.0 stored both settings, or two operators set them at once.
+- 3a692c21 has `ClusterExpiry` judge the key without the label, except in an import, which keeps it. So such a point gets 400 where 0.5.0 stored both settings, or two operators set them at once.
 
 **Test.** Both tests of `ReplicaLabelRulesTest`. Each fails without its part.
 
