@@ -111,6 +111,26 @@ class RestoredDeletesTest {
         .isEqualTo(StoredRegion.baseline(store, rig.world.cluster(), 0));
   }
 
+  @Test
+  void aLeaderMakesUpAFinishedDeleteInTheRestoredFilesAlone() throws IOException {
+    SimStore store = rig.world.store();
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    ManifestKey restored = ManifestKey.parse(rig.log.state(0).checkpoint().key()).orElseThrow();
+    new Baseline(restored.epoch(), List.of(restored)).store(store, 0);
+    rig.lead("s2", 0);
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    assertThat(rig.manifest(0).files()).hasSize(2);
+
+    Deletes deletes = Deletes.NONE.with(1, 7, ALL, Deletes.Reach.EVERYWHERE).reached(7, 0);
+    var settings = ClusterSettings.NONE.with(Deletes.SETTING, deletes);
+    rig.host("s1").post(() -> rig.node("s1").services().removals().update(settings));
+    rig.lead("s1", 0);
+    rig.await("the delete", () -> rig.manifest(0).tombstones().appliedThrough() == 7);
+    assertThat(rig.manifest(0).tombstones()).isEqualTo(Tombstones.NONE.with(7, ALL, 1));
+  }
+
   /** A node of 0.4.0 applies every unpurged delete that a region's manifest lacks. */
   @Test
   void aRegionWithNoManifestInTheBackupRecordsTheDeletesAllTheSame() throws IOException {

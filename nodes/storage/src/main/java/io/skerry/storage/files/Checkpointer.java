@@ -1,6 +1,7 @@
 package io.skerry.storage.files;
 
 import io.skerry.base.env.Loop;
+import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.Origin;
@@ -133,10 +134,34 @@ public final class Checkpointer {
             .filter(delete -> delete.id() <= finished)
             .toList();
     if (!missed.isEmpty() && !data.awaitsParent()) {
-      LOG.warn("region {} records {} finished deletes that it lacks", region, missed.size());
+      LOG.warn(
+          "region {} records {} finished deletes that it lacks; repeat them if 0.4.0 has merged its"
+              + " restored files",
+          region,
+          missed.size());
       deletes().makeUp(missed);
       publish();
+      findRestoredFiles();
     }
+  }
+
+  private void findRestoredFiles() {
+    int topic = services.context().cluster().topicOf(region);
+    services
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> Baseline.load(services.context().store(), topic),
+            baseline -> {
+              deletes().learn(new RestoredFiles(region, baseline));
+              publish();
+            },
+            _ -> {
+              services.metrics().storeFailures.increment();
+              if (!closed) {
+                services.loop().after(backoff.next(), this::findRestoredFiles);
+              }
+            });
   }
 
   public void close() {

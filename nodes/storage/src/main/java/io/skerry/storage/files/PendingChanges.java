@@ -66,9 +66,12 @@ final class PendingChanges {
     flushed.put(frozen.lastSequence(), file);
   }
 
-  /** Returns false if another rewrite is not yet committed or cancelled. */
+  /**
+   * Returns false if another rewrite is not yet committed or cancelled, or if it could mix points
+   * that a missed delete takes with later ones.
+   */
   boolean beginRewrite() {
-    if (!(rewrite instanceof Rewrite.None)) {
+    if (!(rewrite instanceof Rewrite.None) || deletes.isMakingUp()) {
       return false;
     }
     rewrite = new Rewrite.Running();
@@ -125,6 +128,7 @@ final class PendingChanges {
 
   void onCommitted(Manifest manifest, boolean withRewrite) {
     flushed.keySet().removeIf(sequence -> sequence <= manifest.sequence());
+    deletes.onCommitted(manifest.tombstones());
     if (withRewrite) {
       rewrite = new Rewrite.None();
     }

@@ -7,6 +7,7 @@ import io.skerry.storage.manifest.Mark;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deletes that one epoch of a region has begun. Each waits until every write that came before
@@ -22,8 +23,20 @@ public final class RegionDeletes {
   /** Those that had finished before the epoch began, although its manifest lacks them. */
   private List<Delete> missed = List.of();
 
+  private @Nullable RestoredFiles restored;
+
   void makeUp(List<Delete> finished) {
     missed = finished;
+  }
+
+  void learn(RestoredFiles files) {
+    restored = files;
+  }
+
+  void onCommitted(Tombstones committed) {
+    if (isMakingUp() && missed.getLast().id() <= committed.appliedThrough()) {
+      missed = List.of();
+    }
   }
 
   public boolean isMakingUp() {
@@ -32,17 +45,21 @@ public final class RegionDeletes {
 
   /**
    * Records the missed deletes. 0.4.0 restored a manifest without those that finished while its
-   * backup ran. Only a restored manifest has files and no marks, and all of those files came before
-   * the deletes. Any other may hold later writes, and is spared.
+   * backup ran. All the restored files came before those deletes, and a manifest with no marks has
+   * no others. Any other file may hold later writes, and is spared.
    */
   Tombstones withMissed(FileSet committed, List<Mark> marks) {
     Tombstones all = committed.tombstones();
-    if (missed.isEmpty() || missed.getLast().id() <= all.appliedThrough()) {
-      missed = List.of();
+    int files;
+    if (marks.isEmpty()) {
+      files = committed.files().size();
+    } else if (restored != null) {
+      files = restored.among(committed.files());
+    } else {
+      return all;
     }
     for (Delete delete : missed) {
-      all =
-          all.with(delete.id(), delete.deletion(), marks.isEmpty() ? committed.files().size() : 0);
+      all = all.with(delete.id(), delete.deletion(), files);
     }
     return all;
   }
