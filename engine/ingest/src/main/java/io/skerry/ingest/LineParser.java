@@ -206,7 +206,7 @@ final class LineParser {
     }
     int body = output.end();
     Rows.putHeader(out, body, from - Rows.keyOffset(body), to - from, fields.timestamp);
-    String flaw = checkSpelling(last, out, body);
+    String flaw = last.ambiguous == null ? null : spellings.addRow(last.ambiguous, out, body);
     if (flaw != null) {
       return flaw;
     } else if (output.hasUntimely(schema, out, body, fields.timestamp)) {
@@ -214,20 +214,6 @@ final class LineParser {
     }
     output.addRow(schema, count, beforePartition);
     return null;
-  }
-
-  /** Notes a row's points, unless an earlier request or line spelled one otherwise. */
-  private @Nullable String checkSpelling(Token last, byte[] out, int body) {
-    RecentPoints.Claims request = output.claims();
-    SchemaClaims schema = last.claims;
-    String flaw = request == null || schema == null ? null : schema.findClash(request, out, body);
-    if (flaw == null && last.ambiguous != null) {
-      flaw = spellings.addRow(last.ambiguous, out, body);
-    }
-    if (flaw == null && request != null && schema != null) {
-      schema.add(request, out, body);
-    }
-    return flaw;
   }
 
   /** Adds a row's fields that are within retention. Returns why any was left out, or null. */
@@ -411,15 +397,10 @@ final class LineParser {
     List<String> fieldNames = List.copyOf(kept.reversed());
     Schema schema = Schema.of(measurement.name + "_", fieldNames);
     last.ambiguous = spellings.addSchema(measurement.name, fieldNames);
-    last.claims = SchemaClaims.of(schema, measurement.name, fieldNames);
     last.schema = schema;
     last.replaced = kept.size() < count ? replaced : null;
     int ambiguous = last.ambiguous == null ? 0 : last.ambiguous.size();
-    tokens.charge(
-        schema.bytes().length()
-            + count
-            + ambiguous * 40
-            + (last.claims == null ? 0 : 100 + count * 40));
+    tokens.charge(schema.bytes().length() + count + ambiguous * 40);
     return schema;
   }
 

@@ -3,14 +3,12 @@ package io.skerry.ingest;
 import static io.skerry.ingest.Protobuf.SIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.opentelemetry.proto.common.v1.AnyValue;
 import io.opentelemetry.proto.common.v1.KeyValue;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.LabelSet.Label;
 import io.skerry.ingest.PointWriter.Flaw;
-import io.skerry.rows.Partitioner;
 import io.skerry.rows.Rows;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -53,8 +51,6 @@ final class OtlpAttributes {
   private final Protobuf in = new Protobuf();
   private final Map<Slice, byte[]> names = new HashMap<>();
   private final List<Attribute> attributes = new ArrayList<>();
-  private AnyValue.ValueCase valueType = AnyValue.ValueCase.VALUE_NOT_SET;
-  private long spelling;
 
   /** The prefix goes before the name of each label. */
   OtlpAttributes(byte[] text, String prefix, Effort effort) {
@@ -67,16 +63,10 @@ final class OtlpAttributes {
   /** Reads the fields with a tag, among those of a message, in place of any read before. */
   void read(Slice fields, int attributeTag) throws Flaw {
     attributes.clear();
-    spelling = 0;
     in.position = fields.offset();
     while (in.seek(attributeTag, fields.end())) {
       readAttribute(in.readEnd(fields.end()));
     }
-  }
-
-  /** A hash of the keys, types and values that were read last, in whatever order. */
-  long spelling() {
-    return spelling;
   }
 
   /** Takes out the attribute with this key, and returns its value or else an empty text. */
@@ -152,14 +142,7 @@ final class OtlpAttributes {
       throw new Flaw(Output.KEY_TOO_LARGE);
     } else if (value.length() > 0) {
       attributes.add(new Attribute(key, new Label(labelName(key), value)));
-      spelling +=
-          Hashing.komihash5_0()
-              .hashLongLongLongToLong(hash(key), hash(value), valueType.getNumber());
     }
-  }
-
-  static long hash(Slice text) {
-    return Partitioner.hash(text.array(), text.offset(), text.length());
   }
 
   /** Nearly every value is a string, which is used where it lies. The library decodes the rest. */
@@ -170,16 +153,13 @@ final class OtlpAttributes {
     } else if (start < end && in.readTag() == STRING) {
       Slice string = in.readSlice(end);
       if (in.position == end) {
-        valueType = AnyValue.ValueCase.STRING_VALUE;
         return checked(string);
       }
     }
     in.position = end;
     try {
       spelled.setLength(0);
-      AnyValue value = AnyValue.parser().parseFrom(text, start, end - start);
-      valueType = value.getValueCase();
-      spell(value);
+      spell(AnyValue.parser().parseFrom(text, start, end - start));
       effort.spell(spelled.length());
       return Slice.of(spelled.toString().getBytes(UTF_8));
     } catch (InvalidProtocolBufferException broken) {

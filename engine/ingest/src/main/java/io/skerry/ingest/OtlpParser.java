@@ -107,7 +107,7 @@ final class OtlpParser {
     try {
       beginResource(in.find(RESOURCE, in.position, end));
     } catch (Flaw flaw) {
-      series.beginResource(LabelSet.NONE, LabelSet.NONE, 0);
+      series.beginResource(LabelSet.NONE, LabelSet.NONE);
       resourceRefusal = "its resource is refused: " + flaw.getMessage();
     }
     while (in.seek(SCOPES, end)) {
@@ -124,7 +124,7 @@ final class OtlpParser {
     LabelSet service =
         LabelSet.of("job", namespace.isEmpty() ? name : namespace + "/" + name)
             .over(LabelSet.of("instance", attributes.remove(INSTANCE)));
-    series.beginResource(service, attributes.labels(), attributes.spelling());
+    series.beginResource(service, attributes.labels());
   }
 
   private void readScope(int end) {
@@ -152,8 +152,7 @@ final class OtlpParser {
         LabelSet.of("otel_scope_name", checkedString(name))
             .over(LabelSet.of("otel_scope_version", checkedString(version)))
             .over(LabelSet.of("otel_scope_schema_url", checkedString(schemaUrl)))
-            .over(scopeAttributes.labels()),
-        scopeAttributes.spelling());
+            .over(scopeAttributes.labels()));
   }
 
   private void readMetric(int end) {
@@ -237,8 +236,8 @@ final class OtlpParser {
       }
       known =
           new Names(
-              OtlpNames.metric(checkedString(naming.name), checkedString(naming.unit), naming.kind),
-              31 * OtlpAttributes.hash(naming.name) + OtlpAttributes.hash(naming.unit));
+              OtlpNames.metric(
+                  checkedString(naming.name), checkedString(naming.unit), naming.kind));
       if (known.plain().isEmpty()) {
         throw new Flaw("the series has no metric name");
       } else if (known.bucket().length() > Limits.NAME_BYTES) {

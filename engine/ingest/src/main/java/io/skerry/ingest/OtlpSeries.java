@@ -18,13 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class OtlpSeries {
   private static final String TARGET_INFO = "target_info";
 
-  /**
-   * A metric's name, and the names of the series of a distribution, with a hash of the name and
-   * unit as they were sent.
-   */
-  record Names(String plain, String count, String sum, String bucket, long spelling) {
-    Names(String name, long spelling) {
-      this(name, name + "_count", name + "_sum", name + "_bucket", spelling);
+  /** A metric's name, and the names of the series of a distribution. */
+  record Names(String plain, String count, String sum, String bucket) {
+    Names(String name) {
+      this(name, name + "_count", name + "_sum", name + "_bucket");
     }
   }
 
@@ -56,12 +53,6 @@ final class OtlpSeries {
   private LabelSet resource = LabelSet.NONE;
   private LabelSet scopeAndResource = LabelSet.NONE;
 
-  // Hashes of how each level was sent, which the series' name and labels do not keep.
-  private long resourceSpelling;
-  private long scopeSpelling;
-  private long metricSpelling;
-  private int pointSpelling;
-
   /** The times of the current resource's points, of which neighbours differ. */
   private long[] times = new long[16];
 
@@ -81,16 +72,14 @@ final class OtlpSeries {
     this.lookbackNanos = lookbackNanos;
   }
 
-  void beginResource(LabelSet service, LabelSet others, long spelling) {
-    resourceSpelling = spelling;
+  void beginResource(LabelSet service, LabelSet others) {
     this.service = service;
     resource = others;
     timeCount = 0;
   }
 
   /** Throws if no point of the scope could be stored. */
-  void beginScope(LabelSet scope, long spelling) throws Flaw {
-    scopeSpelling = spelling;
+  void beginScope(LabelSet scope) throws Flaw {
     scopeAndResource = scope.over(resource);
     if (scopeAndResource.size() > Limits.LABELS) {
       throw new Flaw(Output.TOO_MANY_LABELS);
@@ -99,7 +88,7 @@ final class OtlpSeries {
   }
 
   void addNumber(Names names, OtlpPoint point) throws Flaw {
-    int group = begin(names, point, OtlpPoint.NUMBER_ATTRIBUTES);
+    int group = begin(point, OtlpPoint.NUMBER_ATTRIBUTES);
     if (point.isInteger) {
       add(group, names.plain, point, Values.putInteger(value, 0, point.value));
     } else if (point.hasValue || point.stale) {
@@ -115,7 +104,7 @@ final class OtlpSeries {
     if (!point.stale && point.amounts.count() != count + 1 && point.amounts.count() != count) {
       throw new Flaw("a histogram must have one bucket more than it has bounds");
     }
-    int plain = begin(names, point, OtlpPoint.HISTOGRAM_ATTRIBUTES);
+    int plain = begin(point, OtlpPoint.HISTOGRAM_ATTRIBUTES);
     addCount(plain, names.count, point, point.count);
     // A point without a recorded value need not have a sum, and must end that series all the same.
     if (point.hasValue || point.stale) {
@@ -132,7 +121,7 @@ final class OtlpSeries {
   }
 
   void addSummary(Names names, OtlpPoint point) throws Flaw {
-    int plain = begin(names, point, OtlpPoint.SUMMARY_ATTRIBUTES);
+    int plain = begin(point, OtlpPoint.SUMMARY_ATTRIBUTES);
     addCount(plain, names.count, point, point.count);
     addFloat(plain, names.sum, point, point.value);
     for (int index = 0; index < point.bounds.count(); index++) {
@@ -179,7 +168,7 @@ final class OtlpSeries {
   }
 
   /** Starts a data point, and returns the group of its labels. */
-  private int begin(Names names, OtlpPoint point, int tag) throws Flaw {
+  private int begin(OtlpPoint point, int tag) throws Flaw {
     if (point.nanos <= 0 || point.nanos == Limits.TIMESTAMP) {
       throw new Flaw(point.nanos == 0 ? "a point has no timestamp" : Output.TIME_OUT_OF_RANGE);
     } else if (point.bounds.count() > Limits.BUCKETS) {
@@ -190,7 +179,6 @@ final class OtlpSeries {
     }
     pointAttributes = point.attributes();
     attributeTag = tag;
-    metricSpelling = names.spelling;
     pointLabels = null;
     return pointGroup(null);
   }
@@ -223,10 +211,7 @@ final class OtlpSeries {
         pointLabels = attributes.labels().over(scopeAndResource);
       }
       known.set(entry, groupOf(bound == null ? pointLabels : labelOf(bound).over(pointLabels)));
-      known.setNote(
-          entry, (int) (31 * (31 * resourceSpelling + scopeSpelling) + attributes.spelling()));
     }
-    pointSpelling = known.note(entry);
     return known.get(entry);
   }
 
@@ -255,9 +240,6 @@ final class OtlpSeries {
   private void add(int group, String name, OtlpPoint point, int valueLength) throws Flaw {
     int length = point.stale ? Values.putDouble(value, 0, PointWriter.STALE) : valueLength;
     sentTargetInfo |= name.equals(TARGET_INFO);
-    // A value may replace a stale marker, since nothing is lost by that.
-    points.claim(
-        name, rows.key(group), point.nanos, pointSpelling + (int) metricSpelling, !point.stale);
     store(group, name, point.nanos, length);
     if (timeCount == 0 || times[timeCount - 1] != point.nanos) {
       if (timeCount == times.length) {

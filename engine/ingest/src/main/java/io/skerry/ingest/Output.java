@@ -34,7 +34,6 @@ final class Output {
 
   private final Effort effort = new Effort();
 
-  private RecentPoints.@Nullable Claims claims;
   private int rowsBytesMax = Limits.ROWS_BYTES;
   private int causesMax = CAUSES_KEPT;
   private int rejected;
@@ -55,15 +54,6 @@ final class Output {
       onLarge.run();
     }
     return rows.reserve(ROW_ROOM_BYTES);
-  }
-
-  void setClaims(RecentPoints.Claims next) {
-    claims = next;
-  }
-
-  /** Null if requests are not compared with each other. */
-  RecentPoints.@Nullable Claims claims() {
-    return claims;
   }
 
   Effort effort() {
@@ -171,10 +161,6 @@ final class Output {
   }
 
   void reset() {
-    if (claims != null) {
-      // Those of a first pass over the body.
-      claims.withdraw();
-    }
     effort.reset();
     causesMax = CAUSES_KEPT;
     rowsBytesMax = Limits.ROWS_BYTES;

@@ -2,10 +2,8 @@ package io.skerry.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
-import io.skerry.rows.Partitioner;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import java.util.HashMap;
@@ -103,33 +101,6 @@ final class PointWriter {
         effort().spell(key.length());
         throw new Flaw(why);
       }
-    }
-  }
-
-  /**
-   * Refuses a point that was sent before in another spelling.
-   *
-   * @param holds whether later ones must keep to this one's
-   */
-  void claim(String metric, Slice key, long nanos, int spelling, boolean holds) throws Flaw {
-    RecentPoints.Claims claims = output.claims();
-    if (claims == null) {
-      return;
-    }
-    long point =
-        Hashing.komihash5_0()
-            .hashLongLongLongToLong(
-                Hashing.komihash5_0().hashCharsToLong(metric),
-                Partitioner.hash(key.array(), key.offset(), key.length()),
-                nanos);
-    if (claims.isSpelledOtherwise(point, spelling)) {
-      throw new Flaw(
-          "an earlier point with another name, unit or attributes also became "
-              + metric
-              + ", with the same labels and time; a.b and a_b are one name, and 1 and \"1\" one"
-              + " value");
-    } else if (holds) {
-      claims.add(point, spelling);
     }
   }
 

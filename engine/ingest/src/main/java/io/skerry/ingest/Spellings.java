@@ -79,7 +79,7 @@ final class Spellings {
    * Continues a hash over more text. So a measurement is hashed once and not for each field, which
    * with long ones would be 200 times the size of the request.
    */
-  static long extend(long hash, String text) {
+  private static long extend(long hash, String text) {
     for (int index = 0; index < text.length(); index++) {
       long product = (hash ^ text.charAt(index)) * 0x9e3779b97f4a7c15L;
       hash = product ^ (product >>> Integer.SIZE);
@@ -89,30 +89,22 @@ final class Spellings {
 
   /** Notes a row's points, unless an earlier row spelled one otherwise: then it says which. */
   @Nullable String addRow(List<Ambiguous> ambiguous, byte[] out, int body) {
-    long row = hashOfRow(out, body);
+    // The timestamp and the key are neighbours in a body.
+    int from = Rows.keyOffset(body) - Long.BYTES;
+    long row = Partitioner.hash(out, from, Rows.valuesOffset(out, body) - from);
     for (Ambiguous metric : ambiguous) {
       int earlier = points.get(row ^ metric.hash());
       if (earlier != UNKNOWN && earlier != metric.split()) {
-        return clash(metric.name(), metric.split(), earlier, "line");
+        return "'%s' and an earlier line's '%s' both name %s, with the same tags and time"
+            .formatted(spell(metric, metric.split()), spell(metric, earlier), metric.name());
       }
     }
     ambiguous.forEach(metric -> points.put(row ^ metric.hash(), metric.split()));
     return null;
   }
 
-  /** The timestamp and the key are neighbours in a body. */
-  static long hashOfRow(byte[] out, int body) {
-    int from = Rows.keyOffset(body) - Long.BYTES;
-    return Partitioner.hash(out, from, Rows.valuesOffset(out, body) - from);
-  }
-
-  static String clash(String name, int split, int earlier, String source) {
-    return "'%s' and an earlier %s's '%s' both name %s, with the same tags and time"
-        .formatted(spell(name, split), source, spell(name, earlier), name);
-  }
-
-  private static String spell(String name, int split) {
-    return name.substring(0, split) + " " + name.substring(split + 1);
+  private static String spell(Ambiguous metric, int split) {
+    return metric.name().substring(0, split) + " " + metric.name().substring(split + 1);
   }
 
   /** Spellings by 64-bit hash, with no object for an entry, since a body may hold millions. */

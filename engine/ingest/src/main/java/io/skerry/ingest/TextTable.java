@@ -5,10 +5,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Partitioner;
 import java.util.Arrays;
 
-/**
- * A map from byte strings to an int and a note, with no object for each entry that a collector must
- * copy.
- */
+/** A map from byte strings to ints, with no object for each entry that a collector must copy. */
 final class TextTable {
   static final int ABSENT = -1;
 
@@ -22,7 +19,6 @@ final class TextTable {
 
   private int[] slotOf = new int[32];
   private int[] values = new int[32];
-  private int[] notes = new int[32];
   private int count;
 
   /** The number of a text's entry, which is added with the value {@link #ABSENT} if it is new. */
@@ -54,16 +50,8 @@ final class TextTable {
     values[entry] = value;
   }
 
-  int note(int entry) {
-    return notes[entry];
-  }
-
-  void setNote(int entry, int note) {
-    notes[entry] = note;
-  }
-
   long bytes() {
-    return texts.size() + 6L * Integer.BYTES * count;
+    return texts.size() + 5L * Integer.BYTES * count;
   }
 
   void clear() {
@@ -87,7 +75,6 @@ final class TextTable {
     starts = Arrays.copyOf(starts, 2 * count + 1);
     slotOf = new int[2 * count];
     values = Arrays.copyOf(values, 2 * count);
-    notes = Arrays.copyOf(notes, 2 * count);
     for (int entry = 0; entry < count; entry++) {
       slotOf[entry] = slotFor(text(entry));
       slots[slotOf[entry]] = entry + 1;

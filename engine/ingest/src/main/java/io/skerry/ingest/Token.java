@@ -43,9 +43,6 @@ final class Token {
   /** With the schema: its names that another measurement and field also spell, if any. */
   @Nullable List<Spellings.Ambiguous> ambiguous;
 
-  /** With the schema, if any of its names has another spelling. */
-  @Nullable SchemaClaims claims;
-
   Token(@Nullable Token parent, byte[] text, long hash, String name) {
     this.parent = parent;
     this.text = text;

@@ -48,11 +48,6 @@ public final class WriteParser {
     output.effort().setWatch(watch);
   }
 
-  /** The next request's points go here, and those that an earlier spelled otherwise are bad. */
-  public void setClaims(RecentPoints.Claims claims) {
-    output.setClaims(claims);
-  }
-
   /** See {@link Limits#otlpRowsBytes}. */
   public void setOtlpRowsBytes(int bytes) {
     otlpRowsBytes = bytes;

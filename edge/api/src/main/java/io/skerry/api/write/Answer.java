@@ -4,7 +4,6 @@ import io.skerry.control.GatewayLink;
 import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.limits.Sender;
 import io.skerry.ingest.Parsed;
-import io.skerry.ingest.RecentPoints;
 import io.skerry.rows.RoutedRows;
 import io.skerry.runtime.http.HttpExchange;
 import java.time.Duration;
@@ -24,19 +23,13 @@ record Answer(
     boolean hasUntimedLines,
     String addedMetric,
     Style style,
-    GatewayLink link,
-    RecentPoints.Claims claims)
+    GatewayLink link)
     implements Sender {
 
   /** An operator may raise a limit, so a sender is never told to stay away for longer. */
   private static final int RETRY_SECONDS_MAX = 30;
 
-  Answer(
-      HttpExchange exchange,
-      Parsed parsed,
-      Style style,
-      GatewayLink link,
-      RecentPoints.Claims claims) {
+  Answer(HttpExchange exchange, Parsed parsed, Style style, GatewayLink link) {
     this(
         exchange,
         ownPoints(parsed.addedMetric(), parsed.rows()),
@@ -45,8 +38,7 @@ record Answer(
         parsed.hasUntimedLines(),
         parsed.addedMetric(),
         style,
-        link,
-        claims);
+        link);
   }
 
   /** Answers that the request may be sent again. */
@@ -79,7 +71,6 @@ record Answer(
 
   @Override
   public void onOverLimit(String cause, Duration wait) {
-    claims.withdraw();
     long seconds = Math.min(wait.toSeconds() + 1, RETRY_SECONDS_MAX);
     refuse(exchange.setHeader("retry-after", Long.toString(seconds)), style, cause);
   }
@@ -105,7 +96,6 @@ record Answer(
 
   @Override
   public @Nullable Sender withoutPoints(int leftOut, String cause) {
-    claims.withdraw();
     if (!new WriteParameters(exchange).acceptsPartial()) {
       style.failed(exchange, 400, "nothing was stored, as accept_partial is false: " + cause);
       return null;
@@ -118,18 +108,14 @@ record Answer(
         hasUntimedLines,
         addedMetric,
         style,
-        link,
-        claims);
+        link);
   }
 
   @Override
   public void onResult(WriteResult result) {
     switch (result) {
       case WriteResult.Stored _ -> style.stored(exchange, points, rejected, causes);
-      case WriteResult.Refused refused -> {
-        claims.withdraw();
-        refuse(exchange, style, link.explain(refused.cause()));
-      }
+      case WriteResult.Refused refused -> refuse(exchange, style, link.explain(refused.cause()));
       case WriteResult.InDoubt doubt ->
           style.failed(exchange, 504, inDoubt(hasUntimedLines, link.explain(doubt.cause())));
     }

@@ -17,7 +17,6 @@ import io.skerry.ingest.Limits;
 import io.skerry.ingest.OtlpEncoding;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
-import io.skerry.ingest.RecentPoints;
 import io.skerry.ingest.RegionShares;
 import io.skerry.ingest.WriteParser;
 import io.skerry.rows.Partitioner;
@@ -27,7 +26,6 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
-import io.skerry.series.retention.Deletes;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -61,8 +59,6 @@ public final class WriteApi {
   private final PartitionWatch partitionWatch;
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
-  private final RecentPoints recentPoints = new RecentPoints();
-  private Deletes deletes = Deletes.NONE;
   private volatile String replicaLabel = "";
   private volatile Duration lookback = Duration.ZERO;
 
@@ -94,12 +90,6 @@ public final class WriteApi {
   private void update(ClusterSettings settings) {
     lookback = Duration.ofMillis(settings.get(Lookback.SETTING));
     replicaLabel = settings.get(Replicas.LABEL);
-    Deletes latest = settings.get(Deletes.SETTING);
-    if (latest.lastId() != deletes.lastId()
-        || latest.appliedThrough() != deletes.appliedThrough()) {
-      deletes = latest;
-      recentPoints.forget();
-    }
   }
 
   public List<Route> routes() {
@@ -210,26 +200,15 @@ public final class WriteApi {
     }
 
     private void post(WriteParser parser, Slice body) {
-      RecentPoints.Claims claims = recentPoints.newRequest();
-      try {
-        mailbox.post(letterOf(parser, body, claims));
-      } catch (RuntimeException | Error unposted) {
-        claims.withdraw();
-        throw unposted;
-      }
-    }
-
-    private Mailbox.Letter letterOf(WriteParser parser, Slice body, RecentPoints.Claims claims) {
       WriteParameters parameters = new WriteParameters(exchange);
       boolean acceptsPartial = parameters.acceptsPartial();
       // An import is a copy, so it keeps each replica's series as they were.
       String takenOff = exchange.path().equals(IMPORT) ? "" : replicaLabel;
       parser.setExpiry(expiry.current(takenOff));
-      parser.setClaims(claims);
       parser.setOtlpRowsBytes(otlpRowsBytes);
       Parsed parsed = decoder.decode(parser, parameters, body);
       rejectedLines.add(parsed.rejected());
-      Answer answer = new Answer(exchange, parsed, style, link, claims);
+      Answer answer = new Answer(exchange, parsed, style, link);
       if (parsed.rejected() > 0 && !acceptsPartial) {
         throw new HttpException(
             400, "nothing was stored, as accept_partial is false: " + answer.causes());
@@ -240,7 +219,7 @@ public final class WriteApi {
         RegionShares.check(rows, partitioner);
       }
       partitionWatch.note(parsed.unpartitioned());
-      return new Mailbox.Letter(rows, arrivedNanos, answer);
+      mailbox.post(new Mailbox.Letter(rows, arrivedNanos, answer));
     }
 
     @Override
