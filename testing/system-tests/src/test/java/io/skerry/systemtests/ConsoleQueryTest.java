@@ -63,7 +63,7 @@ class ConsoleQueryTest {
     assertThat(browser.exceptions()).isEmpty();
   }
 
-  /** The cursor is at the bar. */
+  /** The cursor is at the first bar. */
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
@@ -74,11 +74,13 @@ class ConsoleQueryTest {
           odd_v{way="no|rth"};   odd_v{way="nook"}
           odd_v{"host.name"="|"}; odd_v{"host.name"="web"}
           odd_v{"größe/€"="|"};  odd_v{"größe/€"="xl"}
-          sum(zebr|as);          sum(zebra_v)
+          sum(zebr|);            sum(zebra_v)
+          sum(histogram_q|odd_v); sum(histogram_quantileodd_v)
+          odd_v{way=~"n|o|up"};  odd_v{way=~"nook|up"}
           {meter="zul|"};        {meter="zulu"}
           """)
   void aSuggestionSelectsWhatWasPicked(String typed, String completed) throws Exception {
-    open(typed.replace("|", ""), 3600);
+    open(typed.replaceFirst("\\|", ""), 3600);
     browser.click(EDITOR);
     browser.press("End", 35, false);
     for (int at = typed.length() - 1; at > typed.indexOf('|'); at--) {

@@ -18,8 +18,8 @@ const NAME = /[\w:]*$/;
 const STRING = String.raw`"(?:[^"\\]|\\.)*"`;
 const OPEN_SELECTOR = new RegExp(String.raw`([\w:]*)\s*\{((?:${STRING}|[^{}"])*)("(?:[^"\\]|\\.)*)?$`);
 const OPEN_MATCHER = new RegExp(String.raw`(?:^|,)\s*(${STRING}|\w+)\s*(=~?|![=~])\s*$`);
-const REST_OF_NAME = /^[\w:]*/;
 const REST_OF_VALUE = /^(?:[^"\\]|\\.)*(?="\s*(?:[,}]|$))/;
+const REST_OF_ALTERNATIVE = /^(?:[^"\\|()]|\\\\(?:\\\\|[^"])|\\.)*/;
 
 /** A name as a query writes it: one with other characters goes in quotes. */
 const plain = (name) => /^[A-Za-z_:][\w:]*$/.test(name);
@@ -46,15 +46,13 @@ export function valuesOf(label, range, selector, words = []) {
   return names(`label/U__${escaped}/values`, range, selector, matchers.length > 0 && `{${matchers}}`);
 }
 
-/** An option that takes the place of what is typed on both sides of the cursor. */
-const replacing = (rest) => ({ text, ...option }) => ({
-  ...option,
-  apply: (view, _, from, to) => {
-    const tail = rest.exec(view.state.sliceDoc(to))?.[0] ?? "";
-    view.dispatch({ changes: { from: to, to: to + tail.length } });
-    view.dispatch(insertCompletionText(view.state, text ?? option.label, from, to));
-  },
-});
+/** Puts a value in place of the one around the cursor, or in an expression of that alternative. */
+const replacing = (value, inExpression) => (view, _, from, to) => {
+  const rest = REST_OF_VALUE.exec(view.state.sliceDoc(to))?.[0] ?? "";
+  const tail = inExpression ? REST_OF_ALTERNATIVE.exec(rest)[0] : rest;
+  view.dispatch({ changes: { from: to, to: to + tail.length } });
+  view.dispatch(insertCompletionText(view.state, JSON.stringify(inExpression ? literal(value) : value).slice(1, -1), from, to));
+};
 
 /** A CodeMirror completion source. Suggestions are a help only, so a failure just gives none. */
 export const completeWithin = (range) => (context) => complete(context, range).catch(() => null);
@@ -63,8 +61,8 @@ async function complete(context, range) {
   const before = context.state.sliceDoc(0, context.pos);
   const word = NAME.exec(before)[0];
   let whole = true;
-  const offer = (options, typed = word, validFor = /^[\w:]*$/, rest = REST_OF_NAME) =>
-    ({ from: context.pos - typed.length, options: options.map(replacing(rest)), ...(whole && { validFor }) });
+  const offer = (options, typed = word, validFor = /^[\w:]*$/) =>
+    ({ from: context.pos - typed.length, options, ...(whole && { validFor }) });
   const candidates = async (label, typed, metric) => {
     const values = await valuesOf(label, range(), metric);
     whole = !cut(values);
@@ -72,7 +70,7 @@ async function complete(context, range) {
   };
   const labelsOf = async (metric) => (await names("labels", range(), metric))
     .filter((label) => label !== "__name__")
-    .map((label) => ({ label, type: "property", text: plain(label) ? label : JSON.stringify(label) }));
+    .map((label) => ({ label, type: "property", apply: plain(label) ? label : JSON.stringify(label) }));
 
   const [, metric, matchers, openString] = OPEN_SELECTOR.exec(before) ?? [];
   if (openString) {
@@ -80,8 +78,7 @@ async function complete(context, range) {
     if (!label) return null;
     const typed = openString.slice(1);
     const values = await candidates(label.startsWith('"') ? JSON.parse(label) : label, typed, metric);
-    const written = (value) => JSON.stringify(operator.endsWith("~") ? literal(value) : value).slice(1, -1);
-    return offer(values.map((value) => ({ label: value, type: "text", text: written(value) })), typed, /^[^"]*$/, REST_OF_VALUE);
+    return offer(values.map((value) => ({ label: value, type: "text", apply: replacing(value, operator.endsWith("~")) })), typed, /^[^"]*$/);
   } else if (matchers !== undefined) {
     return /(^|,)\s*\w*$/.test(matchers) ? offer(await labelsOf(metric)) : null;
   } else if (/\b(by|without|on|ignoring)\s*\([\w\s,]*$/.test(before)) {
@@ -91,7 +88,7 @@ async function complete(context, range) {
   }
   const metrics = await candidates("__name__", word);
   return offer([
-    ...metrics.map((label) => ({ label, type: "variable", text: selectorOf(label), boost: 1 })),
+    ...metrics.map((label) => ({ label, type: "variable", apply: selectorOf(label), boost: 1 })),
     ...FUNCTIONS.map((label) => ({ label, type: "function" })),
     ...KEYWORDS.map((label) => ({ label, type: "keyword" })),
   ]);
