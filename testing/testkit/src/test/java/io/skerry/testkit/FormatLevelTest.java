@@ -3,6 +3,11 @@ package io.skerry.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.FormatLevel;
 import io.skerry.base.format.LevelException;
@@ -12,6 +17,7 @@ import io.skerry.base.format.Since;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -28,6 +34,53 @@ final class FormatLevelTest {
     return new SimWorld(1, SimWorld.spec(1, 1, 3)).store();
   }
 
+  private static Incarnation start(ObjectStore store, Role role, Levels own) throws Exception {
+    NodeInfo node = new NodeInfo(role, "n", new Address("n", 1), "");
+    Incarnation start = NodeDirectory.register(store, node, 7).orElseThrow();
+    new LevelStore(store).join("n", start.number(), own);
+    return start;
+  }
+
+  private static boolean isFenced(ObjectStore store, Incarnation start) throws Exception {
+    return NodeDirectory.newest(store, start.node()).orElseThrow().supersedes(start);
+  }
+
+  @Test
+  void aForgottenProcessIsFencedOnlyIfItIsOfAnEarlierRelease() throws Exception {
+    for (Levels own : List.of(OLD, Levels.OF_THIS_RELEASE)) {
+      ObjectStore store = emptyStore();
+      LevelStore levels = new LevelStore(store);
+      Incarnation paused = start(store, Role.CONTROLLER, own);
+      levels.forget(levels.recordsOf("n"));
+      assertThat(levels.nodes()).isEmpty();
+      assertThat(isFenced(store, paused)).isEqualTo(own.equals(OLD));
+    }
+  }
+
+  @Test
+  void aNodeThatStartsAsItIsForgottenStillCounts() throws Exception {
+    ObjectStore store = emptyStore();
+    LevelStore levels = new LevelStore(store);
+    start(store, Role.GATEWAY, OLD);
+    List<String> whileDown = levels.recordsOf("n");
+    Incarnation again = start(store, Role.GATEWAY, OLD);
+    levels.forget(whileDown);
+    assertThat(isFenced(store, again)).isFalse();
+    assertThatThrownBy(() -> levels.raise(2)).hasMessageContaining("new release on n.");
+  }
+
+  @Test
+  void aNamesakeWithMoreStartsGivesWay() throws Exception {
+    ObjectStore store = emptyStore();
+    LevelStore levels = new LevelStore(store);
+    start(store, Role.GATEWAY, OLD);
+    Incarnation namesake = start(store, Role.GATEWAY, OLD);
+    levels.forget(namesake);
+    start(store, Role.LOG, NEW);
+    assertThat(levels.nodes()).isEqualTo(Map.of("n", 2));
+    assertThat(isFenced(store, namesake)).isTrue();
+  }
+
   @Test
   void risesOnlyOnceEveryNodeReadsIt() throws Exception {
     LevelStore levels = new LevelStore(emptyStore());
@@ -38,7 +91,7 @@ final class FormatLevelTest {
     assertThatThrownBy(() -> levels.raise(2)).hasMessageContaining("new release on gone, s-2.");
 
     levels.join("s-2", 11, NEW);
-    levels.forget("gone");
+    levels.forget(levels.recordsOf("gone"));
     levels.raise(2);
     levels.raise(1);
     assertThat(levels.level()).isEqualTo(2);

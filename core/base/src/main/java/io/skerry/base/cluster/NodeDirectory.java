@@ -59,6 +59,24 @@ public final class NodeDirectory {
     return Optional.of(taken);
   }
 
+  /**
+   * Stores a successor that never runs, unless a start has taken its number. A process of any
+   * release then ends, as it does when its node is started again.
+   */
+  public static void fence(ObjectStore store, Incarnation start) throws IOException {
+    Incarnation successor = new Incarnation(start.node(), start.number() + 1, start.token() + 1);
+    boolean _ = store.putIfAbsent(keyOf(successor), FORMAT.encode(successor));
+  }
+
+  /** The newest incarnation of each role that has started under an id. */
+  public static List<Incarnation> namesakes(ObjectStore store, String id) throws IOException {
+    List<Incarnation> found = new ArrayList<>();
+    for (Role role : Role.values()) {
+      found.addAll(newestUnder(store, prefix(role, id), List.of()));
+    }
+    return found;
+  }
+
   /** The newest incarnation with a node's role and id, if it has ever started. */
   public static Optional<Incarnation> newest(ObjectStore store, NodeInfo node) throws IOException {
     return newestUnder(store, prefix(node.role(), node.id()), List.of()).stream().findFirst();

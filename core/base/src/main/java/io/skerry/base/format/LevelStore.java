@@ -3,6 +3,8 @@ package io.skerry.base.format;
 import static java.util.stream.Collectors.joining;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
@@ -99,9 +101,7 @@ public final class LevelStore {
   public Map<String, Integer> nodes() throws IOException {
     Map<String, Integer> nodes = new TreeMap<>();
     for (String key : records(NODES)) {
-      nodes.put(
-          key.substring(NODES.length(), key.lastIndexOf('/')),
-          Integer.parseInt(key.substring(key.lastIndexOf('-') + 1)));
+      nodes.put(nodeOf(key), levelOf(key));
     }
     return nodes;
   }
@@ -141,14 +141,52 @@ public final class LevelStore {
     }
   }
 
-  /** Stops counting a node that is gone. Should it start again, it joins again. */
-  public void forget(String node) throws IOException {
+  /**
+   * The records of a node's starts so far, to {@link #forget(List)} once it is known to be down.
+   */
+  public List<String> recordsOf(String node) throws IOException {
     // The name comes from a request, so it is only compared, and never made into a key.
-    for (String key : records(NODES)) {
-      if (key.startsWith(NODES + node + "/")) {
-        store.delete(key);
+    return records(NODES).stream().filter(key -> nodeOf(key).equals(node)).toList();
+  }
+
+  /**
+   * Stops counting these starts. One of an earlier release is fenced first, since it may only be
+   * paused or cut off, and would run on uncounted. Should the node start again, it joins again.
+   */
+  public void forget(List<String> records) throws IOException {
+    for (String key : records) {
+      forget(key, NodeDirectory.namesakes(store, nodeOf(key)));
+    }
+  }
+
+  /** The same for one start, whose id a node of another role has taken. */
+  public void forget(Incarnation start) throws IOException {
+    for (String key : recordsOf(start.node().id())) {
+      if (key.startsWith(prefixOf(start))) {
+        forget(key, List.of(start));
       }
     }
+  }
+
+  private void forget(String key, List<Incarnation> starts) throws IOException {
+    for (Incarnation start : starts) {
+      if (key.startsWith(prefixOf(start)) && levelOf(key) < Levels.OF_THIS_RELEASE.newest()) {
+        NodeDirectory.fence(store, start);
+      }
+    }
+    store.delete(key);
+  }
+
+  private static String prefixOf(Incarnation start) {
+    return numbered(NODES + start.node().id() + "/", start.number()) + "-";
+  }
+
+  private static String nodeOf(String key) {
+    return key.substring(NODES.length(), key.lastIndexOf('/'));
+  }
+
+  private static int levelOf(String key) {
+    return Integer.parseInt(key.substring(key.lastIndexOf('-') + 1));
   }
 
   private List<String> records(String prefix) throws IOException {

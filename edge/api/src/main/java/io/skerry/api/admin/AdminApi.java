@@ -5,7 +5,6 @@ import io.skerry.api.read.ReadApi;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
-import io.skerry.base.format.LevelStore;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.Requester;
 import io.skerry.control.SettingsLease;
@@ -59,7 +58,7 @@ public final class AdminApi {
         action("/admin/nodes/{id}/drain", http -> new AdminRequest.Drain(http.pathVariable("id"))),
         action(
             "/admin/nodes/{id}/undrain", http -> new AdminRequest.Undrain(http.pathVariable("id"))),
-        action("/admin/nodes/{id}/forget", AdminApi::forget),
+        Route.postForm("/admin/nodes/{id}/forget", Access.ADMIN, this::forget),
         listing(RetentionApi.PATH, RetentionApi.SHOW),
         Route.postOrPutForm(RetentionApi.PATH, Access.ADMIN, this::changeRetention),
         Route.get("/admin/lookback", Access.ADMIN, this::showLookback),
@@ -94,9 +93,11 @@ public final class AdminApi {
     return new AdminRequest.Move(regionOf(exchange), to);
   }
 
-  private static AdminRequest forget(HttpExchange exchange) {
+  private void forget(HttpExchange exchange) {
     RemovalParameters.takeOnly(exchange);
-    return new AdminRequest.Forget(exchange.pathVariable("id"));
+    var request = new AdminRequest.Forget(exchange.pathVariable("id"));
+    new ForgetApi(context, link)
+        .forget(request, exchange, reply -> answerOffLoop(request, exchange, reply));
   }
 
   private void purge(HttpExchange exchange) {
@@ -195,21 +196,11 @@ public final class AdminApi {
         .offload(
             Loop.Pool.IO,
             () -> {
-              if (request instanceof AdminRequest.Forget(String node) && isGone(reply)) {
-                new LevelStore(context.store()).forget(node);
-              }
               answer(request, exchange, reply);
               return reply;
             },
             _ -> {},
             failure -> exchange.fail(500, failure.toString()));
-  }
-
-  /** Unknown counts too: a node may have recorded its format levels and died before it joined. */
-  private static boolean isGone(AdminReply reply) {
-    return reply instanceof AdminReply.Done
-        || (reply instanceof AdminReply.Failed failed
-            && failed.kind() == AdminReply.Failed.Kind.UNKNOWN);
   }
 
   private void answer(AdminRequest request, HttpExchange exchange, AdminReply reply) {

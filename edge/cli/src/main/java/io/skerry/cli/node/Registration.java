@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
 
 /** How a process comes by its node's id, and how it gives the id up. */
@@ -33,11 +32,7 @@ final class Registration {
    */
   static Incarnation take(NodeInfo self, InetSocketAddress bound, ObjectStore store, NettyLoop loop)
       throws IOException {
-    List<Incarnation> namesakes = new ArrayList<>();
-    for (Role role : Role.values()) {
-      NodeDirectory.newest(store, new NodeInfo(role, self.id(), self.address(), self.zone()))
-          .ifPresent(namesakes::add);
-    }
+    List<Incarnation> namesakes = NodeDirectory.namesakes(store, self.id());
     boolean founder =
         ClusterSpec.load(store).stream()
             .flatMap(cluster -> cluster.founders().stream())
@@ -51,9 +46,17 @@ final class Registration {
                 .formatted(name(last.node()), last.node().address()));
       }
     }
-    return NodeDirectory.register(store, self, new SecureRandom().nextLong(1, Long.MAX_VALUE))
-        .orElseThrow(
-            () -> StartupException.passing(name(self) + " is being started twice at once"));
+    Incarnation taken =
+        NodeDirectory.register(store, self, new SecureRandom().nextLong(1, Long.MAX_VALUE))
+            .orElseThrow(
+                () -> StartupException.passing(name(self) + " is being started twice at once"));
+    // Each role counts its own starts, so a namesake's record could pass for this node's latest.
+    for (Incarnation last : namesakes) {
+      if (last.node().role() != self.role()) {
+        new LevelStore(store).forget(last);
+      }
+    }
+    return taken;
   }
 
   /**

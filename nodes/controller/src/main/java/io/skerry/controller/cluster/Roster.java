@@ -1,7 +1,9 @@
 package io.skerry.controller.cluster;
 
+import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Loop;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.ControlMessage.Heartbeat;
 import io.skerry.control.wire.Feed;
@@ -221,6 +223,10 @@ public final class Roster {
   }
 
   private Member adopt(Heartbeat heartbeat) {
+    Member earlier = members.get(heartbeat.node().id());
+    if (earlier != null && earlier.forgotten) {
+      lookForFence(heartbeat.node());
+    }
     Member member = enrol(heartbeat.node());
     if (member.up()) {
       markDown(member, "it has restarted");
@@ -229,6 +235,17 @@ public final class Roster {
     member.process = new Member.Incarnation(heartbeat.incarnation(), heartbeat.session(), shared);
     member.process.lastInStepAt = around.ticks().now();
     return update(member, member.process, heartbeat);
+  }
+
+  /** A forgotten process may be fenced. Once it is refused, it looks for itself and ends. */
+  private void lookForFence(NodeInfo node) {
+    around
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> NodeDirectory.newest(around.context().store(), node),
+            newest -> newest.ifPresent(around.context().peers()::learn),
+            failure -> LOG.warn("cannot look up node {}: {}", node.id(), failure.toString()));
   }
 
   private Member update(Member member, Member.Incarnation process, Heartbeat heartbeat) {
