@@ -78,12 +78,18 @@ final class Deleter {
   /** Takes the purge of a region a step on, and says what it waits for; empty if it is complete. */
   private String purge(Leader leader, Deletes deletes) {
     Manifest manifest = leader.data().manifest();
-    if (deletes.purgeThrough() == deletes.purgedThrough()
-        || manifest.tombstones().appliedThrough() <= deletes.purgedThrough()) {
+    if (deletes.purgeThrough() == deletes.purgedThrough()) {
+      return "";
+    } else if (services.deletesLacking(leader.region(), manifest.tombstones()).stream()
+        .anyMatch(delete -> delete.id() <= deletes.purgeThrough())) {
+      // A later leader has applied it.
+      return "a report from its leader";
+    } else if (manifest.tombstones().appliedThrough() <= deletes.purgedThrough()) {
       return "";
     } else if (!manifest.tombstones().through(deletes.purgeThrough()).isEmpty()) {
       workers.files().compactor().offerForPurge(leader.checkpointer());
-      return "the rewrite of its files";
+      return "the rewrite of its files"
+          + workers.files().compactor().hindrance(leader.checkpointer());
     } else if (!sweeps.containsKey(leader.region()) && manifest.definitions().length() > 0) {
       leader.dropDefinitions();
       return "a flush";

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,7 @@ public final class Compactor {
 
   /** Shares one region's rewrites between its merges and a purge. */
   static final class Turns {
+    private final DamagedFiles damaged = new DamagedFiles();
     private boolean purgeWaits;
     private boolean purgeHadLast;
   }
@@ -70,6 +72,11 @@ public final class Compactor {
   public void offerForPurge(Checkpointer region) {
     region.rewriteTurns().purgeWaits = true;
     offer(region);
+  }
+
+  /** Words to follow the rewrite that a purge waits for; empty unless a file is damaged. */
+  public String hindrance(Checkpointer region) {
+    return region.rewriteTurns().damaged.hindrance(region.data().manifest().files());
   }
 
   /**
@@ -114,10 +121,15 @@ public final class Compactor {
     boolean purgesTurn = turns.purgeWaits && (mergesWait || !turns.purgeHadLast);
     turns.purgeHadLast = purgesTurn;
     turns.purgeWaits = false;
+    List<List<FileInfo>> runs = turns.damaged.soundRuns(set.files(), services.loop().nowNanos());
     Optional<Compaction> planned =
-        CompactionPlanner.plan(set.files(), retainFromNanos, lsm)
+        firstOf(runs, run -> CompactionPlanner.plan(run, retainFromNanos, lsm))
             .filter(_ -> !purgesTurn)
-            .or(() -> SharedFiles.planRewrite(set.files(), region.region(), retainFromNanos));
+            .or(
+                () ->
+                    firstOf(
+                        runs,
+                        run -> SharedFiles.planRewrite(run, region.region(), retainFromNanos)));
     if (planned.isPresent()) {
       running++;
       merge(
@@ -139,6 +151,11 @@ public final class Compactor {
                 queue.put(region.region(), region);
               }
             });
+  }
+
+  private static Optional<Compaction> firstOf(
+      List<List<FileInfo>> runs, Function<List<FileInfo>, Optional<Compaction>> planner) {
+    return runs.stream().map(planner).flatMap(Optional::stream).findFirst();
   }
 
   private Erasures erasures(Checkpointer region, Cutoffs cutoffs) {
@@ -254,6 +271,12 @@ public final class Compactor {
   private void rest(Checkpointer region, String attempt, Exception failure) {
     services.metrics().storeFailures.increment();
     LOG.warn("region {}: cannot {}: {}", region.region(), attempt, failure.toString());
+    if (!region.closed()) {
+      region
+          .rewriteTurns()
+          .damaged
+          .onFailure(region.data().manifest().files(), failure, services.loop().nowNanos());
+    }
     services
         .loop()
         .after(

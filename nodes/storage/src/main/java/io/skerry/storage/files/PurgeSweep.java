@@ -71,7 +71,8 @@ public final class PurgeSweep {
     if (region.data().manifest().files().stream()
         .anyMatch(file -> SharedFiles.isShared(file, region.region()))) {
       workers.compactor().offerForPurge(region);
-      return "the rewrite of the files from before its split";
+      return "the rewrite of the files from before its split"
+          + workers.compactor().hindrance(region);
     }
     return left == null ? "a listing of the store" : "the deletion of " + left.getFirst();
   }
