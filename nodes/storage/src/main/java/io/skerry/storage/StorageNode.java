@@ -223,7 +223,10 @@ public final class StorageNode implements Node {
         return;
       }
       Region region = regions.get(order.region());
-      if (region == null) {
+      if (region == null && order instanceof RegionOrder.Drop) {
+        // It may be of a split that this node has yet to hear of.
+        return;
+      } else if (region == null) {
         region = new Region(order.region(), services, workers);
         regions.add(region);
       }
