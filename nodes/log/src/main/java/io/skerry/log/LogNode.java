@@ -60,7 +60,7 @@ public final class LogNode implements Node {
     batches = new Batches(context.cluster(), clients, replicas::of);
     link = new LogLink(context, new Orders());
     link.watchSettings(directory::adopt);
-    link.onWipe(this::wipe);
+    link.onWipe(this::wipe, replicas::commits);
     gauges = new TopicGauges(context.metrics());
     context.loop().every(Duration.ofMillis(Replica.TICK_MILLIS), this::tick);
     directory.refresh();
@@ -173,9 +173,10 @@ public final class LogNode implements Node {
 
   /** A replica that is behind may yet be sent the entries, so no wipe begins until it is level. */
   private long wipe(ControlMessage.Wipe order) {
+    boolean level = ready() && !order.held() && replicas.haveAll(order.commits());
     return host == null
         ? 0
-        : host.store().wiper().proceed(ready() ? order.throughId() : 0, order.hasten());
+        : host.store().wiper().proceed(level ? order.throughId() : 0, order.hasten());
   }
 
   private boolean exists(int topic) {

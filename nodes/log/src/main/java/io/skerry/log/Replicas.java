@@ -1,6 +1,7 @@
 package io.skerry.log;
 
 import io.skerry.base.cluster.RegionLayout;
+import io.skerry.control.wire.TopicCommit;
 import io.skerry.log.raft.Host;
 import io.skerry.log.raft.Replica;
 import io.skerry.log.raft.StoredMembership;
@@ -34,6 +35,20 @@ final class Replicas implements LogStore.Listener {
 
   boolean ready() {
     return foreign.isEmpty() && all().stream().allMatch(Replica::ready);
+  }
+
+  List<TopicCommit> commits() {
+    return all().stream().filter(Replica::ready).map(Replica::committed).toList();
+  }
+
+  /** Whether no replica here is short of one of these. */
+  boolean haveAll(List<TopicCommit> commits) {
+    return commits.stream()
+        .noneMatch(
+            commit -> {
+              Replica replica = of(commit.topic());
+              return replica != null && replica.committed().isBefore(commit);
+            });
   }
 
   void tick(Host host) {

@@ -18,6 +18,7 @@ import io.skerry.control.wire.ControlMessage.Update;
 import io.skerry.control.wire.Delta;
 import io.skerry.control.wire.NodeStatus;
 import io.skerry.control.wire.Session;
+import io.skerry.control.wire.TopicCommit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +57,7 @@ public abstract class ControlLink {
   private final SettingsLease lease;
   private volatile ClusterSettings settings = ClusterSettings.NONE;
   private ToLongFunction<ControlMessage.Wipe> wiper = _ -> 0;
+  private Supplier<List<TopicCommit>> commits = List::of;
   private boolean settingsLoaded;
   private Session session = Session.NONE;
   private @Nullable Address active;
@@ -136,6 +139,13 @@ public abstract class ControlLink {
     wiper = step;
   }
 
+  /** The same for a log node, whose answers also say how far its replicas are. */
+  public final void onWipe(
+      ToLongFunction<ControlMessage.Wipe> step, Supplier<List<TopicCommit>> replicas) {
+    onWipe(step);
+    commits = replicas;
+  }
+
   /** Takes in stored settings, unless it has newer ones. */
   public final void adopt(ClusterSettings stored) {
     settingsLoaded = true;
@@ -215,7 +225,9 @@ public abstract class ControlLink {
       case ControlMessage.Testimony answer -> lease.onAnswer(from, answer);
       case ControlMessage.Wipe wipe ->
           channel.send(
-              from, new ControlMessage.Wiped(context.self().id(), wiper.applyAsLong(wipe), true));
+              from,
+              new ControlMessage.Wiped(
+                  context.self().id(), wiper.applyAsLong(wipe), wipe.throughId(), commits.get()));
       case Ack ack when ack.session().equals(session) -> onAck(ack);
       case Update update when update.session().equals(session) -> {
         if (update.delta().follows(received)) {

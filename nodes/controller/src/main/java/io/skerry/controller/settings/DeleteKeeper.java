@@ -197,8 +197,9 @@ public final class DeleteKeeper {
                 delete ->
                     delete.id() <= now.purgedThrough()
                         ? 0
-                        : behind(
-                            delete.id() <= now.appliedThrough() ? purged : applied, delete.id()))
+                        : delete.id() <= now.appliedThrough()
+                            ? behind(purged, delete.id())
+                            : yetToApply(delete))
             .toList(),
         PURGE_DELAY.toMillis(),
         traces.lingering(),
@@ -241,8 +242,13 @@ public final class DeleteKeeper {
   }
 
   public void onProgress(ControlMessage.DeleteProgress progress) {
+    Member sender = roster.find(progress.node());
     for (ControlMessage.RegionProgress region : progress.regions()) {
       applied.merge(region.region(), region.appliedThrough(), Math::max);
+      if (sender == null || !sender.leads.contains(region.region())) {
+        // A deposed leader cannot tell a delete that it has missed from one that passed it by.
+        continue;
+      }
       purged.merge(region.region(), region.purgedThrough(), Math::max);
       if (region.awaited().isEmpty()) {
         awaited.remove(region.region());
@@ -375,7 +381,7 @@ public final class DeleteKeeper {
   }
 
   private void recordProgress(Deletes now) {
-    long everywhere = Math.min(now.lastId(), ofEachRegion(applied).min().orElseThrow());
+    long everywhere = Math.min(now.lastId(), appliedInEachRegion(now).min().orElseThrow());
     long nowApplied = followersHave(everywhere, now) ? everywhere : now.appliedThrough();
     long nowPurged = Math.min(nowApplied, ofEachRegion(purged).min().orElseThrow());
     if (nowApplied > now.appliedThrough() || nowPurged > now.purgedThrough()) {
@@ -408,6 +414,31 @@ public final class DeleteKeeper {
   private LongStream ofEachRegion(Map<Integer, Long> reported) {
     RegionLayout layout = regions.layout();
     return layout.leaves().mapToLong(leaf -> reportedFor(layout, leaf, reported));
+  }
+
+  /** A region need not report, or even have a leader, for a delete that does not reach it. */
+  private LongStream appliedInEachRegion(Deletes now) {
+    RegionLayout layout = regions.layout();
+    List<Deletes.Delete> open = now.after(now.appliedThrough());
+    return layout
+        .leaves()
+        .mapToLong(
+            leaf ->
+                open.stream()
+                    .filter(delete -> owes(layout, leaf, delete))
+                    .mapToLong(delete -> delete.id() - 1)
+                    .findFirst()
+                    .orElse(now.lastId()));
+  }
+
+  private int yetToApply(Deletes.Delete delete) {
+    RegionLayout layout = regions.layout();
+    return (int) layout.leaves().filter(leaf -> owes(layout, leaf, delete)).count();
+  }
+
+  private boolean owes(RegionLayout layout, int leaf, Deletes.Delete delete) {
+    return reportedFor(layout, leaf, applied) < delete.id()
+        && delete.reach().includes(layout.lineage(leaf).min().orElseThrow());
   }
 
   static long reportedFor(RegionLayout layout, int leaf, Map<Integer, Long> reported) {

@@ -17,11 +17,9 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Traces;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +41,7 @@ final class TraceKeeper {
 
   private static final int RETRY_TICKS = 10 * Ticks.PER_SECOND;
 
-  /** How long a node may be down, or one of 0.4.0 silent, before a purge is answered without it. */
+  /** How long a node may be down before a purge is answered without it. */
   private static final int PATIENCE_TICKS = 5 * Ticks.PER_SECOND;
 
   /** The same for a node that is not ready, as each is for a while after its start. */
@@ -52,14 +50,16 @@ final class TraceKeeper {
   /** The format level from which every node answers a {@link ControlMessage.Wipe}. */
   private static final int ALL_ANSWER = 2;
 
+  /** That from which nodes know {@link ControlMessage.SweepLate}, and tell their commits. */
+  private static final int ALL_SWEEP_LATE = 3;
+
   private final Surroundings around;
   private final Roster roster;
   private final SettingsKeeper settings;
   private final LateSweeps lateSweeps;
+  private final Releases releases;
+  private final LogCommits commits = new LogCommits();
   private final Map<String, Long> wipedByNode = new HashMap<>();
-
-  /** The nodes whose release knows {@link ControlMessage.SweepLate}. */
-  private final Set<String> lateSweepers = new HashSet<>();
 
   /** Since when each node that owes a wipe has been up, but not ready. */
   private final Map<String, Long> unreadySince = new HashMap<>();
@@ -85,15 +85,15 @@ final class TraceKeeper {
     this.around = around;
     this.roster = roster;
     this.settings = settings;
+    releases = new Releases(around);
     calmAt = around.ticks().now();
   }
 
   void onWiped(ControlMessage.Wiped answer) {
     wipedByNode.merge(answer.node(), answer.throughId(), Math::max);
-    if (answer.sweepsLate()) {
-      lateSweepers.add(answer.node());
-    } else {
-      lateSweepers.remove(answer.node());
+    Member node = roster.find(answer.node());
+    if (node != null) {
+      commits.onAnswer(node, answer);
     }
   }
 
@@ -110,6 +110,7 @@ final class TraceKeeper {
       calmAt = ticks.now();
       unreadySince.clear();
     } else {
+      releases.learn(holders());
       boolean hasten = deletes.hastenedThrough() > wiped || ticks.since(calmAt) > UNHURRIED_TICKS;
       if (ticks.since(purgedAt) < PATIENCE_TICKS || ticks.every(Ticks.PER_SECOND)) {
         askNodes(hasten);
@@ -186,7 +187,7 @@ final class TraceKeeper {
 
   private boolean allSweepLate() {
     return holders().stream()
-        .allMatch(node -> node.role() != Role.STORAGE || lateSweepers.contains(node.id()));
+        .allMatch(node -> node.role() != Role.STORAGE || !releases.isBelow(node, ALL_SWEEP_LATE));
   }
 
   private String hindrance(Member node) {
@@ -223,11 +224,20 @@ final class TraceKeeper {
         unreadySince.remove(node.id());
       }
     }
-    for (Member node : behind(deletes.purgedThrough())) {
-      if (node.up() && !mayLeadUnduly(node)) {
-        around
-            .link()
-            .send(node.address(), new ControlMessage.Wipe(deletes.purgedThrough(), hasten));
+    long throughId = deletes.purgedThrough();
+    List<Member> asked = behind(throughId).stream().filter(Member::up).toList();
+    boolean held =
+        asked.stream()
+            .anyMatch(
+                node ->
+                    node.role() == Role.LOG
+                        && !releases.isBelow(node, ALL_SWEEP_LATE)
+                        && !commits.hasAnswered(node, throughId));
+    var ofLog = new ControlMessage.Wipe(throughId, hasten, held, commits.furthest(holders()));
+    var ofCache = new ControlMessage.Wipe(throughId, hasten, false, List.of());
+    for (Member node : asked) {
+      if (releases.isKnown(node) && !mayLeadUnduly(node)) {
+        around.link().send(node.address(), node.role() == Role.LOG ? ofLog : ofCache);
       }
     }
   }
@@ -244,12 +254,7 @@ final class TraceKeeper {
   }
 
   private long wipedBy(Member node) {
-    boolean cannot =
-        around.context().formats().level() < ALL_ANSWER
-            && node.up()
-            && !wipedByNode.containsKey(node.id())
-            && !mayLeadUnduly(node)
-            && around.ticks().since(purgedAt) >= PATIENCE_TICKS;
+    boolean cannot = node.up() && releases.isBelow(node, ALL_ANSWER) && !mayLeadUnduly(node);
     return cannot
         ? deletes.purgedThrough()
         : Math.max(traces.wipedThrough(), wipedByNode.getOrDefault(node.id(), 0L));

@@ -1,6 +1,7 @@
 package io.skerry.log.raft;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
@@ -142,7 +143,11 @@ final class Leader implements Phase {
 
   /** Logs a command and returns its index. */
   long propose(Command command) {
-    log.append(new Entry(log.term(), command));
+    Command logged =
+        command instanceof Command.Records(Slice records)
+            ? new Command.Records(log.state().withoutOutdated(records))
+            : command;
+    log.append(new Entry(log.term(), logged));
     return log.lastIndex();
   }
 

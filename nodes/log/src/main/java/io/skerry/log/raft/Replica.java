@@ -2,6 +2,7 @@ package io.skerry.log.raft;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.env.Address;
+import io.skerry.control.wire.TopicCommit;
 import io.skerry.control.wire.TopicStatus;
 import io.skerry.log.state.Membership;
 import io.skerry.log.state.Position;
@@ -334,6 +335,12 @@ public final class Replica {
 
   public boolean ready() {
     return !forked && new ReplicaReport(this, phase).waiting().isEmpty();
+  }
+
+  /** The last entry that it knows to be committed. */
+  public TopicCommit committed() {
+    Position applied = log.state().applied();
+    return new TopicCommit(log.topic(), applied.term(), applied.index());
   }
 
   /** Whether its state is the topic's latest, as far as it knows. */

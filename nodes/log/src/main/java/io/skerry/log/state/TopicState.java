@@ -121,6 +121,32 @@ public final class TopicState {
         IntStream.range(0, epochs.length).mapToObj(this::at).toList());
   }
 
+  /**
+   * The records with zeros for the entries of an ended epoch and for those that are in files. No
+   * replica will store these, but each journals them, and their points may have been erased since.
+   */
+  public Slice withoutOutdated(Slice records) {
+    byte[] copy = null;
+    for (cursor.reset(records); cursor.next(); ) {
+      int place = regions.placeOf(cursor.region());
+      if (place >= 0
+          && (cursor.epoch() < epochs[place]
+              || cursor.sequence() <= checkpoints[place].sequence())) {
+        copy =
+            copy == null
+                ? Arrays.copyOfRange(
+                    records.array(), records.offset(), records.offset() + records.length())
+                : copy;
+        Arrays.fill(
+            copy,
+            cursor.entryOffset() - records.offset(),
+            cursor.end() - records.offset(),
+            (byte) 0);
+      }
+    }
+    return copy == null ? records : Slice.of(copy);
+  }
+
   /** Judges the entry after {@link #applied}. */
   public Verdict apply(Entry entry, Effects effects) {
     if (entry.term() != applied.term()) {

@@ -219,17 +219,22 @@ public sealed interface ControlMessage {
    * from the store.
    *
    * @param hasten whether regions may be made to flush for it
+   * @param held whether a log node must not begin yet, since others have yet to tell their commits
+   * @param commits what a log node's replicas must have before it begins
    */
   @Tag(35)
-  record Wipe(long throughId, boolean hasten) implements ToNode {}
+  record Wipe(long throughId, boolean hasten, boolean held, List<TopicCommit> commits)
+      implements ToNode {}
 
   /**
    * The answer to a {@link Wipe}: how far the node is, whether or not that is far enough.
    *
-   * @param sweepsLate whether its release knows {@link SweepLate}
+   * @param askedThroughId that of the question
+   * @param commits how far a log node's replicas are
    */
   @Tag(36)
-  record Wiped(String node, long throughId, boolean sweepsLate) implements ToController {}
+  record Wiped(String node, long throughId, long askedThroughId, List<TopicCommit> commits)
+      implements ToController {}
 
   /**
    * Asks a storage node to delete what its regions' former leaders have stored. Every node has

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.format.LevelStore;
+import io.skerry.base.format.Levels;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.wire.ControlMessage;
 import io.skerry.gateway.WriteResult;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.series.Matcher;
@@ -56,6 +59,131 @@ final class ErasureTest {
     cluster.awaitReady(PATIENCE);
     assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
     assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
+  }
+
+  @Test
+  void theLogKeepsNothingOfADeposedLeadersLateAppend() {
+    write("another");
+    SimHost leader = operator.posts().regionLeaders().getFirst();
+    world.hosts(Role.LOG).forEach(log -> world.network().cut(leader.id(), log.id()));
+    write(CUSTOMER);
+    assertThat(call(delete(CUSTOMER))).isEqualTo(new AdminReply.Done());
+    assertThat(((AdminReply.Failed) call(new AdminRequest.Purge())).cause()).contains(leader.id());
+    world.network().heal();
+    purgeOnceAllAreBack();
+    assertThat(cluster.count("skerry_log_fenced_total")).isPositive();
+    assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
+  }
+
+  /** It hears the leader's old heartbeats in good time, and so takes itself for level. */
+  @Test
+  void aLogFollowerThatLagsWipesOnlyOnceItHasTheErasedEntries() {
+    write("another");
+    SimHost leader = operator.posts().firstTopicLeader();
+    SimHost late =
+        world.hosts(Role.LOG).stream()
+            .filter(host -> !host.equals(leader))
+            .findFirst()
+            .orElseThrow();
+    for (int lag = 200; lag <= 5_000; lag += 200) {
+      world.network().slowLink(leader.id(), late.id(), Duration.ofMillis(lag));
+      world.runFor(Duration.ofSeconds(1));
+    }
+    write(CUSTOMER);
+    call(delete(CUSTOMER));
+    purgeOnceAllAreBack();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
+  }
+
+  @Test
+  void aDeposedLeadersReportDoesNotEndAPurge() {
+    write(CUSTOMER);
+    write("another");
+    SimHost leader = operator.posts().regionLeaders().getFirst();
+    world.network().isolate(leader.id());
+    call(delete(CUSTOMER));
+    world.store().failPuts(key -> key.startsWith("regions/"));
+    operator.call(new AdminRequest.Purge(), _ -> {});
+    world.runFor(Duration.ofSeconds(1));
+    world.network().heal();
+    world.hosts(Role.LOG).forEach(log -> world.network().cut(log.id(), leader.id()));
+    world
+        .network()
+        .addFilter(
+            (_, to, message) ->
+                !to.equals(leader.id()) || !(message instanceof ControlMessage.Update));
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(
+            ((AdminReply.DeleteList) call(new AdminRequest.ListDeletes()))
+                .deletes()
+                .purgedThrough())
+        .isZero();
+  }
+
+  @Test
+  void aNodeThatReturnsBeforeAnUpgradeIsFinalizedIsNotPassedOver() {
+    startUnfinalized();
+    write(CUSTOMER);
+    operator.flush(PATIENCE);
+    SimHost leader = operator.posts().regionLeaders().getFirst();
+    leader.kill();
+    call(delete(CUSTOMER));
+    assertThat(((AdminReply.Failed) call(new AdminRequest.Purge())).cause()).contains(leader.id());
+    cluster.start(leader);
+    purgeOnceAllAreBack();
+    assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
+  }
+
+  @Test
+  void aNodeThatIsRolledBackToAReleaseWithoutWipesIsPassedOver() throws Exception {
+    startUnfinalized();
+    write(CUSTOMER);
+    call(delete(CUSTOMER));
+    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
+    SimHost old = operator.posts().regionLeaders().getFirst();
+    old.kill();
+    new LevelStore(world.store()).join(old.id(), 2, new Levels(1, 1));
+    world
+        .network()
+        .addFilter(
+            (_, to, message) ->
+                !to.equals(old.id())
+                    || !(message instanceof ControlMessage.Wipe
+                        || message instanceof ControlMessage.SweepLate));
+    cluster.start(old);
+    cluster.awaitReady(PATIENCE);
+    write("another");
+    call(delete("another"));
+    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
+  }
+
+  @Test
+  void aForgottenNodeOfAnOldReleaseEndsAsSoonAsItIsHeardAgain() throws Exception {
+    startUnfinalized();
+    SimHost old = world.hosts(Role.STORAGE).getFirst();
+    LevelStore levels = new LevelStore(world.store());
+    levels.join(old.id(), 1, new Levels(1, 1));
+    world.network().isolate(old.id());
+    operator.await(new AdminRequest.Forget(old.id()), PATIENCE, AdminReply.Done.class::isInstance);
+    levels.forget(levels.recordsOf(old.id()));
+    world.network().heal();
+    world.await("its end", Duration.ofSeconds(5), () -> !old.running());
+  }
+
+  @Test
+  void aDeleteWaitsOnlyForTheRegionsThatItReaches() {
+    write(CUSTOMER);
+    world
+        .network()
+        .addFilter((_, _, message) -> !(message instanceof ControlMessage.DeleteProgress));
+    var elsewhere = new Deletes.Reach(List.of(), 1);
+    assertThat(call(new AdminRequest.Delete(delete("another").deletion(), elsewhere)))
+        .isEqualTo(new AdminReply.Done());
+    List<AdminReply> replies = new ArrayList<>();
+    operator.call(delete(CUSTOMER), replies::add);
+    world.runFor(Duration.ofSeconds(15));
+    assertThat(replies).isEmpty();
   }
 
   @Test
@@ -126,14 +254,29 @@ final class ErasureTest {
   }
 
   private static SimCluster start(long seed) {
+    return start(seed, Levels.OF_THIS_RELEASE.newest());
+  }
+
+  private static SimCluster start(long seed, int formatLevel) {
     var cluster = new SimCluster(seed, new Shape(3, 2, 1, 1, 1, 1, 0, 1 << 20, 0));
     cluster.setDeletionDelay(StorageSettings.defaults().deletionDelay());
+    cluster.world().hosts().forEach(host -> host.setFormatLevel(formatLevel));
     cluster.world().hosts().forEach(cluster::start);
     cluster.awaitReady(PATIENCE);
     return cluster;
   }
 
-  private static AdminRequest delete(String customer) {
+  private void startUnfinalized() {
+    cluster = start(1, 1);
+    world = cluster.world();
+    operator = new Operator(cluster);
+  }
+
+  private void purgeOnceAllAreBack() {
+    operator.await(new AdminRequest.Purge(), PATIENCE, AdminReply.Done.class::isInstance);
+  }
+
+  private static AdminRequest.Delete delete(String customer) {
     Selector selector = Selector.of(List.of(Matcher.equal("a", customer)));
     return new AdminRequest.Delete(
         new Deletion(List.of(selector), Long.MIN_VALUE, Long.MAX_VALUE), Deletes.Reach.EVERYWHERE);
