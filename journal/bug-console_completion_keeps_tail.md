@@ -2,11 +2,11 @@
 
 Found by an independent test of the console in a browser.
 
-**How it showed.** With the cursor in `no|rth`, picking `nook` gave `nookrth`. Metrics' and labels' names had the same mistake.
+**How it showed.** With the cursor in `no|rth`, picking `nook` gave `nookrth`.
 
 **Cause.** A suggestion replaced only what was before the cursor.
 
-**Fix** (970801a0). Each suggestion also removes the rest of the name, or of the value if its closing quote ends a matcher.
+**Fix** (970801a0). A suggestion also removes the rest of the value, if its closing quote ends a matcher. At first that [took too much](bug-console_completion_eats_neighbour.md).
 
 **Test.** `ConsoleQueryTest.aSuggestionSelectsWhatWasPicked`, seen to fail without the fix.
 

@@ -1,6 +1,6 @@
 # OTLP resources that differ in spelling or type share a series
 
-**Open, and narrowed** (922bed33). Admitted in the manual, and shown on real processes by an independent test. `meter.id` and `meter_id`,
+**Open.** A fix was built (922bed33) and [taken out again](bug-known_measurement_and_field_clash.md) (710e6340). Admitted in the manual, and shown on real processes by an independent test. `meter.id` and `meter_id`,
 or 1 and "1", become one label, so the later point replaced the earlier. So did `req` and `req.total`, even within one request.
 
 **Cause.** `OtlpAttributes` and `OtlpNames` name things as Prometheus does, which is not one to one, and the original is not stored.
@@ -9,10 +9,6 @@ or 1 and "1", become one label, so the later point replaced the earlier. So did 
 attribute, in any order. A gateway leaves out a point that it lately took with another hash, and counts it in `partialSuccess`.
 A value may still replace a stale marker. A sender may change its spelling for later points, and its series goes on.
 
-**What is left,** and why, is [as for line protocol](bug-known_measurement_and_field_clash.md): another gateway, a restart or a
+**What it left,** and why, is [as for line protocol](bug-known_measurement_and_field_clash.md): another gateway, a restart or a
 table that has turned over. Keeping the spelling in the labels would end nearly every stored series, since nearly every attribute has a dot.
 The manual used to say that resources which differ never share a series, and now names this exception.
-
-**Tests.** `RecentPointsTest`, whose two OTLP refusals fail with the table switched off.
-
-**Cost.** A hash and a look-up for each OTLP point, not measured.

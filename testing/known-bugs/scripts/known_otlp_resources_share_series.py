@@ -1,27 +1,27 @@
-"""Two OTLP resources that differ write one series through two gateways, and the second's point replaces the first's. Both get a plain 200.
+"""Two OTLP resources that differ write one series, and the second's point replaces the first's. Both get a plain 200.
 
-Promised: an acknowledged point is kept (P1). Through one gateway the second is refused.
+Promised (docs/writing.md, OTLP): "Resources and scopes that differ never share a series", and an acknowledged point is kept.
 Happens: attributes that differ in spelling (meter.id and meter_id) or in type (1 and "1") become the same label.
 The script also holds if the second write is refused.
 """
 import json
 from lib import CONTROL, Cluster, ms, verdict
 
-c = Cluster(n=(3, 1, 1, 2))
+c = Cluster(n=(3, 1, 1, 1))
 now = str(ms() * 10**6)
 
 
-def send(metric, key, value, reading, g='g1'):
+def send(metric, key, value, reading):
     body = dict(resourceMetrics=[dict(resource=dict(attributes=[dict(key=key, value=value)]), scopeMetrics=[dict(metrics=[
         dict(name=metric, gauge=dict(dataPoints=[dict(timeUnixNano=now, asDouble=reading)]))])])])
-    status, text = c.post('/v1/metrics', json.dumps(body), g=g, headers={'Content-Type': 'application/json'})
+    status, text = c.post('/v1/metrics', json.dumps(body), headers={'Content-Type': 'application/json'})
     return status == 200 and 'rejectedDataPoints' not in text
 
 
 lost, other = {}, '2' if CONTROL else '1'
 for metric, first in ('spelling', ('meter.id', dict(stringValue='1'))), ('type', ('meter_id', dict(intValue='1'))):
     assert send(metric, *first, 10)
-    taken = send(metric, 'meter_id', dict(stringValue=other), 20, 'g2')
+    taken = send(metric, 'meter_id', dict(stringValue=other), 20)
     series = c.export(metric)[1]
     if taken and sorted(v for points in series.values() for v in points.values()) != [10, 20]:
         lost[metric] = series
