@@ -1,13 +1,8 @@
-# Open: `old_node_starts_as_it_is_forgotten`
+# An old node that started as it was forgotten was missed by `upgrade --finalize`
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/old_node_starts_as_it_is_forgotten.py) shows it.
-
-An old node that starts just as it is forgotten is missed by `upgrade --finalize`, and runs on.
-
-- Kind: Promise. Already admitted.
-- Promise, and so expected: `upgrade --finalize` is refused while old nodes run.
-- Trigger: A gateway of 0.5.0 is down during the upgrade, so the operator forgets it. It starts while the forgetting waits for a slow store, which then deletes the record that this start made. Finalizing succeeds though it runs. --control starts it just after it is forgotten.
-- Got: BUG: finalizing gets 200 {"state":"finalized","format_level":3,"nodes":{"c1":3,"g1":3,"l1":3,"l2":3,"l3":3,"s1":3}} ; 7 s later the gateway of 0.5.0 is ready: True
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: LevelStore.forget deletes every record of the id, newer ones too. No crash was seen in 7 s. Needs MinIO and SKERRY_LAST_BIN.
-- 0.5.0: not run.
+- **Found by:** An independent test.
+- **How it showed:** A gateway of 0.5.0 started while its forgetting waited for a slow store. Finalizing succeeded, and it ran on.
+- **Cause:** Forgetting deleted every record of the id, those made after the controller's answer too.
+- **Fix:** 823423b6. The records are listed before the controller is asked, and only those are deleted. Their processes are [fenced](bug-forgotten_old_node_rejoins.md), which covers one that has stored its record and is not yet heard.
+- **Test:** `FormatLevelTest.aNodeThatStartsAsItIsForgottenStillCounts`, which calls a new method and so cannot run without the fix. Only the reproduction on real processes shows the order of the calls.
+- **Cost:** See the other file.
