@@ -19,10 +19,13 @@ public interface ScanGuard {
   default void reserve(long bytes) {}
 
   /**
-   * The same for what the scan has put in a cache, which says nothing of how large the query is.
+   * The same for what the scan can do without, and get again later. If memory is short, a later
+   * call of this method runs {@code letGo} and gives the bytes back.
+   *
+   * @param cachedBytes more of it, which is in a cache too, and says nothing of the query's size
    */
-  default void reserveCached(long bytes) {
-    reserve(bytes);
+  default void hold(long bytes, long cachedBytes, Runnable letGo) {
+    reserve(bytes + cachedBytes);
   }
 
   /** Gives back early some of what was reserved. */
@@ -40,6 +43,11 @@ public interface ScanGuard {
    */
   default int partPoints() {
     return Integer.MAX_VALUE;
+  }
+
+  /** If not, a store may give every string as an empty one. */
+  default boolean wantsText() {
+    return true;
   }
 
   /** About how much heap the keys and pieces that a scan works on at once should take. */

@@ -1,5 +1,6 @@
 package io.skerry.lsm;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.cache.CachedObjects;
@@ -7,6 +8,7 @@ import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.cache.MemoryCache.Slot;
 import io.skerry.lsm.file.FileIndex;
 import io.skerry.lsm.file.FileMerge;
+import io.skerry.lsm.file.FileScan;
 import io.skerry.lsm.file.PageSource;
 import io.skerry.lsm.migration.OldFileIndexes;
 import io.skerry.lsm.migration.OversizedPage;
@@ -37,6 +39,12 @@ final class OpenFiles {
   /** The most that the lists take in the current version. */
   private static final int LISTS_HEAP_BYTES = 2 << 20;
 
+  /** What the rest takes in the largest files. A longer index has names that are not decoded. */
+  private static final int TABLES_HEAP_BYTES = 16 << 20;
+
+  /** A longer index is read in pieces, since a fetch holds its bytes twice. */
+  private static final int INDEX_PIECE_BYTES = 4 << 20;
+
   private final CachedObjects objects;
   private final MemoryCache memory;
 
@@ -55,14 +63,16 @@ final class OpenFiles {
     return new Source() {
       @Override
       public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
-        OpenFile cached = cached(open.get(file.name()));
-        OpenFile opened = cached != null ? cached : load(file, guard);
-        Optional<SourceScan> scan = opened.source(guard).scan(selection, guard);
-        if (scan.isPresent() && cached == null) {
-          // An index that had to be loaded may well be evicted again while the scan holds it.
-          guard.reserveCached(opened.index.heapBytes());
-        }
-        return scan;
+        ReadAhead readAhead = new ReadAhead();
+        return FileScan.open(
+            () -> {
+              OpenFile cached = cached(open.get(file.name()));
+              OpenFile opened = cached != null ? cached : load(file, guard);
+              return new FileScan.Opened(
+                  opened.index, opened.pages(guard, readAhead::wantsSegments), cached == null);
+            },
+            selection,
+            guard);
       }
 
       @Override
@@ -106,18 +116,20 @@ final class OpenFiles {
       return cached;
     }
     guard.check();
-    int offset = (int) file.bytes() - file.indexBytes();
-    guard.reserve(2L * file.indexBytes());
+    long readBytes = file.indexBytes() + Math.min(file.indexBytes(), 2L * INDEX_PIECE_BYTES);
+    guard.reserve(readBytes);
     OpenFile loaded =
         new OpenFile(
             file,
-            read(
-                file,
-                offset,
-                file.indexBytes(),
-                miss(guard, () -> wantsSegments),
-                bytes -> index(file, bytes, guard)));
-    guard.release(2L * file.indexBytes());
+            file.indexBytes() > INDEX_PIECE_BYTES
+                ? readLongIndex(file, guard)
+                : read(
+                    file,
+                    (int) file.bytes() - file.indexBytes(),
+                    file.indexBytes(),
+                    miss(guard, () -> wantsSegments),
+                    bytes -> index(file, bytes, guard)));
+    guard.release(readBytes);
 
     Runnable dropEntry = () -> open.computeIfPresent(file.name(), (_, s) -> s.isEmpty() ? null : s);
     Slot<OpenFile> added = memory.add(loaded, loaded.index.heapBytes(), dropEntry);
@@ -127,6 +139,28 @@ final class OpenFiles {
     }
     dropEntry.run();
     return loaded;
+  }
+
+  /** The damage may be in the local copy alone, so a second try goes to the store. */
+  private FileIndex readLongIndex(FileInfo file, ScanGuard guard) {
+    ByteWriter bytes = new ByteWriter(file.indexBytes());
+    for (boolean again = false; ; again = true) {
+      bytes.reset();
+      for (long at = file.bytes() - file.indexBytes(); at < file.bytes(); at += INDEX_PIECE_BYTES) {
+        guard.check();
+        int length = (int) Math.min(INDEX_PIECE_BYTES, file.bytes() - at);
+        Slice piece = read(file, (int) at, length, miss(guard, () -> true), read -> read);
+        bytes.write(piece);
+      }
+      try {
+        return index(file, bytes.slice(), guard);
+      } catch (MalformedException e) {
+        objects.forget(file.name());
+        if (again) {
+          throw damaged(file, String.valueOf(e.getMessage()));
+        }
+      }
+    }
   }
 
   /** A merge reads all of a file, so a small one comes with its index in one request. */
@@ -148,8 +182,8 @@ final class OpenFiles {
   private static FileIndex index(FileInfo file, Slice bytes, ScanGuard guard) {
     long heapBytes = (long) HEAP_PER_LIST_BYTE * bytes.length();
     if (!OldFileIndexes.isOld(bytes)) {
-      heapBytes =
-          Math.min(heapBytes, (long) HEAP_PER_INDEX_BYTE * bytes.length() + LISTS_HEAP_BYTES);
+      long tables = Math.min((long) HEAP_PER_INDEX_BYTE * bytes.length(), TABLES_HEAP_BYTES);
+      heapBytes = Math.min(heapBytes, tables + LISTS_HEAP_BYTES);
     }
     guard.reserve(heapBytes);
     FileIndex index = index(file, bytes);

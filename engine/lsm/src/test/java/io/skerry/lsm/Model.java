@@ -3,6 +3,7 @@ package io.skerry.lsm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.lsm.coding.Column;
+import io.skerry.series.Holdings;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Labels;
 import io.skerry.series.Points;
@@ -55,8 +56,7 @@ final class Model {
         });
   }
 
-  /** Checks all three kinds of read. */
-  void check(SeriesSnapshot snapshot, Selection selection) {
+  Map<Labels, NavigableMap<Long, Object>> expected(Selection selection) {
     Map<Labels, NavigableMap<Long, Object>> expected = new TreeMap<>();
     series.forEach(
         (labels, points) -> {
@@ -65,6 +65,12 @@ final class Model {
             expected.put(labels, inRange);
           }
         });
+    return expected;
+  }
+
+  /** Checks all three kinds of read. */
+  void check(SeriesSnapshot snapshot, Selection selection) {
+    var expected = expected(selection);
     var all = read(snapshot, selection);
     assertThat(all.keySet()).as("%s", selection).isEqualTo(expected.keySet());
     expected.forEach((labels, points) -> assertThat(all.get(labels)).isEqualTo(points));
@@ -127,10 +133,16 @@ final class Model {
 
   static Map<Labels, NavigableMap<Long, Object>> read(
       SeriesSnapshot snapshot, Selection selection, int partPoints) {
-    Map<Labels, NavigableMap<Long, Object>> found = new TreeMap<>();
     boolean plain =
         selection.need() == Selection.Need.ALL_POINTS && partPoints == Integer.MAX_VALUE;
-    try (SeriesCursor cursor = snapshot.open(selection, new PartGuard(partPoints, !plain))) {
+    return read(snapshot, selection, new PartGuard(partPoints, !plain));
+  }
+
+  static Map<Labels, NavigableMap<Long, Object>> read(
+      SeriesSnapshot snapshot, Selection selection, ScanGuard guard) {
+    Map<Labels, NavigableMap<Long, Object>> found = new TreeMap<>();
+    int partPoints = guard.partPoints();
+    try (SeriesCursor cursor = snapshot.open(selection, guard)) {
       while (cursor.next()) {
         NavigableMap<Long, Object> values = readParts(cursor, partPoints);
         if (partPoints < Integer.MAX_VALUE) {
@@ -145,9 +157,29 @@ final class Model {
     return found;
   }
 
-  private record PartGuard(int partPoints, boolean smallBatches) implements ScanGuard {
+  private static final class PartGuard implements ScanGuard {
+    private final int partPoints;
+    private final boolean smallBatches;
+    private final Holdings holdings = new Holdings(this, 10, () -> true);
+
+    PartGuard(int partPoints, boolean smallBatches) {
+      this.partPoints = partPoints;
+      this.smallBatches = smallBatches;
+    }
+
     @Override
     public void check() {}
+
+    @Override
+    public int partPoints() {
+      return partPoints;
+    }
+
+    /** With small batches, only a file or two stay open. */
+    @Override
+    public void hold(long bytes, long cachedBytes, Runnable letGo) {
+      holdings.hold(bytes, cachedBytes, letGo);
+    }
 
     /** Batches of a few keys, except for plain reads of all points. */
     @Override

@@ -14,6 +14,7 @@ import io.skerry.series.SeriesKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class BufferScan implements SourceScan {
   private final int[] keys;
   private final int[] heads = new int[Streams.CHAINS];
   private final FoundRows found;
+  private final LongRows longRows;
   private final ScanGuard guard;
   private final Reservation batchMemory;
   private final ByteWriter name = new ByteWriter();
@@ -99,6 +101,7 @@ final class BufferScan implements SourceScan {
     this.keys = keys;
     labelsOnly = selection.need() == Selection.Need.LABELS;
     found = new FoundRows(guard);
+    longRows = new LongRows(contents.rows.pages(), found, guard);
     batchMemory = new Reservation(guard);
     guard.reserve((long) Integer.BYTES * contents.schemas.count());
     lastSelectedOfSchema = new int[contents.schemas.count()];
@@ -287,19 +290,18 @@ final class BufferScan implements SourceScan {
 
   @Override
   public List<Stretch> split(long handle, int points) {
-    IntList series = new IntList();
+    LongStream.Builder allHeads = LongStream.builder();
+    int chains = 0;
     for (int member = (int) handle; member != NO_MEMBER; member = members.get(member + NEXT)) {
-      series.add(member);
+      findHeads(members.get(member + STREAM));
+      for (int head : heads) {
+        if (head != RowLog.NO_ROW) {
+          guard.admitPoints(++chains);
+          allHeads.add(RowWalk.row(head, members.get(member + FIELD)));
+        }
+      }
     }
-    int[] fieldOfStream = new int[series.size()];
-    int[] allHeads = new int[series.size() * Streams.CHAINS];
-    for (int index = 0; index < series.size(); index++) {
-      fieldOfStream[index] = members.get(series.get(index) + FIELD);
-      findHeads(members.get(series.get(index) + STREAM));
-      System.arraycopy(heads, 0, allHeads, index * Streams.CHAINS, Streams.CHAINS);
-    }
-    return new LongRows(contents.rows.pages(), fieldOfStream, found)
-        .split(allHeads, minNanos, maxNanos, points);
+    return longRows.split(allHeads.build().toArray(), minNanos, maxNanos, points);
   }
 
   @Override
@@ -314,6 +316,7 @@ final class BufferScan implements SourceScan {
     for (int member = (int) handle; member != NO_MEMBER; member = members.get(member + NEXT)) {
       findHeads(members.get(member + STREAM));
       for (int head : heads) {
+        guard.check();
         for (int address = head; address != RowLog.NO_ROW; ) {
           byte[] page = pages[RowLog.page(address)];
           int place = Arrays.binarySearch(times, RowLog.timestamp(page, RowLog.offset(address)));

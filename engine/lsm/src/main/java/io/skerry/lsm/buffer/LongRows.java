@@ -1,86 +1,93 @@
 package io.skerry.lsm.buffer;
 
 import io.skerry.lsm.scan.Stretch;
+import io.skerry.series.Holdings;
+import io.skerry.series.ScanGuard;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * Cuts one long series of a buffer into stretches. Rows link only backwards, so one walk over them
+ * Cuts the long series of a buffer into stretches. Rows link only backwards, so one walk over them
  * all notes where every chain stands at the end of each stretch, and a read resumes from there.
+ * Where that would cost the square of a series' length, its {@link RowsByTime} are cut instead.
  */
 final class LongRows {
-  private final byte[][] pages;
-  private final int[] fieldOfStream;
-  private final FoundRows found;
+  /** Of more chains, each stretch cannot keep a copy. */
+  private static final int CHAINS_MAX = 16 * Streams.CHAINS;
 
-  /** Reads one field of each of the series' streams. {@code found} is scratch space. */
-  LongRows(byte[][] pages, int[] fieldOfStream, FoundRows found) {
+  /** A stretch is read for each that ends within its times. On average they may be this many. */
+  private static final int READS_MAX = 4;
+
+  private final byte[][] pages;
+  private final FoundRows found;
+  private final ScanGuard guard;
+
+  /** Enough for two series, as the copies of an HA pair are read side by side. */
+  private final Holdings lists;
+
+  /** {@code found} is scratch space. */
+  LongRows(byte[][] pages, FoundRows found, ScanGuard guard) {
     this.pages = pages;
-    this.fieldOfStream = fieldOfStream;
     this.found = found;
+    this.guard = guard;
+    lists = new Holdings(guard, 2 * RowsByTime.LIST_BATCHES, () -> true);
   }
 
   /**
    * The stretches that have a row in an inclusive range of time, oldest write first.
    *
-   * @param heads the newest row of each chain of each stream, which this uses up
+   * @param heads the newest {@linkplain RowWalk#row row} of each chain of each of a series' streams
    */
-  List<Stretch> split(int[] heads, long minNanos, long maxNanos, int rowsEach) {
+  List<Stretch> split(long[] heads, long minNanos, long maxNanos, int rowsEach) {
+    RowWalk newest = RowWalk.from(heads, pages, guard);
     List<Stretch> stretches = new ArrayList<>();
-    for (int rows = rowsEach; rows == rowsEach; ) {
-      int[] start = heads.clone();
+    RowWalk walk = newest.copy();
+    int rows;
+    do {
+      RowWalk start = walk.copy();
       long first = Long.MAX_VALUE;
       long last = Long.MIN_VALUE;
-      for (rows = 0; rows < rowsEach; rows++) {
-        int address = stepBack(heads, newestChain(heads));
-        if (address == RowLog.NO_ROW) {
-          break;
-        }
-        long nanos = timestamp(address);
-        if (nanos >= minNanos && nanos <= maxNanos) {
-          first = Math.min(first, nanos);
-          last = Math.max(last, nanos);
+      for (rows = 0; rows < rowsEach && walk.next(); rows++) {
+        if (walk.isWithin(minNanos, maxNanos)) {
+          first = Math.min(first, walk.nanos());
+          last = Math.max(last, walk.nanos());
         }
       }
       if (first <= last) {
         stretches.add(new Stretch(first, last, reader(start, rows)));
       }
+    } while (rows == rowsEach && heads.length <= CHAINS_MAX);
+    return rows == rowsEach || areTangled(stretches)
+        ? new RowsByTime(newest, pages, found, lists, guard).split(minNanos, maxNanos, rowsEach)
+        : stretches.reversed();
+  }
+
+  private static boolean areTangled(List<Stretch> stretches) {
+    if (stretches.size() <= READS_MAX) {
+      return false;
     }
-    return stretches.reversed();
-  }
-
-  private static int newestChain(int[] heads) {
-    int newest = 0;
-    for (int chain = 1; chain < heads.length; chain++) {
-      newest = heads[chain] > heads[newest] ? chain : newest;
+    long[] ends = stretches.stream().mapToLong(Stretch::maxNanos).sorted().toArray();
+    long reads = 0;
+    for (Stretch stretch : stretches) {
+      reads += 1 + place(ends, stretch.maxNanos()) - place(ends, stretch.minNanos());
     }
-    return newest;
+    return reads > (long) READS_MAX * stretches.size();
   }
 
-  /** Returns a chain's head, and replaces it with the row before. */
-  private int stepBack(int[] heads, int chain) {
-    int address = heads[chain];
-    if (address != RowLog.NO_ROW) {
-      heads[chain] = RowLog.previous(pages[RowLog.page(address)], RowLog.offset(address));
-    }
-    return address;
+  private static int place(long[] ascending, long nanos) {
+    int found = Arrays.binarySearch(ascending, nanos);
+    return found >= 0 ? found : ~found;
   }
 
-  private long timestamp(int address) {
-    return RowLog.timestamp(pages[RowLog.page(address)], RowLog.offset(address));
-  }
-
-  /** Reads this many rows back from where the chains stand. */
-  private Stretch.Reader reader(int[] start, int rows) {
+  /** Reads this many rows back from where a walk stands. */
+  private Stretch.Reader reader(RowWalk start, int rows) {
     return (fromNanos, toNanos, weightMax, into) -> {
-      int[] heads = start.clone();
+      RowWalk walk = start.copy();
       found.clear();
-      for (int row = 0; row < rows; row++) {
-        int chain = newestChain(heads);
-        int address = stepBack(heads, chain);
-        long nanos = timestamp(address);
-        if (nanos >= fromNanos && nanos <= toNanos) {
-          found.add(address, fieldOfStream[chain / Streams.CHAINS]);
+      for (int row = 0; row < rows && walk.next(); row++) {
+        if (walk.isWithin(fromNanos, toNanos)) {
+          found.add(walk.current());
         }
       }
       return found.appendTo(into, pages, weightMax);

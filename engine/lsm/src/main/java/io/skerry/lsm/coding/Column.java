@@ -29,6 +29,20 @@ public final class Column {
   private long[] spareLongs = new long[0];
   private byte[] spareTags = new byte[0];
   private int size;
+  private final boolean keepsText;
+
+  public Column() {
+    this(true);
+  }
+
+  /** Unless it keeps text, every string that is read into it is empty. */
+  public Column(boolean keepsText) {
+    this.keepsText = keepsText;
+  }
+
+  public boolean keepsText() {
+    return keepsText;
+  }
 
   public int size() {
     return size;
@@ -105,7 +119,7 @@ public final class Column {
     int tag = reader.next();
     long number = reader.number();
     if (tag == Values.STRING) {
-      number = addText(source, reader.position() - (int) number, (int) number);
+      number = addText(source, reader.position() - (int) number, keepsText ? (int) number : 0);
     }
     tags[index] = (byte) tag;
     numbers[index] = number;

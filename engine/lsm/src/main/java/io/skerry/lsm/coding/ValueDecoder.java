@@ -17,7 +17,11 @@ public final class ValueDecoder {
   /** Adds the next string to the column's text, and returns its span. */
   public static long readText(BitReader in, Column column) {
     int offset = column.text().size();
-    return Column.textSpan(offset, in.readBytes(column.text()));
+    in.readBytes(column.text());
+    if (!column.keepsText()) {
+      column.text().setSize(offset);
+    }
+    return Column.textSpan(offset, column.text().size() - offset);
   }
 
   /** Fills in the values of {@code count} points that the column already has room for. */

@@ -27,6 +27,11 @@ public final class FileIndex {
   /** The objects of a listed label name. */
   static final int HEAP_PER_NAME = 64;
 
+  /** So much is kept of the name that a section starts at. The section has the rest. */
+  static final int SECTION_NAME_BYTES = 64;
+
+  private static final int HEAP_PER_SECTION = 96 + SECTION_NAME_BYTES;
+
   /** A metric of a file that lists them in its index. */
   record Metric(Slice name, Blocks blocks) {
     static final Comparator<Metric> BY_NAME = Comparator.comparing(Metric::name, Slice::compare);
@@ -73,7 +78,7 @@ public final class FileIndex {
         throw new MalformedException("page " + page + " has no valid length");
       }
     }
-    keys = stored.keys();
+    keys = detached(stored.keys());
     runs = stored.runs();
     if (!keys.keys().isWhole()
         || !keys.terms().isWhole()
@@ -83,10 +88,12 @@ public final class FileIndex {
       throw new MalformedException("a table has the wrong shape");
     }
     int offset = StoredIndex.FIRST_PAGE_OFFSET;
-    // The names are slices, which keep the stored index alive.
+    // The metrics' names are slices, which keep the stored index alive. The sections' are copied.
+    long sectionNameBytes =
+        stored.sections().stream().mapToLong(each -> each.firstName().length()).sum();
     long bytes =
         512
-            + 2L * storedBytes
+            + 2L * (storedBytes - sectionNameBytes)
             + 12L * pageOffsets.length
             + (long) HEAP_PER_NAME * keys.names().size();
     for (StoredIndex.Metric metric : stored.metrics()) {
@@ -96,8 +103,8 @@ public final class FileIndex {
       bytes += HEAP_PER_METRIC + blocks.heapBytes();
     }
     metrics.sort(Metric.BY_NAME);
-    sections = stored.sections();
-    bytes += 64L * sections.size();
+    sections = stored.sections().stream().map(FileIndex::shortened).toList();
+    bytes += (long) HEAP_PER_SECTION * sections.size();
     offset = sections.isEmpty() ? offset : sections.getFirst().offset();
 
     if (offset > indexOffset
@@ -107,6 +114,27 @@ public final class FileIndex {
     }
     chunksEndOffset = offset;
     heapBytes = bytes;
+  }
+
+  private static StoredIndex.Keys detached(StoredIndex.Keys keys) {
+    List<StoredIndex.Name> names =
+        keys.names().stream()
+            .map(
+                name ->
+                    new StoredIndex.Name(
+                        Slice.of(name.text().toArray()), name.leading(), name.inner()))
+            .toList();
+    return new StoredIndex.Keys(names, keys.keys(), keys.terms(), keys.postings());
+  }
+
+  private static StoredIndex.Section shortened(StoredIndex.Section section) {
+    return new StoredIndex.Section(
+        Slice.of(startOf(section.firstName()).toArray()), section.offset(), section.length());
+  }
+
+  /** As much of a name as is kept for a section. */
+  static Slice startOf(Slice name) {
+    return name.slice(0, Math.min(name.length(), SECTION_NAME_BYTES));
   }
 
   /** Decodes the directory of the metric whose blocks start at this offset. */
@@ -163,7 +191,8 @@ public final class FileIndex {
     return new Source() {
       @Override
       public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
-        return FileScan.open(FileIndex.this, pages, selection, guard);
+        return FileScan.open(
+            () -> new FileScan.Opened(FileIndex.this, pages, false), selection, guard);
       }
 
       @Override

@@ -1,5 +1,7 @@
 package io.skerry.lsm.file;
 
+import static java.util.Objects.requireNonNull;
+
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.SourceScan;
@@ -12,14 +14,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A scan of a file. A piece is a chunk, and its handle is its run above its values' position. After
  * a series' first few chunks, all the rest are one piece, its <em>tail</em>, so that the list of
  * pieces does not grow with the length of a series. A tail's handle is negative.
+ *
+ * <p>A read can span more files than it has memory to keep open. So only the {@link Readers} refer
+ * to the file's index and pages, and they may be let go between any two calls.
  */
-final class FileScan implements SourceScan {
+public final class FileScan implements SourceScan {
   /** Files are under 2 GiB. */
   private static final int POSITION_BITS = 34;
 
@@ -32,27 +38,43 @@ final class FileScan implements SourceScan {
   /** The readers' own arrays, and the pages that they hold on to. */
   private static final int READERS_HEAP_BYTES = 96 << 10;
 
-  private final FileIndex index;
-  private final PageSource pages;
+  /** What a scan takes without its readers. */
+  private static final int OWN_HEAP_BYTES = 1 << 10;
+
+  /**
+   * A file that is open.
+   *
+   * @param loaded whether its index was not cached, and so may well be evicted while it is held
+   */
+  public record Opened(FileIndex index, PageSource pages, boolean loaded) {}
+
+  private final Supplier<Opened> opener;
   private final ScanGuard guard;
   private final Selection selection;
+  private final int storedKeyCount;
+  private final boolean mayHaveCopies;
 
   /** The file's number for each selected key, or null if all are selected. */
   private final int @Nullable [] keys;
-
-  private final ChunkReader chunks;
-  private final KeyIndex keyIndex;
 
   /** Those of the metric that was listed last. */
   private final List<Tail> tails = new ArrayList<>();
 
   private final Reservation tailMemory;
-  private SelectedMetrics metrics;
+  private @Nullable Readers readers;
+
+  /** The batch's current metric, or null before its first. */
+  private @Nullable Slice metric;
+
   private int batchStart;
   private int batchEnd;
 
-  static Optional<SourceScan> open(
-      FileIndex index, PageSource pages, Selection selection, ScanGuard guard) {
+  /** Empty if nothing in the file is selected. The scan may open the file many times. */
+  public static Optional<SourceScan> open(
+      Supplier<Opened> opener, Selection selection, ScanGuard guard) {
+    Opened file = opener.get();
+    FileIndex index = file.index;
+    PageSource pages = file.pages;
     if (index.keyCount() == 0 || !new SelectedMetrics(index, pages, selection, guard).next()) {
       return Optional.empty();
     }
@@ -61,41 +83,61 @@ final class FileScan implements SourceScan {
     if (keys != null && keys.length == 0) {
       return Optional.empty();
     }
-    guard.reserve(Math.min(READERS_HEAP_BYTES, 4096L + index.pageOffset(index.pageCount())));
-    return Optional.of(new FileScan(index, pages, keyIndex, selection, guard, keys));
+    guard.reserve(OWN_HEAP_BYTES);
+    FileScan scan =
+        new FileScan(opener, selection, guard, index.keyCount(), keyIndex.mayHaveCopies(), keys);
+    scan.hold(file, keyIndex);
+    return Optional.of(scan);
   }
 
   private FileScan(
-      FileIndex index,
-      PageSource pages,
-      KeyIndex keyIndex,
+      Supplier<Opened> opener,
       Selection selection,
       ScanGuard guard,
+      int storedKeyCount,
+      boolean mayHaveCopies,
       int @Nullable [] keys) {
-    this.index = index;
-    this.pages = pages;
+    this.opener = opener;
     this.selection = selection;
     this.guard = guard;
+    this.storedKeyCount = storedKeyCount;
+    this.mayHaveCopies = mayHaveCopies;
     this.keys = keys;
-    this.keyIndex = keyIndex;
-    chunks = new ChunkReader(index, pages, guard);
-    metrics = new SelectedMetrics(index, pages, selection, guard);
     tailMemory = new Reservation(guard);
+  }
+
+  private Readers readers() {
+    if (readers != null) {
+      return readers;
+    }
+    guard.check();
+    Opened file = opener.get();
+    return hold(file, new KeyIndex(file.index, file.pages));
+  }
+
+  private Readers hold(Opened file, KeyIndex keyIndex) {
+    FileIndex index = file.index;
+    guard.hold(
+        Math.min(READERS_HEAP_BYTES, 4096L + index.pageOffset(index.pageCount())),
+        file.loaded ? index.heapBytes() : 0,
+        () -> readers = null);
+    readers = new Readers(file, keyIndex);
+    return readers;
   }
 
   @Override
   public boolean hasCopies() {
-    return keyIndex.mayHaveCopies() && SourceScan.super.hasCopies();
+    return mayHaveCopies && SourceScan.super.hasCopies();
   }
 
   @Override
   public int keyCount() {
-    return keys == null ? index.keyCount() : keys.length;
+    return keys == null ? storedKeyCount : keys.length;
   }
 
   @Override
   public int storedKeyCount() {
-    return index.keyCount();
+    return storedKeyCount;
   }
 
   @Override
@@ -105,7 +147,7 @@ final class FileScan implements SourceScan {
 
   @Override
   public void key(int number, String metric, SeriesKey into) {
-    StringCursor key = keyIndex.key(storedNumber(number));
+    StringCursor key = readers().keyIndex.key(storedNumber(number));
     into.set(metric, key.bytes(), 0, key.length());
   }
 
@@ -117,22 +159,35 @@ final class FileScan implements SourceScan {
   public void startBatch(int from, int to) {
     batchStart = from;
     batchEnd = to;
-    metrics = new SelectedMetrics(index, pages, selection, guard);
+    metric = null;
+    if (readers != null) {
+      readers.metrics = null;
+    }
   }
 
   @Override
   public @Nullable Slice nextMetric() {
-    return batchStart < batchEnd && metrics.next() ? metrics.name() : null;
+    if (batchStart == batchEnd) {
+      return null;
+    }
+    SelectedMetrics metrics = readers().metrics();
+    if (!metrics.next()) {
+      return null;
+    }
+    metric = Slice.of(metrics.name().toArray());
+    return metric;
   }
 
   @Override
   public void listPieces(PieceSink sink) {
-    Blocks blocks = metrics.blocks();
+    Slice name = requireNonNull(metric);
+    Readers open = readers();
+    open.listed = open.metrics().blocks();
     tails.clear();
     // A search for the latest point skips pieces by their times, so it wants each chunk apart.
     int chunksMax =
         selection.need() == Selection.Need.LATEST_NUMBER ? Integer.MAX_VALUE : CHUNKS_BEFORE_TAIL;
-    ChunkCursor cursor = chunks.cursor(blocks);
+    ChunkCursor cursor = open.listedChunks(name);
     for (int number = batchStart; number < batchEnd; number = firstFrom(number + 1, cursor.key())) {
       int key = storedNumber(number);
       cursor.seek(key, selection.minNanos());
@@ -140,7 +195,7 @@ final class FileScan implements SourceScan {
         if (listed == chunksMax) {
           tailMemory.growTo(TAIL_HEAP_BYTES * (tails.size() + 1L));
           sink.accept(number, ~tails.size(), selection.maxNanos());
-          tails.add(new Tail(blocks, key, cursor.times().minNanos()));
+          tails.add(new Tail(name, key, cursor.times().minNanos()));
           break;
         }
         sink.accept(number, handle(cursor), cursor.times().maxNanos());
@@ -179,7 +234,7 @@ final class FileScan implements SourceScan {
 
   private boolean readChunk(long handle, long fromNanos, long toNanos, int weightMax, Column into) {
     int run = (int) (handle >>> POSITION_BITS);
-    return chunks.read(run, handle & POSITION_MASK, fromNanos, toNanos, weightMax, into);
+    return readers().chunks.read(run, handle & POSITION_MASK, fromNanos, toNanos, weightMax, into);
   }
 
   @Override
@@ -187,7 +242,7 @@ final class FileScan implements SourceScan {
     if (handle < 0) {
       return tails.get((int) ~handle).split(points);
     }
-    TimeRuns times = chunks.times((int) (handle >>> POSITION_BITS));
+    TimeRuns times = readers().chunks.times((int) (handle >>> POSITION_BITS));
     return List.of(
         new Stretch(
             Math.max(times.minNanos(), selection.minNanos()),
@@ -195,21 +250,60 @@ final class FileScan implements SourceScan {
             (from, to, weightMax, into) -> readChunk(handle, from, to, weightMax, into)));
   }
 
+  private final class Readers {
+    private final Opened file;
+    final KeyIndex keyIndex;
+    final ChunkReader chunks;
+    @Nullable SelectedMetrics metrics;
+
+    /** Those of the metric that was listed last. */
+    @Nullable Blocks listed;
+
+    Readers(Opened file, KeyIndex keyIndex) {
+      this.file = file;
+      this.keyIndex = keyIndex;
+      chunks = new ChunkReader(file.index, file.pages, guard);
+    }
+
+    /** At the batch's current metric. */
+    SelectedMetrics metrics() {
+      if (metrics == null) {
+        metrics = metricsAt(metric);
+      }
+      return metrics;
+    }
+
+    ChunkCursor listedChunks(Slice name) {
+      if (listed == null) {
+        listed = metricsAt(name).blocks();
+      }
+      return chunks.cursor(listed);
+    }
+
+    private SelectedMetrics metricsAt(@Nullable Slice name) {
+      var found = new SelectedMetrics(file.index, file.pages, selection, guard);
+      if (name != null) {
+        found.resumeAt(name);
+      }
+      return found;
+    }
+  }
+
   /** One series' chunks from a time on, which are looked up each time they are read. */
   private final class Tail implements Stretch.Reader {
-    private final Blocks blocks;
+    private final Slice name;
     private final int key;
     private final long minNanos;
 
-    Tail(Blocks blocks, int key, long minNanos) {
-      this.blocks = blocks;
+    Tail(Slice name, int key, long minNanos) {
+      this.name = name;
       this.key = key;
       this.minNanos = minNanos;
     }
 
     @Override
     public boolean read(long fromNanos, long toNanos, int weightMax, Column into) {
-      ChunkCursor cursor = chunks.cursor(blocks);
+      ChunkCursor cursor = readers().listedChunks(name);
       for (cursor.seek(key, fromNanos); isAt(cursor, key, toNanos); cursor.nextUpTo(key)) {
         if (!readChunk(handle(cursor), fromNanos, toNanos, weightMax, into)) {
           return false;
@@ -222,7 +316,7 @@ final class FileScan implements SourceScan {
     List<Stretch> split(int points) {
       long maxNanos = selection.maxNanos();
       List<Stretch> stretches = new ArrayList<>();
-      ChunkCursor cursor = chunks.cursor(blocks);
+      ChunkCursor cursor = readers().listedChunks(name);
       cursor.seek(key, minNanos);
       while (isAt(cursor, key, maxNanos)) {
         long first = cursor.times().minNanos();

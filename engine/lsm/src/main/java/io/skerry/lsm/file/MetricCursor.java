@@ -6,13 +6,12 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.file.StoredIndex.Section;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 
 /**
  * Walks forward over a file's metrics, in ascending order of their names' bytes. A short list is in
  * the index, decoded. A long one is in sections in the pages, so that opening a file with millions
- * of metrics costs little, and finding one of them costs a page.
+ * of metrics costs little, and finding one of them mostly costs a page.
  *
  * <pre>
  * section = (shared:varint rest:sized offset:varint blocks:sized)*
@@ -74,9 +73,6 @@ sealed interface MetricCursor {
 
   /** The cursor over a long list. */
   final class InPages implements MetricCursor {
-    private static final Comparator<Section> BY_FIRST_NAME =
-        Comparator.comparing(Section::firstName, Slice::compare);
-
     private final FileIndex index;
     private final PageReader pages;
     private final ByteReader in = new ByteReader(Slice.EMPTY);
@@ -120,7 +116,7 @@ sealed interface MetricCursor {
     @Override
     public boolean find(Slice wanted) {
       int found =
-          Collections.binarySearch(index.sections(), new Section(wanted, 0, 0), BY_FIRST_NAME);
+          Collections.binarySearch(index.sections(), new Section(wanted, 0, 0), this::compare);
       int holder = found >= 0 ? found : -found - 2;
       if (holder > section) {
         enter(holder);
@@ -130,6 +126,18 @@ sealed interface MetricCursor {
         next();
       }
       return section >= 0 && name().equals(wanted);
+    }
+
+    /** Reads the listed section's first name if what the index keeps of it does not decide. */
+    private int compare(Section listed, Section wanted) {
+      int order = Slice.compare(listed.firstName(), FileIndex.startOf(wanted.firstName()));
+      if (order != 0 || listed.firstName().length() < FileIndex.SECTION_NAME_BYTES) {
+        return order;
+      }
+      ByteReader first = new ByteReader(Slice.EMPTY);
+      pages.bytesAt(listed.offset(), first);
+      first.readVarInt();
+      return Slice.compare(first.readSized(), wanted.firstName());
     }
 
     @Override

@@ -16,6 +16,9 @@ final class MetricListWriter {
 
   private static final int SECTION_BYTES = 8 << 10;
 
+  /** A section is this many times as long as what the index needs of the next one's first name. */
+  private static final int PER_INDEX_BYTE = 32;
+
   private final List<StoredIndex.Metric> inIndex = new ArrayList<>();
   private long inIndexBytes;
 
@@ -33,20 +36,20 @@ final class MetricListWriter {
     if (inIndexBytes <= IN_INDEX_BYTES_MAX) {
       inIndex.add(new StoredIndex.Metric(Slice.of(name), blocks));
     }
-    int shared = 0;
+    int shared = Arrays.mismatch(lastName, name);
+    int distinctBytes = shared + 1;
+    if (entries.size() - sectionStart >= Math.max(SECTION_BYTES, PER_INDEX_BYTE * distinctBytes)) {
+      endSection();
+    }
     if (entries.size() == sectionStart) {
-      firstName = Slice.of(name);
-    } else {
-      shared = Arrays.mismatch(lastName, name);
+      firstName = new Slice(name, 0, distinctBytes);
+      shared = 0;
     }
     entries.writeVarInt(shared);
     entries.writeSized(new Slice(name, shared, name.length - shared));
     entries.writeVarInt(offset);
     entries.writeSized(blocks);
     lastName = name;
-    if (entries.size() - sectionStart >= SECTION_BYTES) {
-      endSection();
-    }
   }
 
   private void endSection() {

@@ -2,6 +2,7 @@ package io.skerry.lsm.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
@@ -41,6 +42,17 @@ final class SelectedMetrics {
       guard.check();
     }
     return false;
+  }
+
+  /** Begins at a metric that an earlier walk with the same selection came to. */
+  void resumeAt(Slice name) {
+    if (!metrics.find(name)) {
+      throw new MalformedException("its metrics are out of order");
+    }
+    boolean passed = false;
+    while (required != null && !passed) {
+      passed = name.equals(Slice.of(required.next().getBytes(UTF_8)));
+    }
   }
 
   private boolean findRequired(Iterator<String> names) {

@@ -39,7 +39,11 @@ public record StoredIndex(
   /** A metric's name and its {@link Blocks}. The metrics' blocks come first, in this order. */
   public record Metric(Slice name, Slice blocks) {}
 
-  /** A part of the list of metrics, within one page. The sections follow the metrics' blocks. */
+  /**
+   * A part of the list of metrics, within one page. The sections follow the metrics' blocks.
+   *
+   * @param firstName or any start of it that sorts after the last name of the section before
+   */
   public record Section(Slice firstName, int offset, int length) {}
 
   /**

@@ -38,7 +38,13 @@ final class KeyBatches {
 
   private final int[] to;
   private final int[] firstNumber;
-  private final int keysPerSource;
+
+  /** A source's share of a batch: judged by one key, and lowered where others are longer. */
+  private final int keysPerSourceMax;
+
+  private final int batchBytes;
+  private int keysPerSource;
+  private boolean sorted;
 
   /** Whether there is one source, and none of its keys has a mark. */
   private final boolean alone;
@@ -65,10 +71,9 @@ final class KeyBatches {
     to = new int[scans.size()];
     firstNumber = new int[scans.size()];
     int keyBytes = BYTES_PER_KEY + keyOf(0, 0).length();
-    keysPerSource = Math.max(1, guard.batchBytes() / keyBytes / scans.size());
-    if (!alone && scans.stream().anyMatch(scan -> scan.keyCount() > keysPerSource)) {
-      scans.forEach(SourceScan::sortKeys);
-    }
+    batchBytes = guard.batchBytes();
+    keysPerSourceMax = Math.max(1, batchBytes / keyBytes / scans.size());
+    keysPerSource = keysPerSourceMax;
   }
 
   /** Starts the next batch in every source, or returns false at the end. */
@@ -77,19 +82,44 @@ final class KeyBatches {
     if (alone) {
       to[0] = Math.min(scans.getFirst().keyCount(), from[0] + keysPerSource);
     } else {
-      keys.clear();
-      numbers.clear();
-      marks.clear();
-      markNumbers.clear();
-      byte[] last = lastKey();
-      for (int source = 0; source < scans.size(); source++) {
-        numberKeys(source, last);
+      while (!numberKeys()) {
+        keysPerSource /= 2;
+      }
+      if (2 * keyBytes() < batchBytes) {
+        keysPerSource = Math.min(keysPerSourceMax, 2 * keysPerSource);
       }
     }
     for (int source = 0; source < scans.size(); source++) {
       scans.get(source).startBatch(from[source], to[source]);
     }
     return size() > 0;
+  }
+
+  /** Gathers a batch, or returns false if its keys prove too long for so many. */
+  private boolean numberKeys() {
+    if (!sorted && !isAllInOneBatch()) {
+      scans.forEach(SourceScan::sortKeys);
+      sorted = true;
+    }
+    keys.clear();
+    numbers.clear();
+    marks.clear();
+    markNumbers.clear();
+    byte[] last = lastKey();
+    for (int source = 0; source < scans.size(); source++) {
+      if (!numberKeys(source, last)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isAllInOneBatch() {
+    return scans.stream().allMatch(scan -> scan.keyCount() <= keysPerSource);
+  }
+
+  private long keyBytes() {
+    return keys.start(keys.size());
   }
 
   /** The highest key up to which no source has more than its share, or null if the rest fits. */
@@ -106,7 +136,7 @@ final class KeyBatches {
     return last;
   }
 
-  private void numberKeys(int source, byte @Nullable [] last) {
+  private boolean numberKeys(int source, byte @Nullable [] last) {
     guard.check();
     to[source] = endOf(source, last);
     long listBytes = IntList.heapBytesToHold(numbers.size() + to[source] - from[source]);
@@ -117,6 +147,9 @@ final class KeyBatches {
       keyOf(source, at);
       // Sources mostly have the same keys in the same order, and comparing is quicker than hashing.
       if (!isKey(++number)) {
+        if (keysPerSource > 1 && keyBytes() > 2L * batchBytes) {
+          return false;
+        }
         keyMemory.growTo(keys.heapBytesToAdd(key.length()));
         number = keys.intern(key.bytes(), key.offset(), key.offset() + key.length());
       }
@@ -127,6 +160,7 @@ final class KeyBatches {
         markNumbers.add(marks.intern(key.bytes(), mark, mark + markLength));
       }
     }
+    return true;
   }
 
   private boolean isKey(int number) {

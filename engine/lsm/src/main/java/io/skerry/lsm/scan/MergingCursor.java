@@ -59,7 +59,7 @@ public final class MergingCursor implements SeriesCursor {
 
   private final Pieces pieces;
   private final IntList chain = new IntList();
-  private final Column column = new Column();
+  private final Column column;
   private final SeriesKey key = new SeriesKey();
   private final Points points = new Points();
 
@@ -193,6 +193,7 @@ public final class MergingCursor implements SeriesCursor {
     need = selection.need();
     amongCopies = hasCopies ? selection : null;
     markMemory = new Reservation(guard);
+    column = new Column(guard.wantsText());
     margins = new Margins(guard);
     this.guard = guard;
     batches = new KeyBatches(scans, hasCopies, guard);

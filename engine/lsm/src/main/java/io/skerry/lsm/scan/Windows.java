@@ -19,6 +19,9 @@ final class Windows {
   /** The heap that a stretch takes, counted in points. */
   private static final int STRETCH_WEIGHT = 3;
 
+  /** More than the longest string weighs. */
+  private static final int ONE_TIME_WEIGHT = 50_000;
+
   /** Oldest write first. */
   private final List<Stretch> stretches;
 
@@ -105,11 +108,21 @@ final class Windows {
       } else if (!rewritten) {
         // One time was written very often, so no shorter window would be lighter.
         rewritten = true;
-      } else {
+      } else if (weightMax < ONE_TIME_WEIGHT || firstNanos() >= toNanos) {
         // Long strings.
         weightMax = Math.multiplyExact(weightMax, 2);
+      } else {
+        // The weight is that of erased points, whose times are not known.
+        toNanos = firstNanos() + ((toNanos - firstNanos()) >>> 1);
       }
     }
+  }
+
+  /** No point of the current window is earlier. */
+  private long firstNanos() {
+    return Math.max(
+        fromNanos,
+        active.stream().mapToLong(index -> stretches.get(index).minNanos()).min().orElseThrow());
   }
 
   /** If the points are often {@code rewritten}, drops the losers after each stretch. */
@@ -126,6 +139,7 @@ final class Windows {
         return false;
       } else if (rewritten) {
         into.resolve();
+        into.dropUnusedText(0, 0);
       }
     }
     return true;

@@ -8,6 +8,7 @@ import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.Cardinality;
 import io.skerry.query.protocol.ReadMessage.Progress;
+import io.skerry.series.Holdings;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -77,8 +78,8 @@ final class ScanWorker implements ScanGuard {
   /** What the store has reserved for the open cursor. */
   private long cursorBytes;
 
-  /** The part of that which is also in a cache. */
-  private long cachedBytes;
+  /** The part of that which the cursor can do without. */
+  private final Holdings holdings = new Holdings(this, 1, this::isMemoryShort);
 
   /** Tells the scheduler that the running slice waits for the object store. */
   private Runnable onFetch = () -> {};
@@ -165,7 +166,7 @@ final class ScanWorker implements ScanGuard {
     budget.check();
     if (!job.admitted) {
       long work = readWork + (collector == null ? 0 : collector.work());
-      job.checkLength(work, job.pastGlance ? work : expectedWork(), cachedBytes);
+      job.checkLength(work, job.pastGlance ? work : expectedWork(), holdings.cachedBytes());
     }
     if (onHeavy != null && job.heavy) {
       onHeavy.run();
@@ -197,9 +198,18 @@ final class ScanWorker implements ScanGuard {
   }
 
   @Override
-  public void reserveCached(long bytes) {
-    reserve(bytes);
-    cachedBytes += bytes;
+  public void hold(long bytes, long cachedBytes, Runnable letGo) {
+    holdings.hold(bytes, cachedBytes, letGo);
+  }
+
+  /** The budget is that of all the scan's workers. */
+  private boolean isMemoryShort() {
+    return budget.reservedBytes() > budget.bytesMax() / 4;
+  }
+
+  @Override
+  public boolean wantsText() {
+    return job.streamsPoints();
   }
 
   @Override
@@ -256,8 +266,8 @@ final class ScanWorker implements ScanGuard {
 
   /** Gives back what the store reserved for a cursor that is now closed. */
   void releaseCursor() {
+    holdings.clear();
     release(cursorBytes);
-    cachedBytes = 0;
   }
 
   private Collector collector() {

@@ -1,0 +1,85 @@
+package io.skerry.lsm;
+
+import io.skerry.series.Holdings;
+import io.skerry.series.ScanGuard;
+
+/** Keeps the account that a storage node keeps for a query, and counts its checks. */
+final class LimitedGuard implements ScanGuard {
+  private static final int BYTES_PER_POINT = 40;
+
+  private final long bytesMax;
+  private final int partPoints;
+  private final boolean wantsText;
+  private final Holdings holdings = new Holdings(this, 1, this::isMemoryShort);
+  private long reservedBytes;
+  private int admittedPoints;
+  private long checks;
+
+  private LimitedGuard(long bytesMax, int partPoints, boolean wantsText) {
+    this.bytesMax = bytesMax;
+    this.partPoints = partPoints;
+    this.wantsText = wantsText;
+  }
+
+  static LimitedGuard export(long bytesMax, int partPoints) {
+    return new LimitedGuard(bytesMax, partPoints, true);
+  }
+
+  static LimitedGuard promQl(long bytesMax) {
+    return new LimitedGuard(bytesMax, Integer.MAX_VALUE, false);
+  }
+
+  long checks() {
+    return checks;
+  }
+
+  private boolean isMemoryShort() {
+    return reservedBytes > bytesMax / 4;
+  }
+
+  @Override
+  public void check() {
+    checks++;
+  }
+
+  @Override
+  public void reserve(long bytes) {
+    reservedBytes += bytes;
+    if (reservedBytes > bytesMax) {
+      throw new AssertionError("refused: the read needs more than " + bytesMax + " bytes");
+    }
+  }
+
+  @Override
+  public void release(long bytes) {
+    reservedBytes -= bytes;
+  }
+
+  @Override
+  public void hold(long bytes, long cachedBytes, Runnable letGo) {
+    holdings.hold(bytes, cachedBytes, letGo);
+  }
+
+  @Override
+  public void admitPoints(int count) {
+    if (count > admittedPoints) {
+      reserve((long) BYTES_PER_POINT * (count - admittedPoints));
+      admittedPoints = count;
+    }
+  }
+
+  @Override
+  public int partPoints() {
+    return partPoints;
+  }
+
+  @Override
+  public boolean wantsText() {
+    return wantsText;
+  }
+
+  @Override
+  public int batchBytes() {
+    return (int) (bytesMax / 64);
+  }
+}
