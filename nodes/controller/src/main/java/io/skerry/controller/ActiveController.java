@@ -332,7 +332,7 @@ final class ActiveController implements ControllerNode.Duty {
     }
     regions.touchAll(node.involved);
     drainer.onChange(node);
-    if (node.usable()) {
+    if (node.usable() || (node.up() && node.record.drained())) {
       regionKeeper.retryWanting();
     }
     actSoon();

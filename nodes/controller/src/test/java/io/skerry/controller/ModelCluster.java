@@ -97,6 +97,13 @@ final class ModelCluster {
     }
   }
 
+  /** The next active controller has nothing in memory. */
+  void restartControllers() {
+    List<SimHost> hosts = world.hosts(Role.CONTROLLER);
+    hosts.forEach(SimHost::kill);
+    hosts.forEach(this::start);
+  }
+
   void crash(String node) {
     crashed.add(node);
     world.after(Duration.ZERO, world.host(node)::kill);

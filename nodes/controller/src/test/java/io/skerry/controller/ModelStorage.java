@@ -90,6 +90,7 @@ final class ModelStorage implements StorageLink.Listener {
   final StorageLink link;
   final Map<Integer, RegionOrder> orders = new TreeMap<>();
   boolean declining;
+  boolean opensNothing;
   boolean replaysSlowly;
   boolean logSilent;
   boolean backlogged;
@@ -141,6 +142,7 @@ final class ModelStorage implements StorageLink.Listener {
         orders.remove(id);
       }
       case RegionOrder.Follow _ -> link.report(RegionReport.of(id, Phase.FOLLOWING, 0));
+      case RegionOrder.Lead _ when opensNothing -> {}
       case RegionOrder.Lead lead when lead.from().isEmpty() -> region.claim(lead.epoch());
       case RegionOrder.Lead lead when declining ->
           link.report(RegionReport.declined(id, lead.epoch(), "no room"));

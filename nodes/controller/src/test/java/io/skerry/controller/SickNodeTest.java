@@ -83,6 +83,35 @@ class SickNodeTest {
   }
 
   @Test
+  void aSickNodeIsNoTakerForADrain() {
+    leaveOnlyS1Well();
+    assertThat(cluster.call(new AdminRequest.Drain("s1")).toString())
+        .contains("CONFLICT", "there are 0", "is sick: it cannot use the object store");
+    assertThat(cluster.stateOf("s1")).isEqualTo("up");
+  }
+
+  @Test
+  void regionsThatCannotOpenOnASickNodeGoToADrainedOne() {
+    assertThat(cluster.call(new AdminRequest.Drain("s8"))).isEqualTo(new AdminReply.Done());
+    cluster.world.host("s8").kill();
+    leaveOnlyS1Well();
+    cluster.storage.values().forEach(node -> node.opensNothing = true);
+    cluster.world.host("s1").kill();
+    cluster.run(5_000);
+    cluster.start(cluster.world.host("s8"));
+    cluster.awaitServed(5_000);
+  }
+
+  private void leaveOnlyS1Well() {
+    List<String> others =
+        cluster.storage.keySet().stream()
+            .filter(node -> !node.equals("s1") && cluster.world.host(node).running())
+            .toList();
+    others.forEach(node -> cutOff(node, true));
+    others.forEach(this::awaitEmpty);
+  }
+
+  @Test
   void aBacklogOnALinkLikeTheOthersIsNoSickness() {
     long epochs = cluster.epochs();
     cluster.storage.keySet().forEach(node -> store.limitUploads(node, 300_000));

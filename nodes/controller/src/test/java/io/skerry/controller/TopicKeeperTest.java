@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.cluster.Splits;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.LogLink;
 import io.skerry.control.admin.AdminReply;
@@ -13,6 +15,7 @@ import io.skerry.control.admin.Problem;
 import io.skerry.control.wire.TopicStatus;
 import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.SimWorld;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,6 +31,7 @@ class TopicKeeperTest {
   private static final class Topic {
     final List<String> voters = new ArrayList<>();
     final List<String> learners = new ArrayList<>();
+    final List<String> leaving = new ArrayList<>();
     String leader = "";
   }
 
@@ -36,6 +40,8 @@ class TopicKeeperTest {
   private int steps;
   private String lagging = "";
   private boolean handsOver = true;
+  private boolean storesRemovals = true;
+  private IntPredicate stalled = _ -> false;
   private long bytesPerSecond;
 
   TopicKeeperTest() {
@@ -190,6 +196,68 @@ class TopicKeeperTest {
   }
 
   @Test
+  void aDrainWaitsUntilEachRemovalIsStored() {
+    addLogNode("a2");
+    cluster.run(1_000);
+    storesRemovals = false;
+    var drain = cluster.send(new AdminRequest.Drain("a1"));
+    cluster.await("the removals", 60_000, () -> held("a1") == 0);
+    cluster.run(5_000);
+    assertThat(drain.reply).isNull();
+    assertThat(cluster.stateOf("a1")).isEqualTo("draining");
+    topics.forEach(topic -> topic.leaving.clear());
+    assertThat(cluster.finish(drain)).isEqualTo(new AdminReply.Done());
+  }
+
+  @Test
+  void topicsThatAreDroppedAsTheyMoveHoldUpNoOthers() throws IOException {
+    addLogNode("a2");
+    cluster.run(1_000);
+    stalled = topic -> topic >= 1 && topic <= 4;
+    var drain = cluster.send(new AdminRequest.Drain("a1"));
+    cluster.run(15_000);
+    assertThat(topics.get(5).voters).contains("a1");
+    recordSplits(List.of(1, 2, 3, 4), List.of("a2", "b1", "c0"));
+    assertThat(cluster.finish(drain)).isEqualTo(new AdminReply.Done());
+    assertThat(topics.get(5).voters).doesNotContain("a1");
+  }
+
+  @Test
+  void aNewControllerCallsNoLogNodeEmptyBeforeItKnowsEveryTopic() throws IOException {
+    addLogNode("a2");
+    addLogNode("b2");
+    cluster.run(1_000);
+    stalled = _ -> true;
+    recordSplits(List.of(0), List.of("a2", "b2", "c0"));
+    cluster.world.host("b2").kill();
+    cluster.world.store().failGets(key -> key.startsWith(SettingsStore.PREFIX));
+    cluster.restartControllers();
+    var drain = cluster.send(new AdminRequest.Drain("a2"));
+    cluster.run(5_000);
+    var forget = cluster.send(new AdminRequest.Forget("b2"));
+    cluster.run(2_000);
+    assertThat(cluster.stateOf("a2")).isEqualTo("draining");
+    assertThat(drain.reply).isNull();
+    assertThat(forget.reply).isNull();
+
+    cluster.world.store().failGets(_ -> false);
+    assertThat(cluster.finish(forget).toString()).contains("b2 still has");
+    stalled = _ -> false;
+    assertThat(cluster.finish(drain)).isEqualTo(new AdminReply.Done());
+    assertThat(held("a2")).isZero();
+  }
+
+  /** Stores finished splits, whose children are in one new topic. */
+  private void recordSplits(List<Integer> parents, List<String> founders) throws IOException {
+    Topic added = new Topic();
+    added.voters.addAll(founders);
+    added.leader = founders.getLast();
+    topics.add(added);
+    Splits splits = Splits.NONE.beginning(parents, List.of(founders)).finishing(parents);
+    SettingsStore.update(cluster.world.store(), stored -> stored.with(Splits.SETTING, splits));
+  }
+
+  @Test
   void replacesADeadNodeAfterAWaitAndMendsTheZonesLater() {
     cluster.world.host("c0").kill();
     addLogNode("a2");
@@ -280,7 +348,7 @@ class TopicKeeperTest {
     @Override
     public List<TopicStatus> topics() {
       List<TopicStatus> replicas = new ArrayList<>();
-      for (int i = 0; i < TOPICS; i++) {
+      for (int i = 0; i < topics.size(); i++) {
         Topic topic = topics.get(i);
         List<String> alive =
             topic.voters.stream().filter(node -> cluster.world.host(node).running()).toList();
@@ -288,7 +356,17 @@ class TopicKeeperTest {
           boolean leader = topic.leader.equals(id);
           replicas.add(
               new TopicStatus(
-                  i, steps, leader, topic.voters, topic.learners, alive, 0, List.of(), "", leader));
+                  i,
+                  steps,
+                  leader,
+                  topic.voters,
+                  topic.learners,
+                  alive,
+                  0,
+                  List.of(),
+                  "",
+                  leader,
+                  topic.leaving));
         }
       }
       return replicas;
@@ -301,7 +379,7 @@ class TopicKeeperTest {
       assertThat(wanted).hasSize(3).doesNotHaveDuplicates();
       String missing =
           wanted.stream().filter(node -> !topic.voters.contains(node)).findFirst().orElse("");
-      if (!topic.leader.equals(id) || topic.learners.retainAll(wanted)) {
+      if (stalled.test(number) || !topic.leader.equals(id) || topic.learners.retainAll(wanted)) {
         return;
       } else if (topic.learners.remove(missing)) {
         topic.voters.add(missing);
@@ -310,6 +388,9 @@ class TopicKeeperTest {
       } else if (!wanted.contains(id)) {
         topic.leader = wanted.getFirst();
       } else {
+        topic.voters.stream()
+            .filter(voter -> !storesRemovals && !wanted.contains(voter))
+            .forEach(topic.leaving::add);
         topic.voters.retainAll(wanted);
       }
       steps++;

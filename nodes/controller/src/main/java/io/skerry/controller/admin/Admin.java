@@ -3,6 +3,7 @@ package io.skerry.controller.admin;
 import static io.skerry.controller.cluster.Refusals.conflict;
 import static io.skerry.controller.cluster.Refusals.unknown;
 import static io.skerry.controller.cluster.Refusals.unknownRegion;
+import static java.util.stream.Collectors.joining;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
@@ -38,6 +39,7 @@ public final class Admin {
   private static final int MAX_WAITING = 8192;
   private static final int MAX_FLUSHES = 64;
   private static final int REMEMBERED_ANSWERS = 8192;
+  private static final int AILMENTS_TOLD = 3;
   private static final int TIMEOUT_SECONDS = 600;
 
   private record Waiting(Address gateway, long startedAt) {}
@@ -287,20 +289,34 @@ public final class Admin {
     } else if (!drained) {
       roster.setDrained(node, false, () -> answer(id, new AdminReply.Done()));
     } else {
-      int needed = node.role() == Role.LOG ? ClusterSpec.REPLICAS : 1;
-      long others =
-          roster.withRole(node.role()).stream()
-              .filter(other -> !other.equals(node) && !other.down() && !other.evacuating())
-              .count();
-      if (others < needed && !Views.empty(node, views.topics())) {
-        answer(
-            id,
-            conflict(
-                "draining %s needs %s other %s node(s) up and not drained, and there are %s"
-                    .formatted(name, needed, node.role().label(), others)));
-      } else {
-        roster.setDrained(node, true, () -> drains.put(id, node));
-      }
+      drain(id, node);
+    }
+  }
+
+  private void drain(long id, Member node) {
+    int needed = node.role() == Role.LOG ? ClusterSpec.REPLICAS : 1;
+    List<Member> others =
+        roster.withRole(node.role()).stream().filter(other -> !other.equals(node)).toList();
+    long takers = others.stream().filter(Member::usable).count();
+    if (takers >= needed || views.empty(node, views.topics())) {
+      roster.setDrained(node, true, () -> drains.put(id, node));
+    } else if (!views.knowsWhatItHolds(node, views.topics())) {
+      awaitTopics(id);
+    } else if (others.stream().anyMatch(Admin::undecided)) {
+      // This controller has only just taken over. The gateway will ask again.
+      waiting.remove(id);
+    } else {
+      String ailments =
+          others.stream()
+              .filter(other -> other.up() && !other.usable() && !other.ailment().isEmpty())
+              .limit(AILMENTS_TOLD)
+              .map(other -> "; " + other.ailment())
+              .collect(joining());
+      answer(
+          id,
+          conflict(
+              "draining %s needs %s other %s node(s) up and not drained, and there are %s%s"
+                  .formatted(node.id(), needed, node.role().label(), takers, ailments)));
     }
   }
 
@@ -310,10 +326,21 @@ public final class Admin {
       answer(id, unknown("there is no node " + name));
     } else if (!node.down()) {
       answer(id, conflict(name + " is not down"));
-    } else if (!Views.empty(node, views.topics())) {
+    } else if (!views.knowsWhatItHolds(node, views.topics())) {
+      awaitTopics(id);
+    } else if (!views.empty(node, views.topics())) {
       answer(id, conflict(name + " still has regions or replicas that no other node has taken"));
     } else {
       roster.forget(node, () -> answer(id, new AdminReply.Done()));
+    }
+  }
+
+  private void awaitTopics(long id) {
+    if (views.topics().anyBlocked()) {
+      answer(id, new Failed(Failed.Kind.UNAVAILABLE, "no replica of some log topic answers"));
+    } else {
+      // This controller has only just taken over. The gateway will ask again.
+      waiting.remove(id);
     }
   }
 
@@ -321,7 +348,7 @@ public final class Admin {
     boolean known = node.role() != Role.LOG || topics.allLed();
     if (!node.record.drained()) {
       answer(id, conflict(node.id() + " was undrained before it was empty"));
-    } else if (known && Views.empty(node, topics)) {
+    } else if (known && views.empty(node, topics)) {
       answer(id, new AdminReply.Done());
     }
   }

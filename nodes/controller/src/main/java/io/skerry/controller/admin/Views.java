@@ -170,9 +170,17 @@ public final class Views {
     return topics.ids().mapToObj(topic -> topics.view(topic, waits.topicMicros(topic))).toList();
   }
 
-  /** Whether a node holds no region or replica. */
-  static boolean empty(Member node, Topics topics) {
-    return node.involved.isEmpty() && node.leads.isEmpty() && topics.replicasOn(node) == 0;
+  /** Whether a node is known to hold no region or replica. */
+  boolean empty(Member node, Topics topics) {
+    return node.involved.isEmpty()
+        && node.leads.isEmpty()
+        && topics.heldBy(node) == 0
+        && knowsWhatItHolds(node, topics);
+  }
+
+  /** A log node may be in a topic that this controller has yet to read of, or to hear from. */
+  boolean knowsWhatItHolds(Member node, Topics topics) {
+    return node.role() != Role.LOG || (regions.layoutLoaded() && topics.allHeard());
   }
 
   /** Sets the cluster's gauges, or zeroes them when this controller cannot speak for it. */
@@ -274,7 +282,7 @@ public final class Views {
         node.zone(),
         node.address().toString(),
         log ? topics.ledBy(node) : regionsLed,
-        log ? topics.replicasOn(node) - topics.ledBy(node) : node.follows.size(),
+        log ? topics.heldBy(node) - topics.ledBy(node) : node.follows.size(),
         outage
             ? Math.min(storage.bytesPerSecond(), unblockedRate(node, topics))
             : storage.bytesPerSecond(),

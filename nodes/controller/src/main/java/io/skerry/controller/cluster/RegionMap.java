@@ -33,6 +33,7 @@ public final class RegionMap {
   private final Map<Integer, Region> live = new TreeMap<>();
   private final Set<Region> dirty = new LinkedHashSet<>();
   private RegionLayout layout;
+  private boolean layoutLoaded;
 
   public RegionMap(
       RegionLayout layout,
@@ -68,9 +69,18 @@ public final class RegionMap {
     return live.values();
   }
 
-  /** Outdated until the cluster's settings have been read. */
+  /** Outdated until it is {@link #layoutLoaded}. */
   public RegionLayout layout() {
     return layout;
+  }
+
+  /** Whether the layout is from settings that were read since this controller took over. */
+  public boolean layoutLoaded() {
+    return layoutLoaded;
+  }
+
+  public void onLayoutLoaded() {
+    layoutLoaded = true;
   }
 
   /** Adds the regions that splits have begun, and lets go of those that they have finished with. */

@@ -26,6 +26,7 @@ public final class Topics {
   private final List<List<String>> waiting = new ArrayList<>();
   private final List<List<Member>> following = new ArrayList<>();
   private final Map<String, Integer> replicaCounts = new HashMap<>();
+  private final Map<String, Integer> leavingCounts = new HashMap<>();
   private final Map<String, Integer> leadCounts = new HashMap<>();
   private final Set<String> joined = new HashSet<>();
   private final Set<String> unheard = new HashSet<>();
@@ -58,6 +59,10 @@ public final class Topics {
     for (int topic = 0; topic < count(); topic++) {
       Stream.concat(voters(topic).stream(), learners(topic).stream())
           .forEach(id -> replicaCounts.merge(id, 1, Integer::sum));
+      TopicStatus status = newest[topic];
+      if (status != null) {
+        status.leaving().forEach(id -> leavingCounts.merge(id, 1, Integer::sum));
+      }
       Member leader = leaders[topic];
       if (leader != null) {
         leadCounts.merge(leader.id(), 1, Integer::sum);
@@ -72,6 +77,10 @@ public final class Topics {
 
   public IntStream ids() {
     return layout.liveTopics();
+  }
+
+  public boolean has(int topic) {
+    return layout.hasTopic(topic);
   }
 
   public @Nullable Member leader(int topic) {
@@ -101,10 +110,8 @@ public final class Topics {
     if (topic >= count()) {
       return false;
     }
-    // Replicas name no voters until the first leader has committed them.
-    List<String> members = voters(topic).isEmpty() ? layout.founders(topic) : voters(topic);
     return inUse.test(topic)
-        || members.stream()
+        || voters(topic).stream()
             .filter(joined::contains)
             .allMatch(id -> serves(topic) && inSync(topic).contains(id));
   }
@@ -122,9 +129,15 @@ public final class Topics {
     return ids().allMatch(topic -> leaders[topic] != null);
   }
 
+  /** Whether some replica of each topic has said who its members are. */
+  public boolean allHeard() {
+    return ids().allMatch(topic -> newest[topic] != null);
+  }
+
+  /** The founders stand in while no replica names any, as before an added topic's birth. */
   public List<String> voters(int topic) {
     TopicStatus status = newest[topic];
-    return status != null
+    return status != null && !status.voters().isEmpty()
         ? status.voters()
         : layout.hasTopic(topic) ? layout.founders(topic) : List.of();
   }
@@ -159,6 +172,11 @@ public final class Topics {
 
   public int replicasOn(Member node) {
     return replicaCounts.getOrDefault(node.id(), 0);
+  }
+
+  /** Its replicas, with those whose removal may still be called off. */
+  public int heldBy(Member node) {
+    return replicasOn(node) + leavingCounts.getOrDefault(node.id(), 0);
   }
 
   public int ledBy(Member node) {

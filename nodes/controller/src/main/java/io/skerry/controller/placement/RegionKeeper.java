@@ -110,6 +110,9 @@ public final class RegionKeeper {
       // replay,
       // and a slow one holds up every shuffled write meanwhile.
       failOver(region, wellHeir(region, placer), Reason.SICK);
+    } else if (leader.health.relieved() && !region.served() && drainedHeir() != null) {
+      // It cannot open where it is.
+      failOver(region, drainedHeir(), Reason.SICK);
     } else if (leader.health.sick()
         && holder != null
         && region.served()
@@ -157,6 +160,14 @@ public final class RegionKeeper {
             Comparator.comparing((Member node) -> !follows(node, region))
                 .thenComparing(node -> node.health.relieved())
                 .thenComparingInt(node -> node.leads.size()))
+        .orElse(null);
+  }
+
+  private @Nullable Member drainedHeir() {
+    return roster.withRole(Role.STORAGE).stream()
+        .filter(node -> node.up() && node.record.drained() && node.ailment().isEmpty())
+        .filter(node -> node.process != null && node.process.reported() && !node.process.leaving)
+        .min(Comparator.comparingInt(node -> node.leads.size()))
         .orElse(null);
   }
 

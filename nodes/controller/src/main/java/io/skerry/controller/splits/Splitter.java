@@ -317,6 +317,9 @@ public final class Splitter {
       inherited.removeIf(
           child -> regions.layout().parent(child).stream().allMatch(regions.layout()::isRetired));
     }
+    if (settings.loaded()) {
+      regions.onLayoutLoaded();
+    }
   }
 
   /**

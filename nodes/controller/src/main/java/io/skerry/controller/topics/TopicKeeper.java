@@ -163,7 +163,9 @@ public final class TopicKeeper {
         voters.size() == goal.size()
             && voters.containsAll(ids(goal))
             && topics.learners(topic).isEmpty();
-    return !met && goal.stream().allMatch(node -> node.usable() || voters.contains(node.id()));
+    return topics.has(topic)
+        && !met
+        && goal.stream().allMatch(node -> node.usable() || voters.contains(node.id()));
   }
 
   private void expect(Topics topics, int topic, List<Member> goal) {

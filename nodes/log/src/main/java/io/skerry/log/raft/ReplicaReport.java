@@ -31,6 +31,8 @@ record ReplicaReport(Replica replica, Phase phase) {
   TopicStatus status(Membership shown) {
     int topic = replica.log().topic();
     LogStore store = replica.host().store();
+    StoredMembership stored = replica.stored();
+    List<String> kept = stored == null ? List.of() : stored.membership().members();
     return new TopicStatus(
         topic,
         replica.log().term(),
@@ -43,6 +45,7 @@ record ReplicaReport(Replica replica, Phase phase) {
         store.retainedBytes(topic),
         store.pinnedBy(topic),
         waiting(),
-        phase instanceof Leader && phase.waiting().isEmpty());
+        phase instanceof Leader && phase.waiting().isEmpty(),
+        kept.stream().filter(id -> !shown.members().contains(id)).toList());
   }
 }

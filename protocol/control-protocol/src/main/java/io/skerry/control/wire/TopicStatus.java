@@ -11,6 +11,8 @@ import java.util.List;
  * @param pinnedBy the regions whose unflushed entries keep the log from trimming, worst first
  * @param waiting why this replica cannot take part yet; empty if it does
  * @param serving whether it leads and takes requests, which a leader with a doubtful log does not
+ * @param leaving nodes that this configuration leaves out and the object store's does not yet. They
+ *     are members again if the change is called off.
  */
 public record TopicStatus(
     int topic,
@@ -22,4 +24,5 @@ public record TopicStatus(
     long retainedBytes,
     List<Integer> pinnedBy,
     String waiting,
-    boolean serving) {}
+    boolean serving,
+    List<String> leaving) {}
