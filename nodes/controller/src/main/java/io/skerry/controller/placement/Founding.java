@@ -1,6 +1,7 @@
 package io.skerry.controller.placement;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Region;
@@ -44,7 +45,18 @@ public final class Founding {
     this.roster = roster;
     this.regions = regions;
     this.queue = queue;
-    placed = regions.all().stream().noneMatch(region -> region.placement.leader().isEmpty());
+    placed = allPlaced();
+  }
+
+  /** The children of a split that is under way are the splitter's to place. */
+  private boolean allPlaced() {
+    RegionLayout layout = regions.layout();
+    return regions.all().stream()
+        .filter(region -> region.placement.leader().isEmpty())
+        .allMatch(
+            region ->
+                region.id < layout.idLimit()
+                    && layout.parent(region.id).stream().anyMatch(layout::isLive));
   }
 
   /** The lull that ends the arrival of storage nodes: 0.5 s, rising to 10 s for a large cluster. */
@@ -60,6 +72,13 @@ public final class Founding {
     if (!placed && !first.isEmpty()) {
       placeSome();
       return;
+    }
+    if (!placed) {
+      // Until the settings are read, a region that a split has retired looks like one to place.
+      if (!regions.layoutLoaded()) {
+        return;
+      }
+      placed = allPlaced();
     }
     if (placed && around.ticks().now() >= openUntil) {
       return;
