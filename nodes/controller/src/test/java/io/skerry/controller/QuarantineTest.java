@@ -3,6 +3,7 @@ package io.skerry.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminReply.RegionView;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.controller.process.ControllerSettings;
@@ -69,6 +70,38 @@ class QuarantineTest {
     cluster.poisoned.clear();
     cluster.call(new AdminRequest.Move(0, cluster.leader(0)));
     assertThat(held(cluster)).extracting(RegionView::id).doesNotContain(0);
+  }
+
+  @Test
+  void theOnlyNodeTriesTheHoldsOfAnEarlierController() {
+    var cluster = ModelCluster.running(1, 8, 1, ControllerSettings.defaults());
+    for (int kills = 0; kills < 3; kills++) {
+      cluster.world.host("s1").kill();
+      cluster.start(cluster.world.host("s1"));
+      cluster.awaitServed(5_000);
+      cluster.run(100);
+    }
+    assertThat(held(cluster)).isNotEmpty();
+    cluster.restartControllers();
+    cluster.run(60_000);
+    assertThat(held(cluster)).isEmpty();
+  }
+
+  @Test
+  void aCulpritIsTriedAgainOnceItsVictimsHaveBeenReplaced() {
+    var cluster = poisoned(2, 0);
+    supervise(cluster, 240);
+    cluster.poisoned.clear();
+    cluster.addStorage(2);
+    for (String old : List.of("s1", "s2")) {
+      assertThat(cluster.call(new AdminRequest.Drain(old))).isEqualTo(new AdminReply.Done());
+      cluster.world.host(old).kill();
+      cluster.run(2_000);
+      assertThat(cluster.call(new AdminRequest.Forget(old))).isEqualTo(new AdminReply.Done());
+    }
+    assertThat(held(cluster)).isNotEmpty();
+    cluster.run(900_000);
+    assertThat(held(cluster)).isEmpty();
   }
 
   @Test

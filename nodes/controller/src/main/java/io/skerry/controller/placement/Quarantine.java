@@ -242,17 +242,26 @@ public final class Quarantine {
   }
 
   /**
-   * A node that the region has not killed before is risked only in a first trial, never the last.
+   * A node that the region has not killed before is risked only in a first trial, or once all that
+   * it has killed are gone for good. The last such node never is.
    */
-  private static @Nullable Member trialNodeFor(CrashRecord known, Map<Member, Trials> trials) {
+  private @Nullable Member trialNodeFor(CrashRecord known, Map<Member, Trials> trials) {
     long spared = trials.values().stream().filter(running -> running.count == 0).count();
+    boolean firstTrial =
+        known.retryTicks == 0 || known.deaths.stream().allMatch(death -> death.node().forgotten);
+    // Whom it killed under an earlier controller is not known, but with nobody missing, either that
+    // was the only usable node, or another one is up to take its place.
+    boolean onlyNodeWillDo =
+        known.inherited
+            && trials.size() == 1
+            && roster.withRole(Role.STORAGE).stream().allMatch(node -> node.up() || node.forgotten);
     Member best = null;
     long bestCost = Long.MAX_VALUE;
     for (Map.Entry<Member, Trials> entry : trials.entrySet()) {
       Member node = entry.getKey();
       Trials running = entry.getValue();
       boolean killedBefore = known.deaths.stream().anyMatch(death -> death.node().equals(node));
-      boolean mayRisk = known.retryTicks == 0 && spared > (running.count == 0 ? 1 : 0);
+      boolean mayRisk = onlyNodeWillDo || (firstTrial && spared > (running.count == 0 ? 1 : 0));
       long cost = ((long) running.count << 32) + node.leads.size();
       if (running.admits(known)
           && (killedBefore || mayRisk || node.leads.isEmpty())
