@@ -2,16 +2,21 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.cluster.Splits;
 import io.skerry.log.raft.PeerMessage;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replacing the nodes of a topic. */
 class MembershipTest {
@@ -69,6 +74,46 @@ class MembershipTest {
     assertThat(cluster.leaderStatus(0).voters()).containsExactly("l1", "l2", "l3");
     world.store().failPuts(_ -> false);
     cluster.reconfigure(0, List.of("l2", "l3", "l4"));
+  }
+
+  @Test
+  void aRemovedVoterIsReportedUntilItsRemovalIsStored() {
+    String outgoing = cluster.followers(0).getFirst();
+    List<String> wanted = List.of(cluster.leader(0), cluster.followers(0).getLast(), "l4");
+    cluster.add("l4");
+    world.store().failPuts(key -> key.startsWith("log/members/0/") && !key.matches(".*/[12]"));
+    cluster.await(
+        "the removal to be logged",
+        () -> {
+          cluster.want(0, wanted);
+          return !cluster.leaderStatus(0).voters().contains(outgoing);
+        });
+    assertThat(cluster.leaderStatus(0).leaving()).containsExactly(outgoing);
+    world.store().failPuts(_ -> false);
+    cluster.reconfigure(0, wanted);
+    assertThat(cluster.leaderStatus(0).leaving()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"l3", "l4"})
+  void anAddedTopicIsBornWithoutADeadFounderAndGetsAThirdVoterLater(String third)
+      throws IOException {
+    Splits splits = Splits.NONE.beginning(List.of(0), List.of(List.of("l1", "l2", "l3")));
+    SettingsStore.update(world.store(), stored -> stored.with(Splits.SETTING, splits));
+    // With no controller, nodes read the settings as they start. Topic 0 must not wait for l3.
+    cluster.host("l3").kill();
+    cluster.await("a pair", () -> !cluster.leader(0).isEmpty() && !cluster.storedAsVoter("l3"));
+    List.of("l1", "l2").forEach(cluster::restart);
+    cluster.await("a leader of the new topic", () -> !cluster.leader(1).isEmpty());
+    cluster.awaitReady();
+    assertThat(cluster.leaderStatus(1).voters()).containsExactly("l1", "l2");
+
+    if (third.equals("l3")) {
+      cluster.start(third);
+    } else {
+      cluster.add(third);
+    }
+    cluster.reconfigure(1, List.of("l1", "l2", third));
   }
 
   @Test

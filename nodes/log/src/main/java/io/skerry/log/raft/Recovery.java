@@ -27,6 +27,9 @@ final class Recovery implements Phase {
   private static final int TICKS_PER_REFRESH = 10;
   private static final int TICKS_PER_COMPLAINT = 100;
 
+  /** How long an added topic waits for its third founder. */
+  private static final int TICKS_UNTIL_BORN_AS_PAIR = 50;
+
   private final Replica replica;
   private final TopicLog log;
   private final long nonce;
@@ -73,6 +76,9 @@ final class Recovery implements Phase {
     } else if (!adopted) {
       ask();
       decide();
+      if (stored == null && ticks >= TICKS_UNTIL_BORN_AS_PAIR) {
+        giveBirthAsPair();
+      }
     }
   }
 
@@ -180,13 +186,33 @@ final class Recovery implements Phase {
     }
   }
 
-  /** Birth is stored once every founder has synced a record, so a later blank disk is a loss. */
+  /** Birth is stored once every voter has synced a record, so a later blank disk is a loss. */
   private void giveBirth(List<String> blank) {
     obstacle = "the topic's birth is not yet in the object store";
     if (blank.isEmpty()) {
       Directory directory = replica.host().directory();
       directory.publish(log.topic(), StoredMembership.birth(directory.founding(log.topic())));
     }
+  }
+
+  /**
+   * Starts an added topic with a silent founder as its learner, where it would be had it fallen
+   * silent later. Nothing is logged before a birth, and the store takes only one.
+   */
+  private void giveBirthAsPair() {
+    List<String> synced = witnesses.stream().filter(this::isReadyForBirth).toList();
+    boolean added = log.topic() >= replica.host().context().cluster().topics();
+    if (added && synced.size() == 1 && log.whole() && log.lastIndex() == 0) {
+      Directory directory = replica.host().directory();
+      String silent = witnesses.stream().filter(id -> !synced.contains(id)).findAny().orElseThrow();
+      directory.publish(
+          log.topic(), StoredMembership.birth(directory.founding(log.topic()).bornWithout(silent)));
+    }
+  }
+
+  private boolean isReadyForBirth(String founder) {
+    PeerMessage.RecoveryResponse response = responses.get(founder);
+    return response != null && response.whole() && response.last().index() == 0;
   }
 
   private void adopt(String source) {

@@ -29,6 +29,11 @@ public record Membership(
     return of(1, layout.founders(topic));
   }
 
+  /** These founders under the same version, with one as the learner. */
+  public Membership bornWithout(String founder) {
+    return new Membership(version, votersWithout(founder), Optional.of(founder), false);
+  }
+
   public Membership withLearner(Optional<String> newLearner) {
     Invariant.check(newLearner.filter(voters::contains).isEmpty(), "a learner is not a voter");
     return new Membership(version + 1, voters, newLearner, false);
