@@ -6,6 +6,7 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
+import io.skerry.base.env.Network;
 import io.skerry.control.RegionTree;
 import io.skerry.control.timing.WaitMeter;
 import io.skerry.logclient.ReceiptRecords;
@@ -44,6 +45,7 @@ final class Retransmitter {
   }
 
   private final Loop loop;
+  private final Network network;
   private final GatewaySettings settings;
   private final Destinations destinations;
   private final Frames frames;
@@ -85,6 +87,7 @@ final class Retransmitter {
       WaitMeter waits,
       Consumer<Write> onEnd) {
     this.loop = context.loop();
+    network = context.network();
     this.settings = settings;
     this.destinations = destinations;
     this.frames = frames;
@@ -305,6 +308,10 @@ final class Retransmitter {
     }
     long ageNanos = nowNanos - cut.nanos;
     destinations.stalled[region] = ageNanos >= settings.admissionDeadline().toNanos() / 2;
+    if (network.busyWith(leaderOf(region).address)) {
+      // The parts may still be on the wire.
+      delay.resentNanos = nowNanos;
+    }
     int doublings = topicLags(region, cut) ? MAX_DOUBLINGS : Math.min(delay.resends, MAX_DOUBLINGS);
     long patienceNanos =
         (settings.resendAfter().toNanos() << doublings)

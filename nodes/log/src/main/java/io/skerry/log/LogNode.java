@@ -54,8 +54,7 @@ public final class LogNode implements Node {
     this.settings = settings;
     directory = new Directory(context, this::reconcile);
     peers = context.network().open(PeerMessage.PROTOCOL, new PeerInbox());
-    clients =
-        new Clients(context, context.network().open(LogMessage.PROTOCOL, this::onClientMessage));
+    clients = new Clients(context, context.network().open(LogMessage.PROTOCOL, new ClientInbox()));
     replays = new Replays(context.metrics());
     batches = new Batches(context.cluster(), clients, replicas::of);
     link = new LogLink(context, new Orders());
@@ -219,6 +218,18 @@ public final class LogNode implements Node {
       List<Address> voters = directory.addressesOf(directory.membership(request.topic()).voters());
       clients.send(
           from, new LogMessage.Redirect(request.topic(), request.id(), Optional.empty(), voters));
+    }
+  }
+
+  private final class ClientInbox implements Network.Receiver<LogMessage> {
+    @Override
+    public void onMessage(Address from, LogMessage message) {
+      onClientMessage(from, message);
+    }
+
+    @Override
+    public long intakeBytes() {
+      return 2 * settings.heapShareBytes();
     }
   }
 

@@ -11,15 +11,26 @@ import java.time.Duration;
  * @param tailBytes the memory in which a topic keeps entries for a lagging replica; also the most
  *     that it has uncommitted
  * @param syncInterval the least time between group commits, on average
+ * @param heapBytes the process's heap, in shares of which large entries are bounded
  */
 public record LogSettings(
-    long topicBudgetBytes, long diskReserveBytes, int tailBytes, Duration syncInterval) {
+    long topicBudgetBytes,
+    long diskReserveBytes,
+    int tailBytes,
+    Duration syncInterval,
+    long heapBytes) {
   private static final int MIB = 1 << 20;
 
   public LogSettings {
     if (topicBudgetBytes < 1024 || tailBytes < 1024) {
       throw new IllegalArgumentException("a topic's budget and tail must be at least 1 KiB each");
     }
+  }
+
+  /** For the default heap. */
+  public LogSettings(
+      long topicBudgetBytes, long diskReserveBytes, int tailBytes, Duration syncInterval) {
+    this(topicBudgetBytes, diskReserveBytes, tailBytes, syncInterval, 1024L * MIB);
   }
 
   public static LogSettings defaults() {
@@ -32,15 +43,28 @@ public record LogSettings(
   }
 
   public LogSettings withTopicBudgetBytes(long bytes) {
-    return new LogSettings(bytes, diskReserveBytes, tailBytes, syncInterval);
+    return new LogSettings(bytes, diskReserveBytes, tailBytes, syncInterval, heapBytes);
   }
 
   public LogSettings withDiskReserveBytes(long bytes) {
-    return new LogSettings(topicBudgetBytes, bytes, tailBytes, syncInterval);
+    return new LogSettings(topicBudgetBytes, bytes, tailBytes, syncInterval, heapBytes);
   }
 
   public LogSettings withSyncInterval(Duration interval) {
-    return new LogSettings(topicBudgetBytes, diskReserveBytes, tailBytes, interval);
+    return new LogSettings(topicBudgetBytes, diskReserveBytes, tailBytes, interval, heapBytes);
+  }
+
+  public LogSettings withHeapBytes(long bytes) {
+    return new LogSettings(topicBudgetBytes, diskReserveBytes, tailBytes, syncInterval, bytes);
+  }
+
+  /**
+   * The memory for large entries at each place where they wait: as a leader's uncommitted ones,
+   * fetched from a peer, or in images. It is small, since each is copied on its way and three nodes
+   * may lead at once. An entry that is larger passes alone.
+   */
+  public long heapShareBytes() {
+    return heapBytes / 16;
   }
 
   /** The size at which a journal segment is closed, and so the unit in which space is freed. */

@@ -16,6 +16,7 @@ final class RollCaller {
   private static final Duration TIME_TO_ANSWER = Duration.ofMillis(700);
 
   private final Loop loop;
+  private final Network network;
   private final Network.Channel<RollCallMessage> channel;
 
   /** An answer that is late for its own round counts for the next: slow is not absent. */
@@ -23,6 +24,7 @@ final class RollCaller {
 
   RollCaller(NodeContext context) {
     loop = context.loop();
+    network = context.network();
     channel = context.network().open(RollCallMessage.PROTOCOL, this::receive);
   }
 
@@ -40,6 +42,8 @@ final class RollCaller {
   }
 
   private void answer(Address controller, RollCallMessage.Call call) {
+    // The ping or its answer may wait behind a large write or result.
+    call.nodes().stream().filter(network::busyWith).forEach(present::add);
     List<Address> absent = call.nodes().stream().filter(node -> !present.contains(node)).toList();
     present.clear();
     channel.send(controller, new RollCallMessage.Absent(call.round(), absent));

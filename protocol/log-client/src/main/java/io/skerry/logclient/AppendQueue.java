@@ -60,6 +60,7 @@ final class AppendQueue {
   private long progressNanos;
 
   private long rewindNanos;
+  private long excusedNanos;
   private int fruitlessResends;
 
   AppendQueue(int topic, Loop loop, LogNodes nodes) {
@@ -68,6 +69,7 @@ final class AppendQueue {
     this.nodes = nodes;
     rewindNanos = loop.nowNanos();
     progressNanos = rewindNanos;
+    excusedNanos = rewindNanos;
   }
 
   void add(Writer writer, long sequence, Slice entry) {
@@ -120,8 +122,15 @@ final class AppendQueue {
     rewindNanos = loop.nowNanos();
   }
 
+  /** Starts the wait before a resend again, since nothing has been lost so far. */
+  void excuseDelay() {
+    excusedNanos = loop.nowNanos();
+  }
+
   void resendIfUnanswered(Address leader, long patienceNanos) {
-    long waitedNanos = Math.min(stalledNanos(), loop.nowNanos() - rewindNanos);
+    long nowNanos = loop.nowNanos();
+    long waitedNanos =
+        Math.min(stalledNanos(), Math.min(nowNanos - rewindNanos, nowNanos - excusedNanos));
     if (waitedNanos > patienceNanos << Math.min(fruitlessResends, 1)) {
       fruitlessResends++;
       rewind();

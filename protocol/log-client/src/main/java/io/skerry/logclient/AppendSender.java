@@ -20,12 +20,6 @@ final class AppendSender {
   /** With fewer entries in hand, the other gateways may well have none for this node. */
   private static final int MIN_RECORDS_TO_LINGER = 8;
 
-  /**
-   * A batch whose answer is this late is spilled, so that its topics look for their leaders. That
-   * multiplies the work of a leader that is only slow, and a new one announces itself anyway.
-   */
-  private static final long LATE_NANOS = 1_000_000_000;
-
   private final Loop loop;
   private final LogNodes nodes;
   private final Runnable onSent;
@@ -91,11 +85,7 @@ final class AppendSender {
   }
 
   void spillLate() {
-    for (BatchQueue queue : queues.values()) {
-      if (queue.stalledNanos() > LATE_NANOS) {
-        queue.spill();
-      }
-    }
+    queues.values().forEach(BatchQueue::spillIfLate);
   }
 
   private void arrange() {

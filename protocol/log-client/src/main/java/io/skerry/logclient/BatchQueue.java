@@ -27,6 +27,12 @@ final class BatchQueue {
   /** The log's delay in answering a batch with receipts, and some slack. */
   private static final long LAZY_NANOS = LogMessage.Committed.DELAY.toNanos() * 3 / 2;
 
+  /**
+   * A batch whose answer is this late is spilled, so that its topics look for their leaders. That
+   * multiplies the work of a leader that is only slow, and a new one announces itself anyway.
+   */
+  private static final long LATE_NANOS = 1_000_000_000;
+
   private static final class Batch {
     final long id;
     final Slice runs;
@@ -67,7 +73,7 @@ final class BatchQueue {
 
   private long sentBytes;
 
-  /** When the oldest batch became the oldest. */
+  /** When the oldest batch became the oldest, or was last known to be on its way. */
   private long progressNanos;
 
   /** After a call of {@code onUnsent}, {@link #send} must follow soon. */
@@ -185,6 +191,19 @@ final class BatchQueue {
     return sent.isEmpty()
         ? -1
         : Math.min(nowNanos - sent.getFirst().dueNanos, nowNanos - progressNanos);
+  }
+
+  /** Starts the wait for an answer again, since nothing has been lost so far. */
+  void excuseDelay() {
+    progressNanos = loop.nowNanos();
+  }
+
+  void spillIfLate() {
+    if (!sent.isEmpty() && nodes.busyWith(leader)) {
+      excuseDelay();
+    } else if (stalledNanos() > LATE_NANOS) {
+      spill();
+    }
   }
 
   /** Writers hear of their entries in order, whatever the order of the answers. */

@@ -270,7 +270,7 @@ public final class LogClient implements Log {
     if (replays.tick()) {
       keepTicking();
     }
-    if (!ticking) {
+    if (!ticking || (unansweredTicks > 0 && nodes.all().stream().anyMatch(nodes::busyWith))) {
       unansweredTicks = 0;
     } else if (!silent() && ++unansweredTicks == TICKS_UNTIL_SILENT) {
       // Callers may cancel all their calls, and only an answer ends the silence.
@@ -293,6 +293,10 @@ public final class LogClient implements Log {
           }
         }
         case LogMessage.Leading(int topic) -> withLink(topic, link -> link.onLeading(from));
+        case LogMessage.Holding(int topic) -> {
+          sender.batchesTo(from).excuseDelay();
+          withLink(topic, link -> link.onHolding(from));
+        }
         case LogMessage.Pressure(int topic) -> {
           withLink(topic, TopicLink::onPressure);
           onPressure.run();

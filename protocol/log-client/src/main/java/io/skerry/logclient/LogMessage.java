@@ -218,6 +218,13 @@ public sealed interface LogMessage {
   record Leading(int topic) implements LogMessage {}
 
   /**
+   * To a client, several times a second: its appends wait on large entries, and a further copy
+   * would only add to the wait. They are logged already, or there is no room for them yet.
+   */
+  @Tag(23)
+  record Holding(int topic) implements LogMessage {}
+
+  /**
    * To a client or gateway, from a replica that has started since it last heard its {@link
    * Testimony}.
    */

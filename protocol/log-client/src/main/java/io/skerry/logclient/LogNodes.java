@@ -47,6 +47,11 @@ final class LogNodes {
     appends.send(to, append);
   }
 
+  /** See {@link Network#busyWith}. */
+  boolean busyWith(Address node) {
+    return context.network().busyWith(node);
+  }
+
   List<Address> all() {
     return known.stream().map(start -> start.node().address()).toList();
   }

@@ -88,7 +88,9 @@ final class ReplayQueue {
       return false;
     }
     for (Source source : busy.values()) {
-      if (++source.quietTicks % TICKS_UNTIL_SILENT == 0) {
+      if (nodes.busyWith(source.address)) {
+        source.quietTicks = 0;
+      } else if (++source.quietTicks % TICKS_UNTIL_SILENT == 0) {
         probe(source);
       }
     }

@@ -176,6 +176,9 @@ final class TopicLink {
       askForRelief();
     }
     long now = loop.nowNanos();
+    if (leader != null && nodes.busyWith(leader)) {
+      excuseLargeMessages(now);
+    }
     long lateNanos = appends.stalledNanos();
     for (Pending pending : calls.values()) {
       lateNanos = Math.max(lateNanos, now - pending.dueNanos);
@@ -193,6 +196,24 @@ final class TopicLink {
       }
     }
     appends.resendIfUnanswered(leader, RESEND_NANOS);
+  }
+
+  /** Any append or page may be on the wire. Other calls cost too little to be worth the wait. */
+  private void excuseLargeMessages(long now) {
+    appends.excuseDelay();
+    for (Pending pending : calls.values()) {
+      if (pending.request instanceof LogMessage.Read read
+          && read.maxBytes() > 0
+          && now - pending.dueNanos > 0) {
+        pending.dueNanos = now;
+      }
+    }
+  }
+
+  void onHolding(Address from) {
+    if (from.equals(leader)) {
+      appends.excuseDelay();
+    }
   }
 
   void onReply(Address from, LogMessage.Reply reply) {

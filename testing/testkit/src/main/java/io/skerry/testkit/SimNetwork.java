@@ -65,6 +65,12 @@ public final class SimNetwork {
 
   private record Detour(String from, Class<?> kind, Duration delay) {}
 
+  /** The time for which a link has, or last had, bytes to carry without a break. */
+  private record Spell(long fromNanos, long untilNanos) {}
+
+  private static final long BUSY_AFTER_NANOS = 100_000_000;
+
+  private final Map<Link, Spell> spells = new HashMap<>();
   private final List<Detour> detours = new ArrayList<>();
   private final SimWorld world;
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
@@ -74,6 +80,7 @@ public final class SimNetwork {
   private final List<Filter> filters = new ArrayList<>();
   private Faults faults = Faults.NONE;
   private long messages;
+  private long bytesPerSecond;
 
   SimNetwork(SimWorld world) {
     this.world = world;
@@ -122,6 +129,12 @@ public final class SimNetwork {
     slowLinks.put(new Link(from, to), delay);
   }
 
+  /** Limits what each host can send to each other, until the next {@link #heal}. */
+  public void limitBandwidth(long linkBytesPerSecond) {
+    LOG.info("LINKS of {} bytes a second", linkBytesPerSecond);
+    bytesPerSecond = linkBytesPerSecond;
+  }
+
   /** Undoes every cut and delay. */
   public void heal() {
     LOG.info("HEAL");
@@ -129,6 +142,7 @@ public final class SimNetwork {
     detours.clear();
     drags.clear();
     slowLinks.clear();
+    bytesPerSecond = 0;
   }
 
   public long messagesSent() {
@@ -169,6 +183,27 @@ public final class SimNetwork {
       count.accept(new Network.Packets(1, 1));
     }
     return nanos;
+  }
+
+  /** Puts a message on a link, and returns how long it takes until its last byte is across. */
+  private long transitNanos(Link link, int bytes) {
+    if (bytesPerSecond == 0) {
+      return 0;
+    }
+    long now = world.nowNanos();
+    Spell last = spells.get(link);
+    Spell spell = last == null || last.untilNanos < now ? new Spell(now, now) : last;
+    long untilNanos = spell.untilNanos + bytes * 1_000_000_000L / bytesPerSecond;
+    spells.put(link, new Spell(spell.fromNanos, untilNanos));
+    return untilNanos - now;
+  }
+
+  private boolean busy(Link link) {
+    Spell spell = spells.get(link);
+    return spell != null
+        && !cut.contains(link)
+        && world.nowNanos() >= spell.fromNanos + BUSY_AFTER_NANOS
+        && world.nowNanos() <= spell.untilNanos;
   }
 
   private long delayNanos(String from, String to) {
@@ -242,6 +277,15 @@ public final class SimNetwork {
       return delayNanos(id, peer.host()) + delayNanos(peer.host(), id);
     }
 
+    @Override
+    public boolean busyWith(Address peer) {
+      Endpoint other = endpoints.get(peer);
+      return other != null
+          && other.process.alive()
+          && !other.process.paused()
+          && (busy(new Link(id, other.id)) || busy(new Link(other.id, id)));
+    }
+
     private void send(Address to, Object message, Packet packet) {
       if (!process.alive()) {
         return;
@@ -274,6 +318,7 @@ public final class SimNetwork {
           Math.max(
               world.nowNanos()
                   + latencyNanos()
+                  + transitNanos(new Link(id, to.host()), packet.content.length)
                   + dragNanos(id, to.host(), more -> counts.merge(to, more, Packets::plus)),
               lastArrivalNanos.getOrDefault(to, 0L));
       lastArrivalNanos.put(to, arrival);

@@ -37,7 +37,9 @@ public final class ByteWriter {
   /** Makes room for {@code count} more bytes and returns the backing array. */
   public byte[] reserve(int count) {
     if (count > array.length - size) {
-      array = Arrays.copyOf(array, Math.max(Math.addExact(size, count), array.length * 2));
+      // The few bytes that follow a large value must not double the array.
+      int wanted = Math.addExact(size, Math.addExact(count, count >> 16));
+      array = Arrays.copyOf(array, Math.max(wanted, array.length * 2));
     }
     return array;
   }

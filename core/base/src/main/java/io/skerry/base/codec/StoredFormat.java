@@ -31,7 +31,13 @@ public record StoredFormat<T>(String name, int version, Codec<T> codec) {
   }
 
   public Slice encode(T value) {
+    return encode(value, 0);
+  }
+
+  /** Begins with room for so many bytes, since an array that grows to a size takes it thrice. */
+  public Slice encode(T value, int expectedBytes) {
     ByteWriter out = head();
+    out.reserve(expectedBytes);
     codec.write(value, out);
     out.writeInt(Bytes.crc32c(out.array(), 0, out.size()));
     return out.slice();

@@ -24,6 +24,13 @@ public interface Network {
   long roundTripNanos(Address peer);
 
   /**
+   * Whether bytes have been crossing to or from the peer without a break for a tenth of a second,
+   * and still are, as when a large message is on a slow link. Both processes then run, and an
+   * answer that is late may only be waiting its turn.
+   */
+  boolean busyWith(Address peer);
+
+  /**
    * Running counts of a connection's packets.
    *
    * @param lost sent again because they had not arrived. It falls if one proves to have arrived
@@ -66,5 +73,13 @@ public interface Network {
      * come for any peer, often, or never.
      */
     default void onDisconnect(Address peer) {}
+
+    /**
+     * The memory for messages that have only partly arrived, from all peers together. A large
+     * message that finds no room is lost, unless it is the only one.
+     */
+    default long intakeBytes() {
+      return Long.MAX_VALUE;
+    }
   }
 }

@@ -41,7 +41,8 @@ public final class LogOptions implements RoleOptions {
 
   @Override
   public long heapBytes(boolean small) {
-    return (small ? 512L : 1024L) << 20;
+    // Three leaders may each send the largest entry at once, however small the footprint at rest.
+    return 1024L << 20;
   }
 
   @Override
@@ -57,7 +58,8 @@ public final class LogOptions implements RoleOptions {
         DEFAULTS
             .withTopicBudgetBytes(topicBudget.bytes())
             .withDiskReserveBytes(diskReserve.bytes())
-            .withSyncInterval(syncInterval.duration());
+            .withSyncInterval(syncInterval.duration())
+            .withHeapBytes(Runtime.getRuntime().maxMemory());
     return new Built(new LogNode(context, settings), List.of());
   }
 }

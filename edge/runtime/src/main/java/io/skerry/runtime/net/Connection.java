@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Duration HANDSHAKE_TIME = Duration.ofSeconds(10);
   static final int MAX_HANDSHAKE_FRAME_BYTES = 4096;
+  private static final long BUSY_AFTER_NANOS = 100_000_000;
   private static final Codec<Handshake.Outcome> OUTCOME = Codec.of(Handshake.Outcome.class);
 
   private final TcpNetwork network;
@@ -39,8 +40,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean established;
   private int length;
   private int lengthBytesRead;
-  private byte @Nullable [] frame;
-  private int frameBytesRead;
+  private @Nullable Frame frame;
+
+  /** Whether the last read ended within a frame, and since when every read has. */
+  private boolean unbroken;
+
+  private long unbrokenSinceNanos;
 
   Connection(TcpNetwork network, Channel channel, @Nullable Peer dialled) {
     this.network = network;
@@ -80,6 +85,28 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** A sender with nothing left to send has ended on a whole frame. One with a queue seldom has. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (lengthBytesRead == 0) {
+      unbroken = false;
+    } else if (!unbroken) {
+      unbroken = true;
+      unbrokenSinceNanos = System.nanoTime();
+    } else if (established
+        && peer != null
+        && System.nanoTime() - unbrokenSinceNanos >= BUSY_AFTER_NANOS) {
+      peer.onReceivingAtLength();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (frame != null) {
+      frame.skip();
+    }
+  }
+
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof MalformedException || cause instanceof DecoderException) {
@@ -91,7 +118,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void readSome(ByteBuf in) {
-    if (frame == null) {
+    if (lengthBytesRead < Integer.BYTES) {
       length = length << 8 | in.readUnsignedByte();
       if (++lengthBytesRead < Integer.BYTES) {
         return;
@@ -100,17 +127,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
           || length > (established ? Network.MAX_MESSAGE_BYTES + 1 : MAX_HANDSHAKE_FRAME_BYTES)) {
         throw new MalformedException("it is not a Skerry node, or only one end uses TLS");
       }
-      frame = new byte[length];
-      frameBytesRead = 0;
-      lengthBytesRead = 0;
     }
-    byte[] filling = frame;
-    int count = Math.min(in.readableBytes(), filling.length - frameBytesRead);
-    in.readBytes(filling, frameBytesRead, count);
-    frameBytesRead += count;
-    if (frameBytesRead == filling.length) {
+    if (frame == null && length <= Intake.SMALL_BYTES) {
+      frame = Frame.kept(length);
+    } else if (frame == null && in.isReadable()) {
+      frame = network.beginLargeFrame(in.getByte(in.readerIndex()), length);
+    } else if (frame == null) {
+      return;
+    }
+    if (frame.read(in)) {
+      byte[] bytes = frame.take();
       frame = null;
-      onFrame(filling);
+      lengthBytesRead = 0;
+      if (bytes == null) {
+        network.countDrop();
+      } else {
+        onFrame(bytes);
+      }
     }
   }
 

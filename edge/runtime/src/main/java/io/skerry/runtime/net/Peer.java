@@ -21,6 +21,12 @@ final class Peer {
   private static final long FIRST_REDIAL_MILLIS = 10;
   private static final long LAST_REDIAL_MILLIS = 200;
 
+  private static final long NOTICE_NANOS = 100_000_000;
+  private static final long BUSY_NANOS = 3 * NOTICE_NANOS;
+
+  /** A frame that says that the other end's bytes are still arriving. */
+  private static final Slice NOTICE = Slice.of(new byte[] {0, 0, 0, 1, TcpNetwork.NO_PROTOCOL});
+
   private final TcpNetwork network;
   private final Address address;
   private final Runnable flush = this::flush;
@@ -39,6 +45,8 @@ final class Peer {
 
   private boolean dialling;
   private long redialMillis;
+  private long busyUntilNanos = System.nanoTime();
+  private long nextNoticeNanos = busyUntilNanos;
 
   Peer(TcpNetwork network, Address address) {
     this.network = network;
@@ -59,6 +67,23 @@ final class Peer {
 
   long roundTripNanos() {
     return connections.isEmpty() ? 0 : Sockets.roundTripNanos(connections.getLast().channel());
+  }
+
+  boolean busy() {
+    return System.nanoTime() - busyUntilNanos < 0;
+  }
+
+  void onBusy() {
+    busyUntilNanos = System.nanoTime() + BUSY_NANOS;
+  }
+
+  /** The sender is told, since it cannot see what the kernels hold, or whether this end runs. */
+  void onReceivingAtLength() {
+    onBusy();
+    if (System.nanoTime() - nextNoticeNanos >= 0 && queuedBytes < MAX_CHUNK_BYTES) {
+      nextNoticeNanos = System.nanoTime() + NOTICE_NANOS;
+      enqueue(NOTICE);
+    }
   }
 
   /** Copies in a whole frame, to leave at the end of this turn. */

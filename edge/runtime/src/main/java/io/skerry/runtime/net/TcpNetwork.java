@@ -49,10 +49,13 @@ public final class TcpNetwork implements Network {
   /** What a peer may queue even when the budget is spent, so stuck peers cannot mute the rest. */
   private static final int PEER_RESERVE_BYTES = 64 << 10;
 
+  /** Marks a {@link Peer}'s notice, which earlier releases ignore as of an unknown protocol. */
+  static final byte NO_PROTOCOL = 0;
+
   /** What this process shares with its peers. */
   public record Identity(String clusterId, ClusterSecret secret, @Nullable Tls tls) {}
 
-  private record Endpoint<M>(Protocol<M> protocol, Receiver<M> receiver) {}
+  private record Endpoint<M>(Protocol<M> protocol, Receiver<M> receiver, Intake intake) {}
 
   private final NettyLoop loop;
   private final Identity identity;
@@ -110,9 +113,10 @@ public final class TcpNetwork implements Network {
 
   @Override
   public <M> Channel<M> open(Protocol<M> protocol, Receiver<M> receiver) {
+    var endpoint =
+        new Endpoint<>(protocol, receiver, new Intake(receiver.intakeBytes(), System::nanoTime));
     Invariant.check(
-        endpoints.put(protocol.id(), new Endpoint<>(protocol, receiver)) == null,
-        "a process opens each protocol once");
+        endpoints.put(protocol.id(), endpoint) == null, "a process opens each protocol once");
     return new Channel<>() {
       @Override
       public void send(Address to, M message) {
@@ -142,6 +146,11 @@ public final class TcpNetwork implements Network {
     return peer(to).roundTripNanos();
   }
 
+  @Override
+  public boolean busyWith(Address to) {
+    return peer(to).busy();
+  }
+
   private <M> void enqueue(Peer peer, Protocol<M> protocol, M message) {
     long queued = peer.queuedBytes();
     if (queued > queueBudgetBytes / 4
@@ -164,10 +173,24 @@ public final class TcpNetwork implements Network {
     }
   }
 
+  /** Finds the memory for a frame, whose first byte is its protocol's number. */
+  Frame beginLargeFrame(int protocol, int length) {
+    Endpoint<?> endpoint = endpoints.get(protocol);
+    return endpoint == null ? Frame.skipped(length) : endpoint.intake().begin(length);
+  }
+
+  void countDrop() {
+    dropped.increment();
+  }
+
   /** Hands over a frame: a protocol's number, then its message. */
   void deliver(Address from, byte[] frame) {
     if (frame.length == 0) {
       throw new MalformedException("an empty frame");
+    }
+    if (frame[0] == NO_PROTOCOL) {
+      peer(from).onBusy();
+      return;
     }
     receivedBytes.add(Integer.BYTES + frame.length);
     Endpoint<?> endpoint = endpoints.get((int) frame[0]);

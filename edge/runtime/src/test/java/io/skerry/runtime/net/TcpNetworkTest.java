@@ -27,12 +27,16 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -194,6 +198,49 @@ class TcpNetworkTest {
     }
     second.send(first.address, HELLO);
     assertThat(first.next()).isEqualTo(new Heard(second.address, HELLO));
+  }
+
+  @Test
+  void bothEndsSeeThatALargeMessageIsOnItsWayAndThatItNoLongerIs() throws Exception {
+    End sender = new End(free());
+    End receiver = new End(free());
+    AtomicBoolean slow = new AtomicBoolean(true);
+    AtomicBoolean sending = watchBusy(sender, receiver, () -> false);
+    AtomicBoolean receiving = watchBusy(receiver, sender, slow::get);
+    Note large = new Note(Slice.of(new byte[32 << 20]));
+    while (!sending.get() || !receiving.get()) {
+      sender.send(receiver.address, large);
+      assertThat(receiver.next()).isInstanceOf(Heard.class);
+    }
+    slow.set(false);
+    do {
+      sender.send(receiver.address, HELLO);
+      assertThat(receiver.next()).isInstanceOf(Heard.class);
+      sender.loop.post(() -> sender.events.add(sender.network.busyWith(receiver.address)));
+    } while ((Boolean) sender.next());
+  }
+
+  /** Notes whether the end ever sees the connection busy. While it dawdles it reads slowly. */
+  private static AtomicBoolean watchBusy(End end, End with, BooleanSupplier dawdles) {
+    AtomicBoolean seen = new AtomicBoolean();
+    end.loop.post(
+        new Runnable() {
+          @Override
+          public void run() {
+            seen.compareAndSet(false, end.network.busyWith(with.address));
+            LockSupport.parkNanos(dawdles.getAsBoolean() ? 30_000_000 : 0);
+            end.loop.after(Duration.ofMillis(1), this);
+          }
+        });
+    return seen;
+  }
+
+  @Test
+  void nodesWithNoSecretConnect() throws Exception {
+    End first = new End(free(), "c", ClusterSecret.NONE, null);
+    End second = new End(free(), "c", ClusterSecret.NONE, null);
+    first.send(second.address, HELLO);
+    assertThat(second.next()).isEqualTo(new Heard(first.address, HELLO));
   }
 
   @Test

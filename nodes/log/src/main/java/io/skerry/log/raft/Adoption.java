@@ -18,12 +18,12 @@ final class Adoption {
   private final Replica replica;
   private final TopicLog log;
   private final String source;
+  private final Silence silence;
   private final PeerMessage.RecoveryResponse response;
 
   /** The two logs agree up to here, which is never before the last entry known to be committed. */
   private Position agreed;
 
-  private int silentTicks;
   private boolean reachedEnd;
   private boolean failed;
   private boolean outOfRoom;
@@ -33,6 +33,7 @@ final class Adoption {
     this.source = source;
     this.response = response;
     log = replica.log();
+    silence = new Silence(replica.host());
     agreed = log.state().applied();
     pull();
   }
@@ -46,7 +47,7 @@ final class Adoption {
   }
 
   boolean failed() {
-    return failed || silentTicks >= TICKS_UNTIL_FAILED;
+    return failed || silence.ticks() >= TICKS_UNTIL_FAILED;
   }
 
   /** It stops at the end that the source first reported: later entries owe nothing to this node. */
@@ -55,7 +56,7 @@ final class Adoption {
   }
 
   void tick() {
-    if (++silentTicks % TICKS_PER_RESEND == 0) {
+    if (silence.tick(source) % TICKS_PER_RESEND == 0) {
       pull();
     }
   }
@@ -77,7 +78,7 @@ final class Adoption {
       return;
     }
     if (message instanceof PeerMessage.InstallSnapshot install) {
-      silentTicks = 0;
+      silence.end();
       replica.backfill().onSnapshot(install.snapshot(), source);
     } else if (message instanceof PeerMessage.PullEntriesResponse pulled
         && pulled.nonce() == response.nonce()
@@ -91,9 +92,9 @@ final class Adoption {
       failed = true;
       return;
     }
-    silentTicks = 0;
+    silence.end();
     outOfRoom = !fits(pulled);
-    if (outOfRoom) {
+    if (outOfRoom || replica.host().store().backlogged()) {
       return;
     }
     log.accept(agreed.index(), pulled.entries());

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
+import io.skerry.log.store.FetchBudget;
 import io.skerry.log.store.LogStore;
 import io.skerry.log.store.ReadPriority;
 import io.skerry.log.store.RegionIndex;
@@ -48,10 +49,13 @@ final class Backfill {
   private static final class Fetch {
     final long from;
     final long until;
-    int ticks;
+    final String peer;
+    final Silence silence;
     boolean storing;
 
-    Fetch(Gap gap) {
+    Fetch(Gap gap, String peer, Silence silence) {
+      this.peer = peer;
+      this.silence = silence;
       from = gap.from;
       until = gap.until;
     }
@@ -159,7 +163,10 @@ final class Backfill {
     if (replica.host().store().readsMoving()) {
       serving.forEach(asker -> replica.send(asker.peer, new PeerMessage.FetchQueued(asker.region)));
     }
-    if (fetches.values().removeIf(fetch -> !fetch.storing && ++fetch.ticks >= TICKS_UNTIL_RETRY)) {
+    if (fetches
+        .values()
+        .removeIf(fetch -> !fetch.storing && fetch.silence.tick(fetch.peer) >= TICKS_UNTIL_RETRY)) {
+      budget().onAnswer(0);
       turnToNextPeer();
     }
     long damage = replica.host().store().damageFound();
@@ -186,7 +193,9 @@ final class Backfill {
       }
     }
     complete = gaps.isEmpty();
-    gaps.forEach(this::ask);
+    if (!complete) {
+      askWithinBudget(gaps);
+    }
     Snapshot reached = target;
     if (complete && reached != null) {
       target = null;
@@ -198,6 +207,25 @@ final class Backfill {
     return committed.index() <= log.committed() || log.contains(committed);
   }
 
+  private FetchBudget budget() {
+    return replica.host().store().fetchBudget();
+  }
+
+  private int unanswered() {
+    return (int) fetches.values().stream().filter(fetch -> !fetch.storing).count();
+  }
+
+  private void askWithinBudget(List<Gap> gaps) {
+    int onThisNode =
+        replica.host().replicas().stream().mapToInt(each -> each.backfill().unanswered()).sum();
+    long most = fetches.size() + budget().allowance(onThisNode);
+    for (Gap gap : gaps) {
+      if (fetches.size() < most) {
+        ask(gap);
+      }
+    }
+  }
+
   private void ask(Gap gap) {
     int region = gap.region;
     if (source.isEmpty()) {
@@ -207,9 +235,9 @@ final class Backfill {
         && !resting.contains(region)
         && !fetches.containsKey(region)
         && fetches.size() < MAX_FETCHES
-        && fetches.values().stream().filter(fetch -> !fetch.storing).count() < MAX_UNANSWERED) {
+        && unanswered() < MAX_UNANSWERED) {
       int maxBytes = Math.min(MAX_FETCH_BYTES, replica.host().settings().pageBytes());
-      fetches.put(region, new Fetch(gap));
+      fetches.put(region, new Fetch(gap, source, new Silence(replica.host())));
       replica.send(source, new PeerMessage.FetchRegion(region, gap.from, gap.until, maxBytes));
     }
   }
@@ -222,7 +250,7 @@ final class Backfill {
   void onQueued(int region) {
     Fetch fetch = fetches.get(region);
     if (fetch != null) {
-      fetch.ticks = 0;
+      fetch.silence.end();
     }
   }
 
@@ -233,8 +261,13 @@ final class Backfill {
       return;
     }
     region.raiseFloor(fetched.floor());
+    budget().onAnswer(fetched.entries().length());
     if (fetched.entries().length() > 0) {
       lacks.remove(fetched.region());
+      if (budget().spent()) {
+        finish(region, false);
+        return;
+      }
       fetch.storing = true;
       fetchedBytes.add(fetched.entries().length());
       LogStore store = replica.host().store();

@@ -2,12 +2,14 @@ package io.skerry.log.raft;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Address;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.logclient.CommitPoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** A leader's share of the clients' batches, from their arrival until they are judged. */
 final class BatchedAppends {
@@ -34,10 +36,19 @@ final class BatchedAppends {
 
   /** Returns what has been gathered, which must become the entry of this index. */
   Slice propose(long index) {
-    Slice records = Slice.of(gathered.toArray());
+    int size = gathered.size();
+    boolean largeAndSnug = size > KEPT_BYTES && gathered.array().length - size < size / 8;
+    Slice records = largeAndSnug ? gathered.slice() : Slice.of(gathered.toArray());
     proposals.add(new Proposal(index, records, stretches));
     startAfresh();
     return records;
+  }
+
+  void forEachClientUpTo(long index, Consumer<Address> action) {
+    proposals.stream()
+        .takeWhile(proposal -> proposal.index <= index)
+        .flatMap(proposal -> proposal.stretches.stream())
+        .forEach(stretch -> action.accept(stretch.batch().client()));
   }
 
   /** Has the clients of what has been gathered send it again, topic by topic. */

@@ -81,6 +81,10 @@ public final class Clients implements Network.Channel<LogMessage> {
       number = ++client.arrived;
     }
 
+    Address client() {
+      return client.address;
+    }
+
     /** One more {@link #settle} must come before the batch is committed. */
     void expect() {
       open++;

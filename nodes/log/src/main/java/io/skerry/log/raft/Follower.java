@@ -26,9 +26,9 @@ final class Follower implements Phase {
 
   private final Replica replica;
   private final TopicLog log;
+  private final Silence silence;
   private @Nullable String leader;
   private int timeoutTicks;
-  private int silentTicks;
 
   private long session;
   private long round;
@@ -51,6 +51,7 @@ final class Follower implements Phase {
     this.replica = replica;
     this.timeoutTicks = timeoutTicks;
     log = replica.log();
+    silence = new Silence(replica.host());
   }
 
   /** A follower that expects a leader to appear. */
@@ -68,7 +69,7 @@ final class Follower implements Phase {
   }
 
   boolean inLease() {
-    return leader != null && silentTicks < LEASE_TICKS;
+    return leader != null && silence.ticks() < LEASE_TICKS;
   }
 
   @Override
@@ -80,10 +81,10 @@ final class Follower implements Phase {
   public void tick() {
 
     ticksHoldingUp = declinedBytes > 0 && leaderCommitted <= matched ? ticksHoldingUp + 1 : 0;
-    if (++silentTicks % TICKS_PER_REFRESH == 0) {
+    if (silence.tick(leader) % TICKS_PER_REFRESH == 0) {
       replica.host().directory().refresh();
     }
-    if (leaderless() && silentTicks % TICKS_PER_REFRESH == 1 && !isVoter()) {
+    if (leaderless() && silence.ticks() % TICKS_PER_REFRESH == 1 && !isVoter()) {
       // A learner asks nobody anything. The leader may still send to its last address, or be a new
       // one that has not read of this learner.
       replica.peers().forEach(peer -> replica.send(peer, new PeerMessage.MembershipChanged()));
@@ -92,7 +93,7 @@ final class Follower implements Phase {
   }
 
   private boolean leaderless() {
-    return leader == null || silentTicks >= timeoutTicks;
+    return leader == null || silence.ticks() >= timeoutTicks;
   }
 
   private boolean isVoter() {
@@ -100,7 +101,7 @@ final class Follower implements Phase {
   }
 
   private void standIfDue() {
-    if (silentTicks >= timeoutTicks && replica.mayStand()) {
+    if (silence.ticks() >= timeoutTicks && replica.mayStand()) {
       replica.become(new Candidate(replica, false));
     }
   }
@@ -112,7 +113,7 @@ final class Follower implements Phase {
       leader = null;
       List<String> rest =
           replica.membership().voters().stream().filter(voter -> !voter.equals(peer)).toList();
-      silentTicks = 0;
+      silence.end();
       timeoutTicks = 2 * replica.rankAmong(rest);
       standIfDue();
     }
@@ -216,7 +217,7 @@ final class Follower implements Phase {
 
   private void hear(String from) {
     Invariant.check(leader == null || leader.equals(from), "a term has one leader");
-    silentTicks = 0;
+    silence.end();
     if (leader == null) {
       leader = from;
       List<String> rest =

@@ -23,6 +23,7 @@ final class Progress {
   private final Replica replica;
   private final TopicLog log;
   private final String peer;
+  private final Silence silence;
   private long session;
 
   /** The incarnation that has answered in this session; 0 if none has. */
@@ -44,7 +45,6 @@ final class Progress {
   /** Whether entries were sent in this tick. If they are answered, no heartbeat is needed. */
   private boolean streaming;
 
-  private int silentTicks;
   private @Nullable DiskReport room;
   private boolean stopping;
   private boolean declining;
@@ -55,6 +55,7 @@ final class Progress {
     this.peer = peer;
     this.session = session;
     log = replica.log();
+    silence = new Silence(replica.host());
     sent = log.lastIndex();
   }
 
@@ -84,11 +85,11 @@ final class Progress {
   }
 
   boolean present() {
-    return silentTicks < TICKS_UNTIL_AWAY;
+    return silence.ticks() < TICKS_UNTIL_AWAY;
   }
 
   boolean givenUp() {
-    return silentTicks >= TICKS_UNTIL_GIVEN_UP;
+    return silence.ticks() >= TICKS_UNTIL_GIVEN_UP;
   }
 
   /** Whether it has lacked the room for its next append for a while. */
@@ -128,7 +129,7 @@ final class Progress {
 
   void tick(Leader leader) {
     decliningTicks = declining && present() ? decliningTicks + 1 : 0;
-    if (silentTicks++ > 0 || !streaming) {
+    if (silence.tick(peer) > 1 || !streaming) {
       sendHeartbeat(leader);
     }
     streaming = false;
@@ -172,7 +173,7 @@ final class Progress {
   }
 
   void onAnswer(Leader leader, PeerMessage.AppendEntriesResponse answer) {
-    silentTicks = 0;
+    silence.end();
     round = Math.max(round, answer.round());
     if (answer.session() != session) {
       return;

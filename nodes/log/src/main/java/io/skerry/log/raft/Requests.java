@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ final class Requests implements TopicLog.Listener {
   private final TopicLog log;
   private final Host host;
   private final RegionReads reads;
+  private final LargeAppends large;
   private final BatchedAppends batched = new BatchedAppends();
   private final AppendRecords cursor = new AppendRecords();
   private final ArrayDeque<Promise> promises = new ArrayDeque<>();
@@ -73,13 +75,16 @@ final class Requests implements TopicLog.Listener {
     log = replica.log();
     host = replica.host();
     reads = new RegionReads(replica, leader);
+    large = new LargeAppends(replica, this);
   }
 
   /** Past a limit a request is dropped, and its client sends it again. */
   void onRequest(Address client, LogMessage.Request request) {
     switch (request) {
       case LogMessage.Append append -> {
-        if (uncommitted() >= host.settings().tailBytes()) {
+        if (large.mustWait(append.records().length())) {
+          large.holdOff(client, append.records().length());
+        } else if (uncommitted() >= host.settings().tailBytes()) {
           overflowed.add(client);
         } else if (!host.store().overcommitted()
             && disksCanTake(append.records().length())
@@ -109,7 +114,10 @@ final class Requests implements TopicLog.Listener {
 
   /** Takes this topic's share of a batch, to be logged with the others at the next release. */
   void onStretch(Stretch stretch, byte[] source, int offset) {
-
+    if (large.mustWait(stretch.bytes())) {
+      stretch.batch().fail();
+      return;
+    }
     batched.gather(stretch, source, offset);
     if (batched.bytes() >= host.settings().pageBytes() / 16) {
       proposeBatched();
@@ -158,7 +166,15 @@ final class Requests implements TopicLog.Listener {
     }
   }
 
-  private long uncommitted() {
+  /** Gives the clients that wait for the entries up to an index, some of them more than once. */
+  void forEachClientUpTo(long index, Consumer<Address> action) {
+    promises.stream()
+        .takeWhile(promise -> promise.index <= index)
+        .forEach(promise -> promise.askers.forEach(asked -> action.accept(asked.client)));
+    batched.forEachClientUpTo(index, action);
+  }
+
+  long uncommitted() {
     return log.weightBetween(log.committed(), log.lastIndex()) + gatheredBytes;
   }
 
@@ -328,6 +344,7 @@ final class Requests implements TopicLog.Listener {
 
   void tick() {
     reads.tick();
+    large.tick();
     boolean behind =
         uncommitted() > host.settings().tailBytes() / 2 || host.store().overcommitted();
     ticksBehind = behind ? ticksBehind + 1 : 0;

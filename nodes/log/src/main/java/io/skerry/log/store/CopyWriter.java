@@ -29,6 +29,7 @@ final class CopyWriter {
   private final LogSettings settings;
   private final Catalog catalog;
   private List<Part> fetched = new ArrayList<>();
+  private long fetchedBytes;
   private boolean writingFetched;
   private long fetchEndsNanos;
 
@@ -44,6 +45,11 @@ final class CopyWriter {
     return context.loop().nowNanos() - fetchEndsNanos < 0;
   }
 
+  /** How much has been fetched and is not yet written. */
+  long fetchedBytes() {
+    return fetchedBytes;
+  }
+
   /** A side file holds one region, so that it goes as soon as that region flushes. */
   void keepAside(Part part) {
     write(StoredFile.Kind.SIDE, List.of(part), () -> {});
@@ -53,6 +59,7 @@ final class CopyWriter {
   void keepFetched(Part part) {
     fetchEndsNanos = context.loop().nowNanos() + FETCH_GAP_NANOS;
     fetched.add(part);
+    fetchedBytes += part.entries.length();
     writeFetched();
   }
 
@@ -67,6 +74,7 @@ final class CopyWriter {
         StoredFile.Kind.COPY,
         parts,
         () -> {
+          parts.forEach(part -> fetchedBytes -= part.entries.length());
           writingFetched = false;
           writeFetched();
         });

@@ -27,6 +27,9 @@ final class EntryReader {
   private static final int MAX_PIECES = 256;
   private static final int MOVING_TICKS = 2;
 
+  /** A read that meets a larger entry is put off, and such reads run one at a time. */
+  private static final int LARGE_ENTRY_BYTES = 4 << 20;
+
   record Request(
       RegionIndex region, long from, long until, int maxBytes, Consumer<Slice> onEntries) {}
 
@@ -36,7 +39,9 @@ final class EntryReader {
   private final DamageCount damaged;
   private final ArrayDeque<Request> replays = new ArrayDeque<>();
   private final ArrayDeque<Request> upkeep = new ArrayDeque<>();
+  private final ArrayDeque<Request> large = new ArrayDeque<>();
   private int running;
+  private boolean readingLarge;
   private int stillTicks;
 
   EntryReader(NodeContext context, Journal journal, DamageCount damaged) {
@@ -53,7 +58,7 @@ final class EntryReader {
     Slice recent = fromMemory(request);
     if (recent.length() > 0) {
       request.onEntries.accept(recent);
-    } else if (queue.size() < MAX_QUEUED) {
+    } else if (queue.size() + large.size() < MAX_QUEUED) {
       queue.addLast(request);
       proceed();
     } else {
@@ -75,7 +80,7 @@ final class EntryReader {
   }
 
   private Slice fromMemory(Request request) {
-    PageBuilder page = new PageBuilder(request.maxBytes);
+    PageBuilder page = new PageBuilder(request.maxBytes, Integer.MAX_VALUE);
     Extent extent = null;
     for (long sequence = request.from; sequence <= request.until; ) {
       if (extent == null || sequence > extent.last()) {
@@ -112,11 +117,14 @@ final class EntryReader {
   }
 
   private void proceed() {
+    while (!large.isEmpty() && !readingLarge && running < allowed(MAX_REPLAYS)) {
+      start(large.removeFirst(), true);
+    }
     while (!replays.isEmpty() && running < allowed(MAX_REPLAYS)) {
-      start(replays.removeFirst());
+      start(replays.removeFirst(), false);
     }
     while (replays.isEmpty() && !upkeep.isEmpty() && running < allowed(MAX_UPKEEP)) {
-      start(upkeep.removeFirst());
+      start(upkeep.removeFirst(), false);
     }
   }
 
@@ -125,14 +133,15 @@ final class EntryReader {
     return journal.times().slow() ? 1 : usually;
   }
 
-  private void start(Request request) {
-    PageBuilder page = new PageBuilder(request.maxBytes);
+  private void start(Request request, boolean asLarge) {
+    var page = new PageBuilder(request.maxBytes, asLarge ? Integer.MAX_VALUE : LARGE_ENTRY_BYTES);
     List<DiskRead.Piece> pieces = plan(request, page);
     if (pieces.isEmpty()) {
       request.onEntries.accept(fromMemory(request));
       return;
     }
     hold(pieces, 1);
+    readingLarge |= asLarge;
     context
         .loop()
         .offload(
@@ -140,11 +149,11 @@ final class EntryReader {
             () -> new DiskRead(context.disk(), page).run(pieces),
             bytes -> {
               diskBytes.add(bytes);
-              finish(request, pieces, page.entries());
+              finish(request, pieces, page, asLarge);
             },
             failure -> {
               LOG.warn("cannot read region {}: {}", request.region.region(), failure.toString());
-              finish(request, pieces, page.entries());
+              finish(request, pieces, page, asLarge);
             });
   }
 
@@ -179,8 +188,16 @@ final class EntryReader {
     return pieces;
   }
 
-  private void finish(Request request, List<DiskRead.Piece> pieces, Slice entries) {
+  private void finish(
+      Request request, List<DiskRead.Piece> pieces, PageBuilder page, boolean asLarge) {
     hold(pieces, -1);
+    readingLarge &= !asLarge;
+    if (page.firstTooLarge()) {
+      large.addLast(request);
+      proceed();
+      return;
+    }
+    Slice entries = page.entries();
     request.region.noteRead(request.from, entries.length() > 0);
     if (entries.length() == 0) {
       damaged.increment();

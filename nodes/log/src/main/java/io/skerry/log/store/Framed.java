@@ -10,6 +10,7 @@ import io.skerry.base.env.DiskFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A {@link StoredFormat} value behind its length, at the start of a file. */
 final class Framed {
@@ -35,19 +36,25 @@ final class Framed {
 
   /** Writes a file that is, after any crash, whole or absent, and returns its size. Blocks. */
   static long write(Disk disk, String name, Slice encoded, List<Slice> body) throws IOException {
-    ByteWriter out = of(encoded);
+    ByteWriter out = new ByteWriter();
+    out.writeInt(encoded.length());
     long size = 0;
     long syncedBytes = 0;
     try (DiskFile file = disk.open(name + UNFINISHED)) {
-      for (Slice part : body) {
-        if (out.size() >= WRITE_BYTES) {
+      for (Slice part : Stream.concat(Stream.of(encoded), body.stream()).toList()) {
+        if (out.size() >= WRITE_BYTES || part.length() > SYNC_BYTES) {
           size += drain(out, file, size);
         }
         if (size - syncedBytes >= SYNC_BYTES) {
           file.sync();
           syncedBytes = size;
         }
-        out.write(part);
+        if (part.length() > SYNC_BYTES) {
+          file.write(size, part.array(), part.offset(), part.length());
+          size += part.length();
+        } else {
+          out.write(part);
+        }
       }
       size += drain(out, file, size);
       file.sync();

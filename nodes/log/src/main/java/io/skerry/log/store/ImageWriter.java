@@ -68,6 +68,16 @@ final class ImageWriter {
     return pendingBytes + memory.bytes();
   }
 
+  /** The weight of the entries in the images that are not written yet. */
+  long entryBytes() {
+    return pendingBytes;
+  }
+
+  /** The weight of the entries that are held by images which wait for an earlier one. */
+  long backlogBytes() {
+    return tasks.size() < 2 ? 0 : pendingBytes - tasks.getFirst().image.unappliedBytes();
+  }
+
   /** Whether an image has been taken and is not yet durable. */
   boolean busy() {
     return !tasks.isEmpty();

@@ -42,7 +42,8 @@ final class IndexFile {
   private IndexFile() {}
 
   static Layout write(Disk disk, String name, Header header, List<Slice> body) throws IOException {
-    Slice encoded = FORMAT.encode(header);
+    long entryBytes = header.image.map(Image::unappliedBytes).orElse(0L);
+    Slice encoded = FORMAT.encode(header, Math.toIntExact(entryBytes + entryBytes / 8));
     return layoutOf(header, Framed.sizeOf(encoded), Framed.write(disk, name, encoded, body));
   }
 

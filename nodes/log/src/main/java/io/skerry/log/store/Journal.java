@@ -20,6 +20,11 @@ final class Journal {
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final int RECENT_CHUNKS = 4;
 
+  /**
+   * Only one entry takes a chunk past this. It then has an array of its size, until it is synced.
+   */
+  private static final int MAX_CHUNK_BYTES = 16 << 20;
+
   /** Whole batches that lie one after another in a segment. */
   private static final class Chunk {
     final StoredFile segment;
@@ -101,7 +106,12 @@ final class Journal {
 
   /** Adds a record, which ends at what is now the segment's size. */
   void append(JournalRecord record) {
+    int weight = record instanceof JournalRecord.Logged logged ? logged.entry().weight() : 0;
+    if (openAt >= 0 && chunks.getLast().bytes.size() + weight > MAX_CHUNK_BYTES) {
+      closeBatch();
+    }
     Chunk chunk = openAt < 0 ? chunkForNewBatch() : chunks.getLast();
+    chunk.bytes.reserve(BatchHeader.BYTES + weight);
     int before = chunk.bytes.size();
     if (openAt < 0) {
       openAt = before;
@@ -206,6 +216,8 @@ final class Journal {
           batch.segment.unsyncedBytes -= batch.bytes.length();
           pendingBytes -= batch.bytes.length();
           durableBatch = batch.number;
+          chunks.removeIf(
+              chunk -> chunk.lastBatch <= durableBatch && chunk.bytes.size() > MAX_CHUNK_BYTES);
           times.end(took);
           failing = false;
           onDurable.run();

@@ -38,6 +38,7 @@ public final class LogStore {
   private final ImageWriter images;
   private final EntryReader reader;
   private final CopyWriter copies;
+  private final FetchBudget fetchBudget;
   private final Trimmer trimmer;
   private final Scrubber scrubber;
   private final Aside aside;
@@ -77,6 +78,7 @@ public final class LogStore {
     damage = new DamageCount(context.metrics(), contents.damagedFiles);
     reader = new EntryReader(context, journal, damage);
     copies = new CopyWriter(context, settings, catalog);
+    fetchBudget = new FetchBudget(settings.heapShareBytes(), copies);
     trimmer = new Trimmer(this, catalog, copies, settings, context.metrics());
     images = new ImageWriter(context, settings, memory, catalog, journal, this::onImageWritten);
     scrubber = new Scrubber(context, catalog, damage, this::holdsUnapplied, () -> roll(false));
@@ -100,6 +102,10 @@ public final class LogStore {
 
   public Cuts cuts() {
     return cuts;
+  }
+
+  public FetchBudget fetchBudget() {
+    return fetchBudget;
   }
 
   public Aside aside() {
@@ -183,18 +189,28 @@ public final class LogStore {
 
   /** Whether so much waits for the disk that no more entries should be taken. */
   public boolean backlogged() {
-    return journal.pendingBytes() > 2L * settings.tailBytes();
+    return journal.pendingBytes() > 2L * settings.tailBytes()
+        || images.backlogBytes() > settings.heapShareBytes();
+  }
+
+  /** About the memory of the entries, of any topic, that are yet to be committed or written. */
+  public long unsettledBytes() {
+    countUncommitted();
+    return uncommittedBytes + journal.pendingBytes() + 2 * images.entryBytes();
   }
 
   /** The weight of applied entries that each topic may keep in memory for a lagging replica. */
   public long tailShare() {
-    return Math.min(
-        settings.tailBytes(), (long) TAILS * settings.tailBytes() / Math.max(1, topics.size()));
+    return Math.min(settings.tailBytes(), allTailsBytes() / Math.max(1, topics.size()));
   }
 
   /** Whether, as of the last batch, so much is uncommitted that no topic should take more. */
   public boolean overcommitted() {
-    return uncommittedBytes > (long) TAILS * settings.tailBytes();
+    return uncommittedBytes > allTailsBytes();
+  }
+
+  private long allTailsBytes() {
+    return Math.min((long) TAILS * settings.tailBytes(), 3 * settings.heapShareBytes());
   }
 
   /**

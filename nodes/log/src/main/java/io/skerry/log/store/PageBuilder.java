@@ -8,13 +8,25 @@ import io.skerry.base.bytes.Slice;
 final class PageBuilder {
   private final ByteWriter out = new ByteWriter();
   private final int maxBytes;
+  private final int maxFirstBytes;
+  private boolean firstTooLarge;
 
-  PageBuilder(int maxBytes) {
+  /** It stays empty if the first entry is larger than {@code maxFirstBytes}. */
+  PageBuilder(int maxBytes, int maxFirstBytes) {
     this.maxBytes = maxBytes;
+    this.maxFirstBytes = maxFirstBytes;
   }
 
   boolean fits(int length) {
-    return out.size() == 0 || (long) out.size() + length <= maxBytes;
+    if (out.size() > 0) {
+      return hasRoomFor(length);
+    }
+    firstTooLarge = length > maxFirstBytes;
+    return !firstTooLarge;
+  }
+
+  boolean firstTooLarge() {
+    return firstTooLarge;
   }
 
   void expect(int bytes) {

@@ -81,4 +81,9 @@ record LeaselessNetwork(Network real, BooleanSupplier old) implements Network {
   public long roundTripNanos(Address peer) {
     return real.roundTripNanos(peer);
   }
+
+  @Override
+  public boolean busyWith(Address peer) {
+    return real.busyWith(peer);
+  }
 }
