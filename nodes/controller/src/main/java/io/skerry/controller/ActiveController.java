@@ -259,9 +259,16 @@ final class ActiveController implements ControllerNode.Duty {
     }
     switch (heartbeat.status()) {
       case NodeStatus.Storage storage -> node.onStatus(storage);
-      case NodeStatus.Topics(List<TopicStatus> replicas, long bytesPerSecond) -> {
+      case NodeStatus.Topics(
+              List<TopicStatus> replicas,
+              long bytesPerSecond,
+              boolean lowOnDisk) -> {
         process.replicas = replicas;
         node.journalBytesPerSecond = bytesPerSecond;
+        if (lowOnDisk && !node.lowOnDisk) {
+          node.lowOnDiskSince = around.ticks().now();
+        }
+        node.lowOnDisk = lowOnDisk;
       }
       case NodeStatus.Gateway(boolean needsIdentity) when needsIdentity ->
           identities.give(node, process, () -> acknowledge(node, process));

@@ -19,10 +19,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The controller's choice of log nodes, against topics that take one step for each wish. */
 class TopicKeeperTest {
@@ -37,6 +41,7 @@ class TopicKeeperTest {
 
   private final List<Topic> topics = new ArrayList<>();
   private final ModelCluster cluster;
+  private final Set<String> full = new HashSet<>();
   private int steps;
   private String lagging = "";
   private boolean handsOver = true;
@@ -271,6 +276,33 @@ class TopicKeeperTest {
   }
 
   @Test
+  void aFullSpareIsPassedOverEvenForAWorseZone() {
+    full.add("c7");
+    addLogNode("c7");
+    addLogNode("a2");
+    cluster.run(30_000);
+    assertThat(topics).allMatch(topic -> topic.learners.isEmpty());
+    cluster.world.host("c0").kill();
+    cluster.await("the repair", 50_000, () -> held("c0") == 0);
+    assertThat(held("c7")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLearnerWithNoRoomGivesWayToASpareThatComesLater(boolean deadVoterIsDemoted) {
+    full.add("c7");
+    addLogNode("c7");
+    cluster.world.host("c0").kill();
+    cluster.await("a learner", 40_000, () -> topics.getFirst().learners.contains("c7"));
+    if (deadVoterIsDemoted) {
+      topics.getFirst().voters.remove("c0");
+    }
+    cluster.run(5_000);
+    addLogNode("c8");
+    cluster.await("the repair", 30_000, () -> held("c8") == TOPICS && held("c0") == 0);
+  }
+
+  @Test
   void picksAnotherNewcomerWhenTheFirstDies() {
     addLogNode("a2");
     addLogNode("a3");
@@ -333,6 +365,11 @@ class TopicKeeperTest {
     }
 
     @Override
+    public boolean lowOnDisk() {
+      return full.contains(id);
+    }
+
+    @Override
     public void onTakeLead(int topic, long term) {
       assertThat(lagging).as("the slow node").isNotEmpty();
       topics.get(topic).leader = id;
@@ -380,6 +417,8 @@ class TopicKeeperTest {
       String missing =
           wanted.stream().filter(node -> !topic.voters.contains(node)).findFirst().orElse("");
       if (stalled.test(number) || !topic.leader.equals(id) || topic.learners.retainAll(wanted)) {
+        return;
+      } else if (topic.learners.contains(missing) && full.contains(missing)) {
         return;
       } else if (topic.learners.remove(missing)) {
         topic.voters.add(missing);

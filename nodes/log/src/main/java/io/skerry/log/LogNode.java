@@ -307,5 +307,10 @@ public final class LogNode implements Node {
     public long diskNanos() {
       return host == null ? 0 : host.store().diskNanos();
     }
+
+    @Override
+    public boolean lowOnDisk() {
+      return host != null && !host.store().room().plenty();
+    }
   }
 }

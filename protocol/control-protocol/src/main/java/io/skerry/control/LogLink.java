@@ -36,6 +36,9 @@ public final class LogLink extends ControlLink {
     /** How long a write to the journal takes at present; 0 if there has been none lately. */
     long diskNanos();
 
+    /** Whether the disk has too little room to admit new writes, or refuses them. */
+    boolean lowOnDisk();
+
     /**
      * Take the next step toward exactly these voters: drop a learner that is not among them, add a
      * missing node as a learner, promote it once it has caught up, and then remove a voter that is
@@ -88,7 +91,7 @@ public final class LogLink extends ControlLink {
       windowBytes = bytes;
       windowNanos = context.loop().nowNanos();
     }
-    return new NodeStatus.Topics(listener.topics(), bytesPerSecond);
+    return new NodeStatus.Topics(listener.topics(), bytesPerSecond, listener.lowOnDisk());
   }
 
   @Override

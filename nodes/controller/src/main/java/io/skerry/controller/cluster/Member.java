@@ -98,6 +98,9 @@ public final class Member {
   /** What a log node last reported. */
   public long journalBytesPerSecond;
 
+  public boolean lowOnDisk;
+  public long lowOnDiskSince;
+
   /** How many more reports come too soon to show the traffic of regions that have just arrived. */
   private int reportsTooEarly;
 

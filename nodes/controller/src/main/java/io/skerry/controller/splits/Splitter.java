@@ -272,7 +272,7 @@ public final class Splitter {
     return layout.splits().beginning(ids, needsTopic ? List.of(founders) : List.of());
   }
 
-  /** Log nodes for the next topic: in as many zones as there are, and with the fewest replicas. */
+  /** Log nodes for the next topic: with room, in the most zones, and with the fewest replicas. */
   private List<String> chooseFounders() {
     Topics now = topics.get();
     List<Member> candidates = new ArrayList<>(roster.usable(Role.LOG));
@@ -281,7 +281,8 @@ public final class Splitter {
       chosen.add(
           Collections.min(
               candidates,
-              Comparator.<Member>comparingLong(
+              Comparator.<Member, Boolean>comparing(node -> node.lowOnDisk)
+                  .thenComparingLong(
                       node ->
                           chosen.stream().filter(other -> other.zone().equals(node.zone())).count())
                   .thenComparingInt(now::replicasOn)));

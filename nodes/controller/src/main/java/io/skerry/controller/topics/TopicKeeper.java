@@ -157,7 +157,7 @@ public final class TopicKeeper {
     return node.usable() && !node.pace.slow();
   }
 
-  private static boolean stillWanted(Topics topics, int topic, List<Member> goal) {
+  private boolean stillWanted(Topics topics, int topic, List<Member> goal) {
     List<String> voters = topics.voters(topic);
     boolean met =
         voters.size() == goal.size()
@@ -165,7 +165,17 @@ public final class TopicKeeper {
             && topics.learners(topic).isEmpty();
     return topics.has(topic)
         && !met
+        && goal.stream().noneMatch(node -> stuck(topics, topic, node))
         && goal.stream().allMatch(node -> node.usable() || voters.contains(node.id()));
+  }
+
+  /** Whether a node that has yet to vote has long had no room for its copy, while a spare has. */
+  private boolean stuck(Topics topics, int topic, Member node) {
+    return node.lowOnDisk
+        && overdue(node.lowOnDiskSince)
+        && !topics.voters(topic).contains(node.id())
+        && roster.usable(Role.LOG).stream()
+            .anyMatch(spare -> !spare.lowOnDisk && !topics.replicas(topic).contains(spare.id()));
   }
 
   private void expect(Topics topics, int topic, List<Member> goal) {
@@ -192,13 +202,14 @@ public final class TopicKeeper {
     if (kept.size() < ClusterSpec.REPLICAS) {
       return toppedUp(topics, topic, kept, usable);
     }
-    kept.sort(leastWanted(topics, List.copyOf(kept)).reversed());
+    kept.sort(leastWanted(topics, topic, List.copyOf(kept)).reversed());
     if (kept.size() > ClusterSpec.REPLICAS) {
       return without(kept, kept.getFirst());
     }
     for (Member outgoing : kept) {
       List<Member> rest = without(kept, outgoing);
-      boolean repair = outgoing.record.drained() || dead(outgoing);
+      boolean repair =
+          outgoing.record.drained() || dead(outgoing) || stuck(topics, topic, outgoing);
       Member incoming =
           newcomer(
               topics, topic, rest, usable, repair ? MAX_REPAIRS_PER_NODE : MAX_SHIFTS_PER_NODE);
@@ -230,8 +241,9 @@ public final class TopicKeeper {
     return nodes.stream().filter(node -> !node.equals(left)).toList();
   }
 
-  private Comparator<Member> leastWanted(Topics topics, List<Member> voters) {
+  private Comparator<Member> leastWanted(Topics topics, int topic, List<Member> voters) {
     return Comparator.comparing(this::dead)
+        .thenComparing(node -> stuck(topics, topic, node))
         .thenComparing(node -> node.record.drained())
         .thenComparing(Member::down)
         .thenComparing(node -> inZone(voters, node) > 1)
@@ -244,7 +256,8 @@ public final class TopicKeeper {
     return usable.stream()
         .filter(node -> !topics.replicas(topic).contains(node.id()) && !kept.contains(node))
         .min(
-            Comparator.<Member>comparingLong(node -> inZone(kept, node))
+            Comparator.<Member, Boolean>comparing(node -> node.lowOnDisk)
+                .thenComparingLong(node -> inZone(kept, node))
                 .thenComparing(node -> node.pace.slow())
                 .thenComparing(node -> !topics.learners(topic).contains(node.id()))
                 .thenComparingInt(topics::replicasOn))
@@ -254,7 +267,9 @@ public final class TopicKeeper {
 
   private boolean improves(
       Topics topics, int topic, List<Member> kept, Member outgoing, Member incoming) {
-    if (topics.inSync(topic).size() < ClusterSpec.REPLICAS || !stable(incoming)) {
+    if (topics.inSync(topic).size() < ClusterSpec.REPLICAS
+        || !stable(incoming)
+        || incoming.lowOnDisk) {
       return false;
     }
     long zoneGain = inZone(kept, outgoing) - inZone(kept, incoming);

@@ -30,9 +30,14 @@ public sealed interface NodeStatus {
     public static final Storage NOTHING = new Storage(0, 0, 0, 0, false, false, 0, 0);
   }
 
-  /** Every replica on a log node, and the rate at which it journals them all. */
+  /**
+   * Every replica on a log node, and the rate at which it journals them all.
+   *
+   * @param lowOnDisk whether it has too little room to admit new writes
+   */
   @Tag(3)
-  record Topics(List<TopicStatus> replicas, long bytesPerSecond) implements NodeStatus {}
+  record Topics(List<TopicStatus> replicas, long bytesPerSecond, boolean lowOnDisk)
+      implements NodeStatus {}
 
   /** Whether a gateway still lacks its {@link GatewayIdentity}. */
   @Tag(4)
