@@ -2,6 +2,9 @@ package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.format.LevelStore;
+import io.skerry.base.format.Levels;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.LogMessage;
@@ -71,6 +74,29 @@ class LostEntryTest {
     rig.await("a flush past the gap", () -> rig.log.state(0).checkpoint().sequence() == 3);
     rig.write(0, 1, 0);
     assertThat(values("left", rig.sender)).containsExactly(1, 2, 4);
+  }
+
+  @Test
+  void itCostsNoMoreRightAfterTheUpgradeIsFinalized() throws Exception {
+    restartAt(2);
+    new LevelStore(rig.world.store()).raise(3);
+    for (String id : List.of("s1", "s2")) {
+      NodeContext context = rig.node(id).services().context();
+      rig.host(id)
+          .post(() -> context.formats().follow(context.loop(), context.store(), new Levels(1, 3)));
+    }
+    // Just before the nodes look, so that no flush ends the numbers.
+    rig.runMillis(4_900);
+    rig.write(0, 1, 0);
+    assertThat(rig.node("s1").services().context().formats().level()).isEqualTo(2);
+    rig.await("the new level", () -> rig.node("s1").services().context().formats().level() == 3);
+    rig.write(0, 1, 0);
+    loseTheNextEntry();
+    rig.write(0, 3, 0);
+    waiveThrough(5);
+    takeOver();
+
+    assertThat(values("left", rig.sender)).containsExactly(1, 2, 4, 5);
   }
 
   @Test

@@ -1,10 +1,12 @@
 package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
@@ -30,10 +32,12 @@ import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delete has finished, and then the store loses the manifest that has its tombstone. */
 class LostManifestTest {
@@ -101,11 +105,13 @@ class LostManifestTest {
   void aForcedRecoveryChangesNoRegionThatLacksNothingOrThatTheDeleteDidNotReach()
       throws IOException {
     writeAndDelete(0);
+    Origin finished = after.origin().orElseThrow().withFinishedDelete(ID);
     assertThat(RecoveryBaseline.prepare(store, rig.world.cluster(), 0))
         .isEqualTo(StoredRegion.baseline(store, rig.world.cluster(), 0));
     assertThat(StoredRegion.baseline(store, rig.world.cluster(), 0).manifests())
         .map(ManifestKey::checkpoint)
-        .containsExactly(after);
+        .containsExactly(
+            new Checkpoint(after.version(), after.sequence(), finished.name(after.key())));
     assertThat(after.origin()).contains(new Origin(rig.log.state(0).owner().claimOf(1), 0, ID));
     Deletes.Reach elsewhere = new Deletes.Reach(List.of(), 1);
     SettingsStore.update(
@@ -153,6 +159,66 @@ class LostManifestTest {
         .containsExactly(new LostEntry(0, 3));
     assertThat(RecoveryBaseline.prepare(store, rig.world.cluster(), 0))
         .isEqualTo(StoredRegion.baseline(store, rig.world.cluster(), 0));
+  }
+
+  @Test
+  void aForcedRecoveryNamesTheFilesThatTheStoreHasLost() throws IOException {
+    rig.world.cluster().format(store);
+    for (int flush = 0; flush < 2; flush++) {
+      rig.write(0, 2, 0);
+      rig.flush(0);
+    }
+    assertThat(RecoveryBaseline.lostObjects(store, rig.world.cluster(), 0)).isEmpty();
+    String file = rig.manifest(0).files().getFirst().name();
+    store.delete(file);
+    assertThat(RecoveryBaseline.lostObjects(store, rig.world.cluster(), 0))
+        .isEqualTo(Map.of(0, List.of(file)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatALaterReleaseWroteIsNotTakenForDamage(boolean manifest) throws IOException {
+    writeAndDelete(0);
+    if (manifest) {
+      store.put(
+          after.key(),
+          StoredFormat.of("skerry-manifest", 99, Manifest.class).encode(rig.manifest(0)));
+    } else {
+      new LevelStore(store).format(new Levels(1, 99));
+    }
+    assertThatThrownBy(() -> RecoveryBaseline.prepare(store, rig.world.cluster(), 0))
+        .hasMessageContaining("Use the newer release");
+    assertThatThrownBy(() -> restore(store, emptyStore()))
+        .hasMessageContaining("Use the newer release");
+    assertThatThrownBy(() -> new Backup(new Copier(store, emptyStore(), Workforce.SERIAL)).run(0))
+        .hasMessageContaining("Use the newer release");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLastReleaseCannotReadTheSettingsAtLevel3(boolean upgraded) throws Exception {
+    writeAndDelete(0);
+    LevelStore levels = new LevelStore(store);
+    if (upgraded) {
+      levels.format(new Levels(1, 2));
+      assertThat(settingsByLastRelease(store).has(Deletes.SETTING)).isTrue();
+      levels.raise(3);
+    } else {
+      levels.format(new Levels(1, 3));
+    }
+    SettingsStore.update(store, old -> old.withCoded("any", new byte[1]));
+    SimStore restored = emptyStore();
+    restore(store, restored);
+    for (SimStore each : List.of(store, restored)) {
+      assertThatThrownBy(() -> settingsByLastRelease(each))
+          .hasMessageContaining("version 2 where this release reads");
+      assertThat(SettingsStore.load(each).get(Deletes.SETTING).appliedThrough()).isEqualTo(ID);
+    }
+  }
+
+  private static ClusterSettings settingsByLastRelease(SimStore store) {
+    return StoredFormat.of("skerry-settings", 1, ClusterSettings.class)
+        .decode(store.get(store.list(SettingsStore.PREFIX).getLast()).orElseThrow());
   }
 
   private void writeAndDelete(int laterDeletes) throws IOException {

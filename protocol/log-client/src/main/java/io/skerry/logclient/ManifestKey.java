@@ -85,7 +85,7 @@ public record ManifestKey(
 
   /** For a {@link Baseline}, which names a manifest as its checkpoint is to. */
   public ManifestKey with(Origin origin) {
-    return at(origin.name(key));
+    return at(origin.name(checkpoint().key()));
   }
 
   /** The key that marks its checkpoint as {@link Checkpoint#sealed}. */

@@ -1,7 +1,10 @@
 package io.skerry.base.cluster;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.FormatLevel;
+import io.skerry.base.format.Since;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -19,17 +22,43 @@ public final class SettingsStore {
   private static final StoredFormat<ClusterSettings> FORMAT =
       StoredFormat.of("skerry-settings", 1, ClusterSettings.class);
 
+  private static final StoredFormat<Barred> BARRED_FORMAT =
+      StoredFormat.of("skerry-settings", 2, Barred.class);
+
+  @Since(3)
+  record Barred(ClusterSettings settings) {}
+
+  private record Stored(ClusterSettings settings, boolean barred) {}
+
   private SettingsStore() {}
 
   public static ClusterSettings load(ObjectStore store) throws IOException {
+    return latest(store).settings;
+  }
+
+  /**
+   * From format level 3, keeps the settings in a version that earlier releases refuse. Their
+   * commands look at no level, and take a manifest that they cannot read for a lost one. But each
+   * reads the settings before it changes a cluster or finishes a copy of it.
+   */
+  public static void barEarlierReleases(ObjectStore store, int level) throws IOException {
+    if (new FormatLevel(level).allows(Barred.class)) {
+      update(store, UnaryOperator.identity(), true);
+    }
+  }
+
+  private static Stored latest(ObjectStore store) throws IOException {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       List<String> keys = versions(store);
       if (keys.isEmpty()) {
-        return ClusterSettings.NONE;
+        return new Stored(ClusterSettings.NONE, false);
       }
       Optional<byte[]> latest = store.get(keys.getLast());
       if (latest.isPresent()) {
-        return FORMAT.decode(latest.get());
+        Slice bytes = Slice.of(latest.get());
+        return BARRED_FORMAT.isNamedBy(bytes)
+            ? new Stored(BARRED_FORMAT.decode(bytes).settings, true)
+            : new Stored(FORMAT.decode(bytes), false);
       }
     }
     throw new IOException("the cluster's settings keep changing while they are read");
@@ -41,16 +70,24 @@ public final class SettingsStore {
    */
   public static ClusterSettings update(ObjectStore store, UnaryOperator<ClusterSettings> change)
       throws IOException {
+    return update(store, change, false);
+  }
+
+  private static ClusterSettings update(
+      ObjectStore store, UnaryOperator<ClusterSettings> change, boolean bar) throws IOException {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      ClusterSettings current = load(store);
+      Stored stored = latest(store);
+      boolean barred = bar || stored.barred;
+      ClusterSettings current = stored.settings;
       ClusterSettings changed = change.apply(current);
-      if (changed.values().equals(current.values())) {
+      if (changed.values().equals(current.values()) && barred == stored.barred) {
         deleteReplaced(store, versions(store));
         return current;
       }
       ClusterSettings next = new ClusterSettings(current.version() + 1, changed.values());
       String key = String.format(Locale.ROOT, "%s%016x", PREFIX, next.version());
-      if (store.putIfAbsent(key, FORMAT.encode(next))) {
+      Slice bytes = barred ? BARRED_FORMAT.encode(new Barred(next)) : FORMAT.encode(next);
+      if (store.putIfAbsent(key, bytes)) {
         // A slow writer can create a version that others have already replaced and deleted.
         List<String> keys = versions(store);
         if (!keys.isEmpty() && keys.getLast().equals(key)) {

@@ -40,7 +40,7 @@ public final class FormatLevel {
         () ->
             loop.offload(
                 Loop.Pool.IO,
-                () -> new LevelStore(store).level(),
+                () -> new LevelStore(store).settledLevel(),
                 stored -> {
                   if (stored > level) {
                     LOG.info("the cluster's format level is now {}", stored);

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
@@ -58,6 +59,29 @@ public final class LevelStore {
     return last().level;
   }
 
+  /** The level, once earlier releases' commands are barred, which a raise may have left undone. */
+  int settledLevel() throws IOException {
+    int level = level();
+    SettingsStore.barEarlierReleases(store, level);
+    return level;
+  }
+
+  /** For a command that goes straight to the store: the level, unless this release is too old. */
+  public int readableLevel() throws IOException {
+    return requireReadable(level());
+  }
+
+  /** The same for the level of a backup. */
+  public static int requireReadable(int level) throws IOException {
+    if (level > Levels.OF_THIS_RELEASE.newest()) {
+      throw new IOException(
+          ("this release is too old for the store: it reads format levels up to %d, and the data is"
+                  + " at level %d. Use the newer release")
+              .formatted(Levels.OF_THIS_RELEASE.newest(), level));
+    }
+    return level;
+  }
+
   /**
    * Records what a starting node can run at, and returns the cluster's level.
    *
@@ -109,6 +133,7 @@ public final class LevelStore {
   /** Starts a newly formatted cluster, which has no nodes yet, at this release's newest level. */
   public void format(Levels own) throws IOException {
     var _ = append(new Step(1, own.newest(), own.newest()));
+    var _ = settledLevel();
   }
 
   /** Raises the level, unless a node cannot read it. The level never falls. */
@@ -121,6 +146,7 @@ public final class LevelStore {
         var _ = append(proposal.next(target, target));
       }
     }
+    var _ = settledLevel();
   }
 
   private void refuseNodesBelow(int target) throws IOException, LevelException {

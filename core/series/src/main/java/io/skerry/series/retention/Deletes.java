@@ -58,6 +58,13 @@ public record Deletes(
     }
   }
 
+  /** Whether a delete is known to have reached a formatted region, and to have finished. */
+  public boolean isFinishedIn(int formatted, Delete delete) {
+    return delete.id <= appliedThrough
+        && !delete.deletion.selectors().isEmpty()
+        && delete.reach.includes(formatted);
+  }
+
   public long lastId() {
     return list.isEmpty() ? 0 : list.getLast().id;
   }

@@ -2,6 +2,7 @@ package io.skerry.cli.admin;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.LevelStore;
 import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.StoreLocation;
 import io.skerry.log.ForcedRecovery;
@@ -76,6 +77,7 @@ public final class ForceRecoveryCommand implements Callable<Integer> {
 
   /** The whole plan is checked and shown before any topic is forced. */
   private void force(ObjectStore objects, ClusterSpec cluster) throws IOException {
+    var _ = new LevelStore(objects).readableLevel();
     Map<Integer, List<String>> members = ForcedRecovery.members(objects, cluster);
     if (topic != null) {
       members.keySet().retainAll(List.of(topic));
@@ -87,6 +89,13 @@ public final class ForceRecoveryCommand implements Callable<Integer> {
     for (Map.Entry<Integer, List<String>> step : plan.entrySet()) {
       int id = step.getKey();
       describe(id, members.getOrDefault(id, List.of()), step.getValue());
+      RecoveryBaseline.lostObjects(objects, cluster, id)
+          .forEach(
+              (region, keys) ->
+                  System.out.printf(
+                      "region %d will not be readable in full: the store has lost %s. Put that"
+                          + " back, or restore a backup%n",
+                      region, String.join(", ", keys)));
       for (LostEntry lost : RecoveryBaseline.lostEntries(objects, cluster, id)) {
         System.out.printf(
             "region %d loses entry %d, which every replica lacks, and %s%n",
@@ -112,8 +121,8 @@ public final class ForceRecoveryCommand implements Callable<Integer> {
   private static void describe(int topic, List<String> members, List<String> kept) {
     List<String> leftOut = members.stream().filter(node -> !kept.contains(node)).toList();
     System.out.printf(
-        "topic %d keeps what was flushed, and what is on the disk of %s at the next start. It loses"
-            + " every other write%s%s%n",
+        "topic %d keeps what the store has, and what is on the disk of %s at the next start. It"
+            + " loses every other write%s%s%n",
         topic,
         String.join(" or ", kept),
         leftOut.isEmpty() ? "" : ", even if " + String.join(" or ", leftOut) + " has it",

@@ -85,6 +85,7 @@ public final class Replays {
                   } else if (from <= region.floor()) {
                     tell(client, asked, Cause.BEHIND);
                   } else {
+                    watchForForcedRecovery(asked.replica);
                     tell(client, asked, Cause.GAP, region.gapEnd(from, state.nextSequence() - 1));
                   }
                 });
@@ -98,6 +99,13 @@ public final class Replays {
     replayedBytes.add(entries.length());
     var page = new LogMessage.Entries(asked.read.topic(), asked.read.id(), state, entries);
     asked.replica.host().clients().send(client, page);
+  }
+
+  /** A replay of an entry that is lost everywhere waits for one, and only the store tells of it. */
+  private static void watchForForcedRecovery(Replica replica) {
+    if (!replica.backfill().lost().isEmpty()) {
+      replica.host().directory().refresh();
+    }
   }
 
   private static void tell(Address client, Queued asked, Cause cause) {

@@ -106,8 +106,13 @@ public final class HighWaterMark {
       return origin.claim() == region.owner().claimOf(region.epoch());
     }
     // This log has all that the epoch committed. So if it is of that history, the manifest never
-    // was.
-    return manifest.version() <= checkpoint.version() + 1
+    // was, and no delete has finished that it has and the log's checkpoint lacks.
+    long deleted =
+        checkpoint.version() == 0
+            ? 0
+            : checkpoint.origin().map(Origin::deletedThrough).orElse(Long.MAX_VALUE);
+    return origin.finishedDelete() <= deleted
+        && manifest.version() <= checkpoint.version() + 1
         && (checkpoint.version() == 0 || keys.contains(checkpoint.key()));
   }
 

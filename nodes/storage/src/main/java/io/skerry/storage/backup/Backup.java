@@ -94,7 +94,7 @@ public final class Backup {
       ClusterSettings settings = SettingsStore.load(copier.source());
       accountForRegions(RegionLayout.of(cluster, settings), manifests, previous);
       List<String> pages = copyAuditLog();
-      int level = new LevelStore(copier.source()).level();
+      int level = new LevelStore(copier.source()).readableLevel();
       ClusterSettings noted =
           settings
               .with(Catalog.SOURCE, new Catalog.Source(deletedThrough, origin))

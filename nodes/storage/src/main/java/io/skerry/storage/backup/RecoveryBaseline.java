@@ -12,6 +12,7 @@ import io.skerry.logclient.Baseline;
 import io.skerry.logclient.LostEntry;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.logclient.Origin;
+import io.skerry.lsm.FileInfo;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
@@ -50,7 +51,7 @@ public final class RecoveryBaseline {
   private RecoveryBaseline(ObjectStore store, ClusterSpec cluster) throws IOException {
     this.store = store;
     ClusterSettings settings = SettingsStore.load(store);
-    namesOrigins = new FormatLevel(new LevelStore(store).level()).allows(Origin.class);
+    namesOrigins = new FormatLevel(new LevelStore(store).readableLevel()).allows(Origin.class);
     layout = RegionLayout.of(cluster, settings);
     listed = settings.get(Deletes.SETTING);
     unlisted =
@@ -87,6 +88,25 @@ public final class RecoveryBaseline {
       }
     }
     return unflushed;
+  }
+
+  /** Blocks. By region, the damaged manifest that it would go on from, or its missing files. */
+  public static Map<Integer, List<String>> lostObjects(
+      ObjectStore store, ClusterSpec cluster, int topic) throws IOException {
+    RegionLayout layout = RegionLayout.load(cluster, store);
+    Map<Integer, List<String>> lost = new TreeMap<>();
+    for (ManifestKey key : StoredRegion.baseline(store, cluster, topic).manifests()) {
+      if (key.region() != cluster.controlRegion() && !layout.isRetired(key.region())) {
+        try {
+          List<FileInfo> missing = StoredManifest.load(store, key).missingFrom(store);
+          lost.put(key.region(), missing.stream().map(FileInfo::name).toList());
+        } catch (MalformedException _) {
+          lost.put(key.region(), List.of(key.checkpoint().key()));
+        }
+      }
+    }
+    lost.values().removeIf(List::isEmpty);
+    return lost;
   }
 
   /** Empty if the region's best manifest, which may be none, is right to go on from. */
@@ -146,9 +166,7 @@ public final class RecoveryBaseline {
     audited.search(store, manifest);
     int formatted = layout.lineage(region).min().orElseThrow();
     return RestoredDeletes.late(listed, audited.deletes()).stream()
-        .filter(delete -> delete.id() > applied && delete.id() <= listed.appliedThrough())
-        .filter(delete -> !delete.deletion().selectors().isEmpty())
-        .filter(delete -> delete.reach().includes(formatted))
+        .filter(delete -> delete.id() > applied && listed.isFinishedIn(formatted, delete))
         .toList();
   }
 }

@@ -78,6 +78,9 @@ public final class Restore {
       backup = Catalog.load(source, backups.choose(number));
       original = backup.cluster();
     }
+    var _ =
+        LevelStore.requireReadable(
+            backup == null ? new LevelStore(source).level() : backup.formatLevel());
     var _ = Claims.checkForRestore(target);
     erasures =
         backup == null

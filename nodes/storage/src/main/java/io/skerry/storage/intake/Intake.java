@@ -5,6 +5,7 @@ import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.base.format.FormatLevel;
+import io.skerry.base.format.Since;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.Origin;
@@ -41,6 +42,9 @@ public final class Intake {
   private static final int CHECKED = 3;
 
   private static final int LONGS_PER_SLOT = 4;
+
+  /** From this format level entries name their numbers, so that one can be read after a loss. */
+  private static final int PLACE_LEVEL = PartEntry.Place.class.getAnnotation(Since.class).value();
 
   private final int region;
   private final RegionData data;
@@ -175,6 +179,9 @@ public final class Intake {
 
   /** Logs a part of the frame in hand, unless it is a repeat or must be sent again. */
   public void accept(Arrival arrival, int part) {
+    if (numbers.unnamed() && formats.level() >= PLACE_LEVEL) {
+      numbers.end();
+    }
     Gateways.Session from = arrival.session();
     int stream = from.slot() * LONGS_PER_SLOT;
     boolean checked = isChecked(stream, from);
@@ -271,7 +278,7 @@ public final class Intake {
 
   /** Differs within an epoch, and between epochs but for one chance in 2^32. */
   private int nextNumbering() {
-    return formats.allows(PartEntry.Place.class) ? (int) (1 + (claim + logged) % 0xFFFF_FFFFL) : 0;
+    return formats.level() >= PLACE_LEVEL ? (int) (1 + (claim + logged) % 0xFFFF_FFFFL) : 0;
   }
 
   /** What this epoch's manifests are to say of themselves, if the format level lets them. */

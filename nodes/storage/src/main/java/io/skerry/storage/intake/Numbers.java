@@ -50,6 +50,11 @@ final class Numbers {
     return own == null;
   }
 
+  /** Whether numbers are in use that entries have no name for. */
+  boolean unnamed() {
+    return id == 0 && own != null;
+  }
+
   /** The next entry's place, if it is to have one. New numbers take the given id. */
   PartEntry.@Nullable Place placeOfNext(int nextId) {
     if (own == null) {

@@ -1,5 +1,7 @@
 package io.skerry.storage.manifest;
 
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
@@ -139,7 +141,25 @@ public record Manifest(
 
   private static Slice fetch(ObjectStore store, Checkpoint checkpoint) throws IOException {
     String key = checkpoint.key();
-    return Slice.of(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
+    byte[] bytes = store.get(key).orElseThrow(() -> new NoSuchFileException(key));
+    if (isOfLaterRelease(bytes)) {
+      throw new IOException(
+          key + " is of a later version than this release reads. Use the newer release");
+    }
+    return Slice.of(bytes);
+  }
+
+  /** Such a manifest is sound, so nobody may go on without it as they may after damage. */
+  private static boolean isOfLaterRelease(byte[] bytes) {
+    try {
+      ByteReader in = new ByteReader(Slice.of(bytes));
+      int length = bytes.length - Integer.BYTES;
+      return in.readString().equals(TRACED_FORMAT.name())
+          && in.readVarInt() > TRACED_FORMAT.version()
+          && Bytes.crc32c(bytes, 0, length) == Bytes.getInt(bytes, length);
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   private static Manifest decode(Slice bytes, int region, Checkpoint checkpoint) {
