@@ -6,6 +6,7 @@ import io.skerry.log.raft.Host;
 import io.skerry.log.raft.Replica;
 import io.skerry.log.raft.StoredMembership;
 import io.skerry.log.store.LogStore;
+import io.skerry.log.store.Remnants;
 import io.skerry.log.store.TopicLog;
 import java.util.Collection;
 import java.util.List;
@@ -102,6 +103,9 @@ final class Replicas implements LogStore.Listener {
 
   private void drop(Host host, int topic) {
     close(host, topic);
+    host.store().topics().stream()
+        .filter(log -> log.topic() == topic)
+        .forEach(log -> Remnants.discard(host.context(), log));
     host.store().drop(topic);
   }
 

@@ -66,7 +66,7 @@ class ReplicaRulesTest {
         send(
             from,
             new PeerMessage.RecoveryResponse(
-                nonce, 1, PEERS_TERM, Position.START, true, 0, Optional.empty()));
+                nonce, 1, PEERS_TERM, Position.START, true, 0, Optional.empty(), Optional.empty()));
       } else if (following && envelope.body() instanceof PeerMessage.AppendEntries asked) {
         hasGaps |=
             leapsAtRemoval

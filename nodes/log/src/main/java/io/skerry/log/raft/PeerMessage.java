@@ -101,6 +101,7 @@ public sealed interface PeerMessage {
    * @param whole false if its disk is new or known to have lost entries
    * @param storedVersion the latest membership that it has seen in the object store
    * @param outline absent until 0.5.0
+   * @param remnant see {@link Salvage#reach}
    */
   @Tag(11)
   record RecoveryResponse(
@@ -110,7 +111,8 @@ public sealed interface PeerMessage {
       Position last,
       boolean whole,
       long storedVersion,
-      Optional<Outline> outline)
+      Optional<Outline> outline,
+      Optional<Position> remnant)
       implements PeerMessage {}
 
   /** From a recovering replica to the peer with the best log: send what follows this position. */

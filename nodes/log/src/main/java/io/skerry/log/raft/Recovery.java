@@ -2,6 +2,7 @@ package io.skerry.log.raft;
 
 import io.skerry.base.Invariant;
 import io.skerry.log.state.Position;
+import io.skerry.log.store.Remnants;
 import io.skerry.log.store.TopicLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,10 @@ final class Recovery implements Phase {
   private final Map<String, PeerMessage.RecoveryResponse> responses = new TreeMap<>();
   private @Nullable Adoption adoption;
   private boolean adopted;
+
+  /** Whether it adopts a log only to join its remnant to it. */
+  private boolean salvagesNext;
+
   private String obstacle = "";
   private boolean disksTooOld;
   private int ticks;
@@ -53,6 +58,7 @@ final class Recovery implements Phase {
 
   @Override
   public void enter() {
+    replica.salvage().abandon();
     if (stored == null) {
       log.markWhole();
     } else {
@@ -122,9 +128,12 @@ final class Recovery implements Phase {
   }
 
   private void decide() {
-    if (responses.size() < witnesses.size()) {
+    Salvage salvage = replica.salvage();
+    if (responses.size() < witnesses.size() || salvage.copying()) {
       return;
     }
+    salvage.finish(
+        responses.values().stream().mapToLong(PeerMessage.RecoveryResponse::term).max().orElse(0));
     List<String> blank = new ArrayList<>(log.whole() ? List.of() : List.of(replica.id()));
     String source = replica.id();
     Position best = log.last();
@@ -138,6 +147,7 @@ final class Recovery implements Phase {
       }
     }
     Optional<Fork> fork = fork();
+    Optional<String> holder = salvage.holder(responses, best);
     disksTooOld = false;
     if (stored == null) {
       giveBirth(blank);
@@ -158,7 +168,20 @@ final class Recovery implements Phase {
     } else if (stored.forced()
         && (replica.backfill().fetchesAhead() || !replica.host().store().cuts().proceed(log))) {
       obstacle = "giving up entries that it fetched ahead of its log";
+    } else if (stored.forced() && holder.isPresent()) {
+      awaitSalvage(holder.get(), source);
     } else {
+      adopt(source);
+    }
+  }
+
+  private void awaitSalvage(String holder, String source) {
+    obstacle = holder + " has yet to copy the entries behind the damage in its journal";
+    replica.onSameHistory();
+    if (holder.equals(replica.id()) && source.equals(holder)) {
+      replica.salvage().begin();
+    } else if (holder.equals(replica.id())) {
+      salvagesNext = true;
       adopt(source);
     }
   }
@@ -242,7 +265,7 @@ final class Recovery implements Phase {
   }
 
   private void proceed() {
-    if (adoption != null && adoption.failed()) {
+    if (adoption != null && (adoption.failed() || (salvagesNext && adoption.done()))) {
       Recovery next = new Recovery(replica);
       next.ticks = ticks;
       replica.become(next);
@@ -259,6 +282,7 @@ final class Recovery implements Phase {
         Invariant.check(
             responses.values().stream().allMatch(witness -> witness.term() <= log.term()),
             "a recovery ends in the highest term that it heard of");
+        Remnants.discard(replica.host().context(), log);
         replica.abstain();
         replica.become(Follower.recovered(replica));
       }

@@ -33,6 +33,7 @@ public final class Replica {
   private final long incarnation;
   private final Ballot ballot;
   private final Backfill backfill;
+  private final Salvage salvage;
   private final FlushRequests flushRequests;
   private final SnapshotRequests snapshotRequests;
   private final RollbackGuard rollbackGuard = new RollbackGuard(this);
@@ -61,6 +62,7 @@ public final class Replica {
     incarnation = host.context().loop().random().nextLong(1, Long.MAX_VALUE);
     stored = host.directory().stored(log.topic());
     ballot = new Ballot(this, log);
+    salvage = new Salvage(this, log);
     backfill = new Backfill(this, log, host.context().metrics());
     flushRequests = new FlushRequests(this);
     snapshotRequests = new SnapshotRequests(this);
@@ -161,6 +163,10 @@ public final class Replica {
     vouchedFor = true;
   }
 
+  Salvage salvage() {
+    return salvage;
+  }
+
   boolean vouchedFor() {
     return vouchedFor;
   }
@@ -196,7 +202,8 @@ public final class Replica {
             log.last(),
             log.whole(),
             storedVersion(),
-            Optional.of(Outline.of(log))));
+            Optional.of(Outline.of(log)),
+            salvage.reach()));
     phase.onPeerLost(from);
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -42,9 +43,10 @@ public final class DiskContents implements TopicLog.Recorder {
   private final Disk disk;
   private final ClusterSpec cluster;
   private final LogSettings settings;
-  private final Map<Long, StoredFile> segments = new TreeMap<>();
+  private final NavigableMap<Long, StoredFile> segments = new TreeMap<>();
 
   private final List<Cuts.Cut> cuts = new ArrayList<>();
+  private final Remnants remnants = new Remnants();
   private long nextBatch;
 
   /** Whether entries that may have been acknowledged are known to be gone. */
@@ -77,6 +79,7 @@ public final class DiskContents implements TopicLog.Recorder {
     if (contents.damaged) {
       contents.topics.values().forEach(log -> log.restore(log.term(), false));
     }
+    contents.remnants.settle(disk, contents.topics);
     return contents;
   }
 
@@ -161,18 +164,26 @@ public final class DiskContents implements TopicLog.Recorder {
         LOG.warn("{} is damaged; the entries after the damage will be fetched", segment.name());
         damagedFiles++;
         damaged = true;
+        for (StoredFile rest : segments.tailMap(segment.generation).values()) {
+          nextBatch = remnants.scan(read(rest), rest.generation, nextBatch);
+        }
         return;
       }
     }
   }
 
-  /** Replays a segment's sound batches, and says whether no later batch lies beyond them. */
-  private boolean replay(StoredFile segment) throws IOException {
+  private byte[] read(StoredFile segment) throws IOException {
     byte[] bytes = new byte[Math.toIntExact(segment.size)];
     try (DiskFile file = disk.open(segment.name())) {
       file.sync();
       file.read(0, bytes, 0, bytes.length);
     }
+    return bytes;
+  }
+
+  /** Replays a segment's sound batches, and says whether no later batch lies beyond them. */
+  private boolean replay(StoredFile segment) throws IOException {
+    byte[] bytes = read(segment);
     int at = 0;
     while (true) {
       BatchHeader header = BatchHeader.at(bytes, at, segment.generation);

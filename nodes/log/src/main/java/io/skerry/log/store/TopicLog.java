@@ -11,6 +11,7 @@ import io.skerry.log.state.TopicRegions;
 import io.skerry.log.state.TopicState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,8 @@ public final class TopicLog {
 
     void onApplied(Entry entry, TopicState.Verdict verdict);
   }
+
+  Optional<Remnant> remnant = Optional.empty();
 
   private final int topic;
   private final long since;
@@ -79,6 +82,10 @@ public final class TopicLog {
 
   public int topic() {
     return topic;
+  }
+
+  public Optional<Remnant> remnant() {
+    return remnant;
   }
 
   public TopicState state() {

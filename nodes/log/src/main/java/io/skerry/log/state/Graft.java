@@ -1,0 +1,119 @@
+package io.skerry.log.state;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.logclient.AppendRecords;
+import io.skerry.logclient.Owner;
+import io.skerry.logclient.RegionState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * A state that goes on with entries from behind a stretch of the log that is lost. A record names
+ * its own epoch and sequence, so each region gets those that its latest owner could have built on,
+ * and has a gap where some are lost. Checkpoints are left to the baseline.
+ */
+public final class Graft {
+  /** Consecutive entries of a region, each as a varint length and its bytes. */
+  public record Run(int region, long from, ByteWriter entries) {}
+
+  private static final class Region {
+    final RegionState before;
+    final NavigableMap<Long, Slice> entries = new TreeMap<>();
+    long epoch;
+    Owner owner;
+
+    Region(RegionState before) {
+      this.before = before;
+      epoch = before.epoch();
+      owner = before.owner();
+    }
+
+    /** If the claim of this epoch is lost, the earlier owner's records may have been fenced. */
+    void reach(long later) {
+      if (later > epoch) {
+        entries.clear();
+        epoch = later;
+        owner = Owner.NONE;
+      }
+    }
+
+    RegionState after() {
+      long next = entries.isEmpty() ? before.nextSequence() : entries.lastKey() + 1;
+      return new RegionState(epoch, owner, next, before.checkpoint());
+    }
+  }
+
+  private final Snapshot base;
+  private final Map<Integer, Region> regions = new LinkedHashMap<>();
+
+  /** Takes the regions' ids in the order of the snapshot. */
+  public Graft(Snapshot base, List<Integer> ids, List<Entry> entries) {
+    this.base = base;
+    for (int place = 0; place < ids.size(); place++) {
+      regions.put(ids.get(place), new Region(base.regions().get(place)));
+    }
+    for (Entry entry : entries) {
+      if (entry.command() instanceof Command.Records(Slice records)) {
+        append(records);
+      } else if (entry.command() instanceof Command.Claim claim) {
+        claim(claim);
+      }
+    }
+  }
+
+  private void append(Slice records) {
+    AppendRecords record = new AppendRecords();
+    for (record.reset(records); record.next(); ) {
+      Region region = regions.get(record.region());
+      if (region != null && record.epoch() >= region.epoch && !isBlanked(record.entry())) {
+        region.reach(record.epoch());
+        if (record.sequence() >= region.before.nextSequence()) {
+          region.entries.put(record.sequence(), record.entry());
+        }
+      }
+    }
+  }
+
+  /** See {@link TopicState#withoutOutdated}. */
+  private static boolean isBlanked(Slice entry) {
+    return IntStream.range(entry.offset(), entry.end()).allMatch(at -> entry.array()[at] == 0);
+  }
+
+  private void claim(Command.Claim claim) {
+    Region region = regions.get(claim.region());
+    if (region != null && claim.expectedEpoch() >= region.epoch) {
+      region.reach(claim.expectedEpoch());
+      region.epoch++;
+      region.owner = claim.owner();
+    }
+  }
+
+  public List<Run> runs() {
+    List<Run> runs = new ArrayList<>();
+    regions.forEach(
+        (id, region) ->
+            region.entries.forEach(
+                (sequence, entry) -> {
+                  if (!region.entries.containsKey(sequence - 1)) {
+                    runs.add(new Run(id, sequence, new ByteWriter()));
+                  }
+                  runs.getLast().entries.writeSized(entry);
+                }));
+    return runs;
+  }
+
+  /** The state, as the one entry of a term that no leader has. */
+  public Snapshot snapshot(long term) {
+    return new Snapshot(
+        new Position(term, base.position().index() + 1),
+        base.lineage().termEnds(),
+        base.membership(),
+        regions.values().stream().map(Region::after).toList());
+  }
+}

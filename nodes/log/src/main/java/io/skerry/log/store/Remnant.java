@@ -1,0 +1,40 @@
+package io.skerry.log.store;
+
+import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.env.Disk;
+import io.skerry.base.env.DiskFile;
+import io.skerry.base.format.Since;
+import io.skerry.log.state.Entry;
+import io.skerry.log.state.Position;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A topic's sound entries that lie behind damage in the journal. They are no part of its log, since
+ * a peer has the whole of that. They are kept until the replica has recovered, in case none does
+ * and the topic is forced on. Calls block.
+ *
+ * @param last where the log would have ended
+ */
+@Since(3)
+public record Remnant(Position last, List<Entry> entries) {
+  static final String PREFIX = "remnant-";
+
+  private static final StoredFormat<Remnant> FORMAT =
+      StoredFormat.of("skerry-log-remnant", 1, Remnant.class);
+
+  static String nameOf(int topic) {
+    return PREFIX + topic;
+  }
+
+  static Optional<Remnant> read(Disk disk, int topic) throws IOException {
+    try (DiskFile file = disk.open(nameOf(topic))) {
+      return Framed.read(file, List.of(FORMAT)).map(FORMAT::decode);
+    }
+  }
+
+  void write(Disk disk, int topic) throws IOException {
+    var _ = Framed.write(disk, nameOf(topic), FORMAT.encode(this), List.of());
+  }
+}

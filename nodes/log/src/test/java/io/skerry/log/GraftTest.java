@@ -1,0 +1,47 @@
+package io.skerry.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.log.state.Command;
+import io.skerry.log.state.Entry;
+import io.skerry.log.state.Graft;
+import io.skerry.log.state.Snapshot;
+import io.skerry.logclient.AppendRecords;
+import io.skerry.logclient.Owner;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which records from behind a lost stretch of the log count. */
+class GraftTest {
+  private static final ClusterSpec CLUSTER =
+      new ClusterSpec("c", 1, List.of(), List.of(List.of("l1", "l2", "l3")));
+
+  @Test
+  void aClaimKeepsTheRecordsBeforeItAndFencesThoseAfter() {
+    Entry claim = new Entry(1, new Command.Claim(0, 1, Owner.NONE));
+    Graft graft = graft(record(1, 3, 1), claim, record(1, 4, 1), record(2, 6, 1));
+    assertThat(graft.runs()).map(Graft.Run::from).containsExactly(3L, 6L);
+    assertThat(graft.runs()).map(run -> run.entries().size()).containsExactly(2, 2);
+    assertThat(graft.snapshot(2).regions().getFirst().nextSequence()).isEqualTo(7);
+  }
+
+  @Test
+  void noRecordCountsThatALostClaimMayHaveFencedOrThatWasBlanked() {
+    Graft graft = graft(record(1, 3, 1), record(2, 4, 1), record(2, 5, 0));
+    assertThat(graft.runs()).map(Graft.Run::from).containsExactly(4L);
+    assertThat(graft.snapshot(2).regions().getFirst().nextSequence()).isEqualTo(5);
+  }
+
+  private static Graft graft(Entry... entries) {
+    return new Graft(Snapshot.initial(CLUSTER, 0), List.of(0, 1), List.of(entries));
+  }
+
+  private static Entry record(long epoch, long sequence, int content) {
+    ByteWriter out = new ByteWriter();
+    AppendRecords.write(out, 0, epoch, sequence, Slice.of(new byte[] {(byte) content}));
+    return new Entry(1, new Command.Records(out.slice()));
+  }
+}
