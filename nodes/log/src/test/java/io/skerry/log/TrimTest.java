@@ -3,6 +3,7 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.logclient.LogMessage;
+import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -127,5 +128,19 @@ class TrimTest {
     world.network().heal();
     cluster.await("three in sync", () -> cluster.leaderStatus(0).inSync().size() == 3);
     assertThat(cluster.sum("skerry_log_fetched_bytes_total")).isBetween(1000.0, 1200.0);
+  }
+
+  @Test
+  void aLeaderTrimsWhileItsLinkToTheStoreHangs() {
+    Client.Lease busy = client.claim(0);
+    SimHost leader = cluster.host(cluster.leader(0));
+    leader.limitPools(1);
+    world.store().silence(leader.id(), true);
+    for (int round = 0; round < 200; round++) {
+      client.write(busy, 7, 1000);
+      client.flush(busy);
+      world.runFor(Duration.ofMillis(200));
+      assertThat(leader.disk().usedBytes()).isLessThan(3 * BUDGET);
+    }
   }
 }

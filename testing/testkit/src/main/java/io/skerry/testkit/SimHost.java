@@ -13,6 +13,7 @@ import io.skerry.base.format.Levels;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -163,6 +164,11 @@ public final class SimHost {
   /** Loses power inside an offloaded job, just before its nth disk or store call from now. */
   public void losePowerAtCall(int nth) {
     callsUntilPowerLoss = nth;
+  }
+
+  /** Gives each pool of the running process this many threads, so that other jobs queue. */
+  public void limitPools(int threads) {
+    Objects.requireNonNull(process).limitPools(threads);
   }
 
   /** As {@code SIGSTOP}. Events pile up until {@link #resume}. */

@@ -6,8 +6,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -30,6 +33,9 @@ final class SimProcess implements Loop {
   private final Set<SimTimer> timers = new LinkedHashSet<>();
   private final List<Runnable> pausedEvents = new ArrayList<>();
   private final List<Runnable> pausedTimers = new ArrayList<>();
+  private final Map<Pool, Queue<Runnable>> waitingJobs = new EnumMap<>(Pool.class);
+  private final int[] runningJobs = new int[Pool.values().length];
+  private int poolThreads = Integer.MAX_VALUE;
   private SimHost host;
   private long clockOffsetNanos;
   private long wallOffsetNanos;
@@ -106,10 +112,27 @@ final class SimProcess implements Loop {
   @Override
   public <T> void offload(
       Pool pool, Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
-    world.schedule(world.jobDelayNanos(), () -> run(() -> runJob(job, onDone, onFailure)));
+    waitingJobs
+        .computeIfAbsent(pool, _ -> new ArrayDeque<>())
+        .add(() -> runJob(pool, job, onDone, onFailure));
+    startJobs(pool);
   }
 
-  private <T> void runJob(Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
+  void limitPools(int threads) {
+    poolThreads = threads;
+  }
+
+  private void startJobs(Pool pool) {
+    Queue<Runnable> waiting = Objects.requireNonNull(waitingJobs.get(pool));
+    while (!waiting.isEmpty() && runningJobs[pool.ordinal()] < poolThreads) {
+      runningJobs[pool.ordinal()]++;
+      Runnable next = waiting.remove();
+      world.schedule(world.jobDelayNanos(), () -> run(next));
+    }
+  }
+
+  private <T> void runJob(
+      Pool pool, Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
     Runnable callback;
     inJob = true;
     jobNanos = 0;
@@ -123,7 +146,13 @@ final class SimProcess implements Loop {
     } finally {
       inJob = false;
     }
-    Runnable outcome = callback;
+    Runnable report = callback;
+    Runnable outcome =
+        () -> {
+          runningJobs[pool.ordinal()]--;
+          startJobs(pool);
+          report.run();
+        };
     world.schedule(jobNanos + world.jobDelayNanos(), () -> run(outcome));
   }
 

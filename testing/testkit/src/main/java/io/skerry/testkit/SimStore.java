@@ -47,6 +47,12 @@ public final class SimStore implements ObjectStore {
     linkOf(host).cut = cut;
   }
 
+  /** Makes every call from one host wait out its deadline and then fail, or work again. */
+  public void silence(String host, boolean silent) {
+    linkOf(host).cut = silent;
+    linkOf(host).silent = silent;
+  }
+
   /** Makes one host's uploads queue for a link of this speed; 0 for no limit. */
   public void limitUploads(String host, long bytesPerSecond) {
     linkOf(host).bytesPerSecond = bytesPerSecond;
@@ -59,6 +65,7 @@ public final class SimStore implements ObjectStore {
 
   private static final class Link {
     boolean cut;
+    boolean silent;
     long bytesPerSecond;
     long freeAtNanos;
   }
@@ -142,7 +149,7 @@ public final class SimStore implements ObjectStore {
 
     private void beforeRead() throws IOException {
       process.beforeBlockingCall();
-      process.addToJob(callNanos);
+      process.addToJob(link.silent ? UPLOAD_DEADLINE_NANOS : callNanos);
       if (link.cut || world.chance(errorChance)) {
         throw new IOException("the simulated store failed");
       }
@@ -150,7 +157,7 @@ public final class SimStore implements ObjectStore {
 
     private boolean change(boolean doomed, BooleanSupplier change) throws IOException {
       process.beforeBlockingCall();
-      process.addToJob(callNanos);
+      process.addToJob(link.silent ? UPLOAD_DEADLINE_NANOS : callNanos);
       if (!doomed && !link.cut && !world.chance(errorChance)) {
         return change.getAsBoolean();
       }

@@ -75,13 +75,18 @@ public interface Loop {
 
   /** Kinds of work, each with threads of its own so that none starves another. */
   enum Pool {
-    /** Local writes and syncs that an acknowledgement waits for. */
+    /**
+     * Local writes and syncs that an acknowledgement waits for, and measuring the room for them.
+     */
     JOURNAL,
     /** Short blocking calls to the disk or the object store. */
     IO,
     /** Writing buffers to files. */
     FLUSH,
-    /** Compaction and clean-up. They give way to other threads. */
+    /**
+     * Compaction and clean-up. They give way to other threads. A log node makes no call to the
+     * object store here, since it must trim its disk while the store hangs.
+     */
     BACKGROUND,
     /** Reads of a log node's entries. They give way to the threads that take appends. */
     REPLAY,
@@ -89,7 +94,10 @@ public interface Loop {
     QUERY,
     /** Long scans. They give way to other threads. */
     LONG_QUERY,
-    /** Reads ahead from the object store for queries. They mostly wait, so there are many. */
+    /**
+     * Queries' reads ahead from the object store, and a log node's notes to it. They mostly wait,
+     * so there are many.
+     */
     FETCH
   }
 }

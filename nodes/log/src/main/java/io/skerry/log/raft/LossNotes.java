@@ -48,7 +48,7 @@ final class LossNotes {
     context
         .loop()
         .offload(
-            Loop.Pool.BACKGROUND,
+            Loop.Pool.FETCH,
             () -> LostEntry.replace(context.store(), topic, lost),
             done -> {
               storing = false;

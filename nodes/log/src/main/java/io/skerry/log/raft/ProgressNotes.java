@@ -70,7 +70,7 @@ final class ProgressNotes {
     context
         .loop()
         .offload(
-            Loop.Pool.BACKGROUND,
+            Loop.Pool.FETCH,
             () -> {
               note.store(context.store(), topic);
               return note;

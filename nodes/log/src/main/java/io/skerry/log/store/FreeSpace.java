@@ -46,7 +46,7 @@ final class FreeSpace {
     context
         .loop()
         .offload(
-            Loop.Pool.IO,
+            Loop.Pool.JOURNAL,
             context.disk()::freeBytes,
             free -> {
               measuring = false;
