@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.env.ObjectStore;
 import io.skerry.control.RouteTable;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
@@ -85,6 +86,9 @@ final class ReadWorld {
   final Map<Labels, Points> series = new TreeMap<>();
   final Set<Integer> unreadable = new TreeSet<>();
 
+  /** Regions whose scans need the object store. */
+  final Set<Integer> uncached = new TreeSet<>();
+
   /** The regions whose prefetch has run. */
   final Set<Integer> prefetched = new TreeSet<>();
 
@@ -150,7 +154,9 @@ final class ReadWorld {
                 (asked, _, onDone) ->
                     context
                         .loop()
-                        .after(Duration.ofMillis(1), () -> onDone.accept(pin(node, asked, open))),
+                        .after(
+                            Duration.ofMillis(1),
+                            () -> onDone.accept(pin(node, context.store(), asked, open))),
                 ReadSettings.tiny()));
   }
 
@@ -188,7 +194,7 @@ final class ReadWorld {
     world.await("the read to end", Duration.ofSeconds(60), outcome::over);
   }
 
-  private List<RegionSource.Answer> pin(SimHost node, int[] asked, int[] open) {
+  private List<RegionSource.Answer> pin(SimHost node, ObjectStore store, int[] asked, int[] open) {
     List<RegionSource.Answer> answers = new ArrayList<>();
     for (int region : asked) {
       if (!leaders[region].id().equals(node.id())) {
@@ -213,6 +219,10 @@ final class ReadWorld {
                   if (unreadable.contains(region)) {
                     throw new UncheckedIOException(new IOException("a file is corrupt"));
                   }
+                  if (uncached.contains(region)) {
+                    guard.beforeFetch();
+                    fetch(store);
+                  }
                   onOpen.accept(region, guard);
                   return regions.get(region).open(selection, guard);
                 }
@@ -231,5 +241,13 @@ final class ReadWorld {
               }));
     }
     return answers;
+  }
+
+  private static void fetch(ObjectStore store) {
+    try {
+      var _ = store.get("a file");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

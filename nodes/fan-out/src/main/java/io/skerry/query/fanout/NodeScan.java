@@ -7,6 +7,7 @@ import io.skerry.base.env.Address;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.SeriesStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -59,6 +60,9 @@ final class NodeScan {
   private int silentTicks;
   private int restTicks;
 
+  /** For how long the node has been free to send the next page, and has not. */
+  private int fruitlessTicks;
+
   /** How much longer the node may be silent, until it is first heard from. */
   private int sendingTicks;
 
@@ -85,7 +89,8 @@ final class NodeScan {
           onPage(page);
       case ReadMessage.Failed failed when isOurs(failed.run()) -> {
         if (failed.kind() == QueryException.Kind.UNAVAILABLE) {
-          abandon(failed.message());
+          // Other reads have timeouts, and may rightly compute for long before their first page.
+          abandon(failed.message(), read.request.streaming() ? fruitlessTicks : 0);
         } else {
           read.fail(new QueryException(failed.kind(), failed.message()));
         }
@@ -93,6 +98,7 @@ final class NodeScan {
       case ReadMessage.Working working -> {
         read.listener.onWorking(working.queued(), Math.max(0, working.scanNanos() - scanNanos));
         scanNanos = working.scanNanos();
+        fruitlessTicks = working.queued() ? 0 : fruitlessTicks;
       }
       default -> {}
     }
@@ -103,6 +109,7 @@ final class NodeScan {
       restTicks--;
       return;
     }
+    fruitlessTicks = received < limit ? fruitlessTicks + 1 : 0;
     int patience =
         !halfDelivered.isEmpty()
             ? SILENT_TICKS_IF_FATAL
@@ -110,7 +117,7 @@ final class NodeScan {
                 ? SILENT_TICKS_IF_MOVED
                 : SILENT_TICKS_MAX + sendingTicks;
     if (++silentTicks > patience) {
-      abandon("it does not answer");
+      abandon("it does not answer", 0);
     } else if (ticksSincePage++ > 0) {
       read.reader.send(
           node,
@@ -122,7 +129,7 @@ final class NodeScan {
 
   void onDisconnect(Address peer) {
     if (peer.equals(node) && halfDelivered.isEmpty()) {
-      abandon("the connection broke");
+      abandon("the connection broke", 0);
     }
   }
 
@@ -160,6 +167,7 @@ final class NodeScan {
     received++;
     lastPageReceived = page.last();
     ticksSincePage = 0;
+    fruitlessTicks = 0;
     try {
       read.budget.reserve(page.bytes().length());
     } catch (QueryException overBudget) {
@@ -171,7 +179,8 @@ final class NodeScan {
     page.refused().forEach(refusal -> owed.clear(refusal.region()));
     read.retryRefused(
         page.refused().stream().flatMap(this::toAskNext).toList(),
-        "storage node " + node + " does not lead it");
+        "storage node " + node + " does not lead it",
+        Duration.ZERO);
     page.chunkEnd().ifPresent(this::onChunk);
     if (read.over()) {
       return;
@@ -236,7 +245,7 @@ final class NodeScan {
     }
   }
 
-  private void abandon(String reason) {
+  private void abandon(String reason, int wastedTicks) {
     String cause = "storage node " + node + ": " + reason;
     if (!halfDelivered.isEmpty()) {
       read.fail(
@@ -248,7 +257,7 @@ final class NodeScan {
     close();
     read.turns.drop(this);
     read.budget.release(chargedBytes);
-    read.retry(owed.stream().boxed().toList(), cause);
+    read.retry(owed.stream().boxed().toList(), cause, ClusterReader.TICK.multipliedBy(wastedTicks));
     read.onScanEnd(this);
   }
 }

@@ -47,8 +47,8 @@ public final class Read {
   private static final int REST_DOUBLINGS = 4;
 
   /**
-   * The most patience that one attempt uses up. Time spent waiting for a slow client, or in a
-   * pause, is no reason to give up.
+   * The most patience that one attempt uses up, unless its node is known to have wasted more. Time
+   * spent waiting for a slow client, or in a pause, is no reason to give up.
    */
   private static final long ATTEMPT_NANOS_MAX = PATIENCE.toNanos() / 4;
 
@@ -132,7 +132,7 @@ public final class Read {
       Address node = choose(region);
       (node == null ? unrouted : ready.computeIfAbsent(node, _ -> new ArrayDeque<>())).add(region);
     }
-    retry(unrouted, "it has no leader yet");
+    retry(unrouted, "it has no leader yet", Duration.ZERO);
   }
 
   /** Replaces each region that has been split with those of its descendants that the read needs. */
@@ -199,14 +199,19 @@ public final class Read {
     dispatch();
   }
 
-  /** Takes back regions for which nothing has been delivered. */
-  void retry(List<Integer> regions, String cause) {
+  /**
+   * Takes back regions for which nothing has been delivered.
+   *
+   * @param wasted how long the attempt is known to have been kept waiting, which counts in full
+   */
+  void retry(List<Integer> regions, String cause, Duration wasted) {
     retryRefused(
         regions.stream().map(region -> new ReadMessage.Refusal(region, Optional.empty())).toList(),
-        cause);
+        cause,
+        wasted);
   }
 
-  void retryRefused(List<ReadMessage.Refusal> refusals, String cause) {
+  void retryRefused(List<ReadMessage.Refusal> refusals, String cause, Duration wasted) {
     if (over || refusals.isEmpty()) {
       return;
     }
@@ -215,7 +220,9 @@ public final class Read {
     for (ReadMessage.Refusal refusal : refusals) {
       Trouble before =
           troubles.getOrDefault(refusal.region(), new Trouble(0, now, 0, Optional.empty()));
-      long usedNanos = before.usedNanos + Math.min(now - before.lastNanos, ATTEMPT_NANOS_MAX);
+      long usedNanos =
+          before.usedNanos
+              + Math.max(wasted.toNanos(), Math.min(now - before.lastNanos, ATTEMPT_NANOS_MAX));
       if (usedNanos > PATIENCE.toNanos()) {
         fail(
             new QueryException(

@@ -137,8 +137,11 @@ final class ScanAttempt {
           () ->
               worker.step(
                   sliceNanos,
-                  () -> loop.post(() -> onWaitForStore(place)),
-                  () -> loop.post(place::giveUp)),
+                  () -> {
+                    place.beginFetching(!job.sent);
+                    loop.post(() -> onWaitForStore(place));
+                  },
+                  () -> loop.post(place::onOutgrown)),
           step -> afterSlice(place, startNanos, () -> onStep(worker, step)),
           failure -> afterSlice(place, startNanos, () -> listener.onFailure(failure)));
     };

@@ -1,15 +1,19 @@
 package io.skerry.query.node;
 
 import io.skerry.base.Invariant;
+import io.skerry.promql.model.QueryException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Shares the query threads. Long scans take turns in one lane. The other is for short scans, of
  * which each is finished before others begin, and for glances, which go ahead of those. So a scan
  * waits for a larger one for one slice at most, and both lanes together leave cores for writes.
  *
- * <p>A slice gives up its place if it waits for the object store, or proves long before it can end.
+ * <p>A slice gives up its place if it proves long before it can end. One that waits for the object
+ * store never keeps its place, so that scans of buffers and cached files go on while the store
+ * hangs.
  */
 final class SliceScheduler {
   static final long FIRST_SLICE_NANOS = 1_000_000;
@@ -18,8 +22,13 @@ final class SliceScheduler {
   /** So that one slice whose thread is kept from its core does not stop all short scans. */
   private static final int SHORT_LANE_WIDTH_MIN = 2;
 
-  /** Each has a thread, and only this and the lanes bound their number. */
-  private static final int WAITING_SLICES_MAX = 32;
+  /** Each slice outside the lanes has a thread, and only these limits bound their number. */
+  private static final int OUTGROWN_SLICES_MAX = 32;
+
+  private static final int FETCHING_SLICES_MAX = 512;
+
+  /** Scans that the gateway can simply ask for again leave the rest to those that it cannot. */
+  private static final int FETCHING_REPEATABLE_MAX = FETCHING_SLICES_MAX / 2;
 
   /** How large a scan is known to be. Each starts as a glance. */
   enum Size {
@@ -38,17 +47,39 @@ final class SliceScheduler {
   final class Place {
     private final Lane lane;
     private boolean givenUp;
+    private boolean outgrown;
+    private volatile boolean fetching;
     private boolean ended;
 
     private Place(Lane lane) {
       this.lane = lane;
     }
 
+    /**
+     * Called once on the slice's thread, before it waits for the store. Unless it throws, {@link
+     * #giveUp} is to follow.
+     */
+    void beginFetching(boolean repeatable) {
+      fetching = true;
+      if (fetchingSlices.incrementAndGet()
+          > (repeatable ? FETCHING_REPEATABLE_MAX : FETCHING_SLICES_MAX)) {
+        throw new QueryException(
+            QueryException.Kind.UNAVAILABLE, "too many scans are waiting for the object store");
+      }
+    }
+
+    void onOutgrown() {
+      if (!givenUp && outgrownSlices < OUTGROWN_SLICES_MAX) {
+        outgrown = true;
+        outgrownSlices++;
+        giveUp();
+      }
+    }
+
     /** Lets another slice start, though this one has not ended. */
     void giveUp() {
-      if (!givenUp && !ended && waitingSlices < WAITING_SLICES_MAX) {
+      if (!givenUp) {
         givenUp = true;
-        waitingSlices++;
         lane.free();
       }
     }
@@ -56,11 +87,13 @@ final class SliceScheduler {
     void end() {
       Invariant.check(!ended, "a slice ends once");
       ended = true;
-      if (givenUp) {
-        waitingSlices--;
-      } else {
-        lane.free();
+      if (outgrown) {
+        outgrownSlices--;
       }
+      if (fetching) {
+        fetchingSlices.decrementAndGet();
+      }
+      giveUp();
     }
   }
 
@@ -94,7 +127,8 @@ final class SliceScheduler {
 
   private final Lane shortLane;
   private final Lane longLane;
-  private int waitingSlices;
+  private final AtomicInteger fetchingSlices = new AtomicInteger();
+  private int outgrownSlices;
 
   SliceScheduler(int parallelism) {
     shortLane = new Lane(Math.max(SHORT_LANE_WIDTH_MIN, parallelism));
