@@ -29,4 +29,24 @@ public interface Disk {
   void syncDirectory() throws IOException;
 
   long freeBytes() throws IOException;
+
+  /** Some calls to this disk and its files. */
+  @FunctionalInterface
+  interface Work<T> {
+    T run() throws IOException;
+  }
+
+  /** Does work for callers that would rather see it fail than wait for a disk that hangs. */
+  interface Impatient {
+    /**
+     * Work that is given up may still go on, and must not touch what its caller uses again. Until
+     * it has ended, all other work fails at once.
+     */
+    <T> T call(Work<T> work) throws IOException;
+  }
+
+  /** Each call may start threads, which last as long as the process. */
+  default Impatient newImpatient() {
+    return Work::run;
+  }
 }

@@ -11,6 +11,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -77,5 +78,10 @@ public final class LocalDisk implements Disk {
   @Override
   public long freeBytes() throws IOException {
     return volume.getUsableSpace();
+  }
+
+  @Override
+  public Impatient newImpatient() {
+    return new DiskThreads(Duration.ofSeconds(2));
   }
 }

@@ -7,6 +7,7 @@ import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import io.skerry.base.env.Metrics;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Ranges of objects as local files, the least recently used going first. A file's name says what it
  * holds, so the cache outlives the process. Nothing is synced or trusted: readers check what they
- * get, and a failing disk is only a miss.
+ * get, and a disk that fails or hangs is only a miss.
  */
 public final class DiskCache {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
@@ -62,6 +64,7 @@ public final class DiskCache {
   }
 
   private final Disk disk;
+  private final Disk.Impatient calls;
   private final long capacityBytes;
   private final Metrics.Gauge gauge;
   private final SequencedSet<Range> byUse = new LinkedHashSet<>();
@@ -69,11 +72,17 @@ public final class DiskCache {
   private long usedBytes;
   private boolean loaded;
 
+  /** How often a file may have stayed on the disk unlisted, and how many of those are cleared. */
+  private final AtomicLong strays = new AtomicLong();
+
+  private volatile long straysCleared;
+
   /** The objects that the last {@link #sweep} did not want. */
   private Set<String> unwanted = Set.of();
 
   public DiskCache(Disk disk, long capacityBytes, Metrics.Gauge gauge) {
     this.disk = disk;
+    calls = disk.newImpatient();
     this.capacityBytes = capacityBytes;
     this.gauge = gauge;
   }
@@ -86,8 +95,10 @@ public final class DiskCache {
         return false;
       }
       int length = (int) Math.min(into.length - done, range.end() - offset - done);
-      try (DiskFile file = disk.open(range.fileName())) {
-        file.read(offset + done - range.offset, into, done, length);
+      long position = offset + done - range.offset;
+      try {
+        System.arraycopy(
+            calls.call(() -> readFile(range, position, length)), 0, into, done, length);
       } catch (IOException e) {
         LOG.debug("cannot read {} from the disk cache", range, e);
         withdraw(range);
@@ -106,8 +117,8 @@ public final class DiskCache {
       return;
     }
     reserve(range).forEach(this::delete);
-    try (DiskFile file = disk.open(range.fileName())) {
-      file.write(0, content.array(), content.offset(), content.length());
+    try {
+      calls.call(() -> writeFile(range, content));
     } catch (IOException e) {
       LOG.debug("cannot write {} to the disk cache", range, e);
       delete(range);
@@ -130,9 +141,51 @@ public final class DiskCache {
     withdrawAll(object).forEach(this::delete);
   }
 
-  /** Forgets the objects that neither this call nor the one before it wants. */
+  /**
+   * Forgets the objects that neither this call nor the one before it wants.
+   *
+   * @throws UncheckedIOException if any forgotten file may still be on the disk
+   */
   public void sweep(Set<String> wanted) {
     unwantedTwice(wanted).forEach(this::forget);
+    long known = strays.get();
+    if (known > straysCleared) {
+      try {
+        for (String name : calls.call(disk::list)) {
+          if (name.startsWith(PREFIX) && !isListed(name)) {
+            calls.call(() -> deleteFile(name));
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      straysCleared = known;
+    }
+  }
+
+  private synchronized boolean isListed(String fileName) {
+    return Range.named(fileName).filter(byUse::contains).isPresent();
+  }
+
+  /** Into an array of its own, since a read that was given up may yet fill it. */
+  private byte[] readFile(Range range, long position, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    try (DiskFile file = disk.open(range.fileName())) {
+      file.read(position, bytes, 0, length);
+    }
+    return bytes;
+  }
+
+  private Range writeFile(Range range, Slice content) throws IOException {
+    try (DiskFile file = disk.open(range.fileName())) {
+      file.write(0, content.array(), content.offset(), content.length());
+    }
+    return range;
+  }
+
+  private String deleteFile(String name) throws IOException {
+    disk.delete(name);
+    return name;
   }
 
   private synchronized List<String> unwantedTwice(Set<String> wanted) {
@@ -226,8 +279,9 @@ public final class DiskCache {
 
   private void delete(String fileName) {
     try {
-      disk.delete(fileName);
+      calls.call(() -> deleteFile(fileName));
     } catch (IOException e) {
+      strays.incrementAndGet();
       LOG.debug("cannot delete {}", fileName, e);
     }
   }
@@ -239,7 +293,7 @@ public final class DiskCache {
     }
     loaded = true;
     try {
-      for (String name : disk.list()) {
+      for (String name : calls.call(disk::list)) {
         Optional<Range> range = Range.named(name).filter(named -> charge(named) <= capacityBytes);
         if (range.isPresent()) {
           reserve(range.get()).forEach(this::delete);
@@ -249,6 +303,7 @@ public final class DiskCache {
         }
       }
     } catch (IOException e) {
+      strays.incrementAndGet();
       LOG.warn("cannot list the disk cache: {}", e.toString());
     }
   }
