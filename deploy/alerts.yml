@@ -155,6 +155,12 @@ groups:
         annotations:
           summary: "Calls from {{ $labels.instance }} to the object store fail"
 
+      - alert: SkerryCertificateExpires
+        expr: (skerry_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate that {{ $labels.instance }} started with expires within a week; renew it and restart the node"
+
       - alert: SkerryRetentionHeldBack
         expr: max(skerry_controller_retention_held_back_seconds) > 0
         for: 10m

@@ -32,3 +32,14 @@ tests:
         eval_time: 3m
         exp_alerts: [{exp_labels: {severity: warning, instance: l1}, exp_annotations: {summary: l1 has found damaged records on its disk}}]
       - {alertname: SkerryLogDamaged, eval_time: 65m}
+
+  - name: a certificate nears its end, beside a node without TLS
+    interval: 1m
+    input_series:
+      - {series: 'skerry_certificate_expiry_timestamp_seconds{instance="l1"}', values: 604920+0x5}
+      - {series: 'skerry_certificate_expiry_timestamp_seconds{instance="l2"}', values: 0+0x5}
+    alert_rule_test:
+      - {alertname: SkerryCertificateExpires, eval_time: 1m}
+      - alertname: SkerryCertificateExpires
+        eval_time: 3m
+        exp_alerts: [{exp_labels: {severity: warning, instance: l1}, exp_annotations: {summary: The certificate that l1 started with expires within a week; renew it and restart the node}}]

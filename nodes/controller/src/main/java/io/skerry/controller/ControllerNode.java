@@ -5,12 +5,15 @@ import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
+import io.skerry.control.StoreMonitor;
 import io.skerry.control.timing.TimingMessage;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.RollCallMessage;
+import io.skerry.controller.process.Certificates;
 import io.skerry.controller.process.ControllerLink;
 import io.skerry.controller.process.ControllerSettings;
 import io.skerry.controller.process.Liveness;
+import io.skerry.controller.process.StoreAccess;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.state.ControlState;
@@ -47,14 +50,20 @@ public final class ControllerNode implements Node {
 
   public ControllerNode(NodeContext context, ControllerSettings settings) {
     Ticks ticks = new Ticks();
+    var store = new StoreMonitor(context);
+    var log = new LogClient(context);
+    var link = new ControllerLink(context, store, new Inbox());
+    var liveness = new Liveness(ticks, settings.failureTimeout());
     around =
         new Surroundings(
-            context,
+            store.monitoredContext(),
             settings,
-            new LogClient(context),
-            new ControllerLink(context, new Inbox()),
+            log,
+            link,
             ticks,
-            new Liveness(ticks, settings.failureTimeout()));
+            liveness,
+            new StoreAccess(context.self().id(), store, link, ticks),
+            new Certificates(context, liveness));
     activeGauge =
         context.metrics().gauge("skerry_controller_active", "1 on the active controller, else 0");
     duty = new Standby(around, state, false, new StreamEvents(), this::activate);
@@ -88,6 +97,9 @@ public final class ControllerNode implements Node {
       // If the log still names this process, it claims the next epoch, and the settings with it.
       standBy("another controller has claimed the settings");
     }
+    if (active()) {
+      around.storeAccess().tick();
+    }
     if (active() && around.ticks().every(EPOCH_CHECK_TICKS)) {
       epochCheck.cancel();
       epochCheck =
@@ -112,6 +124,7 @@ public final class ControllerNode implements Node {
 
   private void standBy(String cause) {
     LOG.warn("standing by: {}", cause);
+    around.storeAccess().reset();
     duty.stop();
     duty = new Standby(around, state, true, new StreamEvents(), this::activate);
     activeGauge.set(0);
@@ -144,6 +157,12 @@ public final class ControllerNode implements Node {
       if (message instanceof ControlMessage.Heartbeat heartbeat) {
         sawEpoch(heartbeat.session().epoch());
         around.liveness().heard(heartbeat.node());
+        around.certificates().onHeartbeat(heartbeat);
+        if (around.storeAccess().makesWayFor(heartbeat.node())) {
+          return;
+        }
+      } else if (message instanceof ControlMessage.StoreProbed probed) {
+        around.storeAccess().onProbed(probed);
       }
       if (duty instanceof ActiveController controller) {
         controller.onMessage(from, message);

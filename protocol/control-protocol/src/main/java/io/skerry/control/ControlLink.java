@@ -322,7 +322,8 @@ public abstract class ControlLink {
         settings.version(),
         context.loop().wallMillis(),
         status,
-        true);
+        true,
+        context.certificateExpiryMillis());
   }
 
   /** Controllers need no search: the log tells them which one is active. */

@@ -14,9 +14,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Measures how a storage node fares with the object store. It only raises a suspicion and runs
- * probes: whether the node or the store is at fault is for the controller to say, which can compare
- * nodes. A node whose calls succeed in good time sends no probe.
+ * Measures how a storage node or a controller fares with the object store. It only raises a
+ * suspicion and runs probes: whether the node or the store is at fault is for the controller to
+ * say, which can compare nodes. A node whose calls succeed in good time sends no probe.
  */
 public final class StoreMonitor {
   /** The size of a probe. An upload counts as one probe, or as many as it is large. */
@@ -68,7 +68,7 @@ public final class StoreMonitor {
   }
 
   /** Whether a call has failed since the last good probe, or the store keeps the node waiting. */
-  boolean troubled() {
+  public boolean troubled() {
     return failed || probeWasSlow || waitingLong();
   }
 
@@ -86,7 +86,7 @@ public final class StoreMonitor {
   }
 
   /** Uploads an object and reads some back. If the last probe is still out, there is no answer. */
-  void probe(long round, Consumer<ControlMessage.StoreProbed> onDone) {
+  public void probe(long round, Consumer<ControlMessage.StoreProbed> onDone) {
     if (probing) {
       return;
     }
@@ -160,12 +160,12 @@ public final class StoreMonitor {
 
     @Override
     public boolean putIfAbsent(String key, Slice content) throws IOException {
-      return store.putIfAbsent(key, content);
+      return watch(() -> store.putIfAbsent(key, content));
     }
 
     @Override
     public List<String> list(String prefix) throws IOException {
-      return store.list(prefix);
+      return watch(() -> store.list(prefix));
     }
 
     @Override

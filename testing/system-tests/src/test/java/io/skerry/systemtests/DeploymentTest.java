@@ -94,6 +94,24 @@ class DeploymentTest {
         .containsPattern("l2 +log +up +b");
   }
 
+  @Test
+  void aNodeWhoseCertificateNamesAnotherHostDoesNotStart() throws Exception {
+    Installed.require("openssl");
+    skerry = Programs.skerry();
+    writeSettings("http://127.0.0.1:1");
+    String[] command =
+        skerry(
+            "log",
+            "--id=l1",
+            "--dir=" + dir.resolve("l1"),
+            "--store=" + dir.resolve("store"),
+            "--advertise=127.0.0.2");
+    running.add(Programs.start(dir.resolve("l1.log"), List.of(command)));
+    int code = running.getLast().process().waitFor();
+    assertThat(dir.resolve("l1.log")).content().contains("would refuse this node's certificate");
+    assertThat(code).isEqualTo(2);
+  }
+
   private void writeSettings(String s3Endpoint) throws Exception {
     Programs.run(
         "sh",

@@ -13,6 +13,7 @@ import io.skerry.base.format.FormatLevel;
  * @param incarnation the token of this start's {@link Incarnation}: random, positive and in no
  *     order
  * @param peers which processes the network takes messages from
+ * @param certificateExpiryMillis when its TLS certificate expires, since 1970; 0 if it has none
  */
 public record NodeContext(
     NodeInfo self,
@@ -24,9 +25,35 @@ public record NodeContext(
     Disk disk,
     ObjectStore store,
     FormatLevel formats,
-    Metrics metrics) {
+    Metrics metrics,
+    long certificateExpiryMillis) {
+  /** For a process without TLS. */
+  public NodeContext(
+      NodeInfo self,
+      long incarnation,
+      ClusterSpec cluster,
+      Loop loop,
+      Network network,
+      IdentityCheck peers,
+      Disk disk,
+      ObjectStore store,
+      FormatLevel formats,
+      Metrics metrics) {
+    this(self, incarnation, cluster, loop, network, peers, disk, store, formats, metrics, 0);
+  }
+
   public NodeContext withStore(ObjectStore other) {
     return new NodeContext(
-        self, incarnation, cluster, loop, network, peers, disk, other, formats, metrics);
+        self,
+        incarnation,
+        cluster,
+        loop,
+        network,
+        peers,
+        disk,
+        other,
+        formats,
+        metrics,
+        certificateExpiryMillis);
   }
 }

@@ -21,6 +21,7 @@ import io.skerry.runtime.StartupException;
 import io.skerry.runtime.http.HttpLimits;
 import io.skerry.runtime.http.HttpServer;
 import io.skerry.runtime.net.TcpNetwork;
+import io.skerry.runtime.security.OwnCertificate;
 import io.skerry.runtime.security.Tls;
 import io.skerry.runtime.store.MeteredStore;
 import java.io.IOException;
@@ -123,6 +124,13 @@ public abstract class NodeCommand implements Callable<Integer> {
   private NodeProcess start(NodeInfo self, HostPort peers, NodeFolder folder)
       throws IOException, InterruptedException {
     Tls tls = common.security.tls();
+    PrometheusMetrics metrics = new PrometheusMetrics();
+    long expiryMillis = tls == null ? 0 : OwnCertificate.check(tls, self.address()).toEpochMilli();
+    metrics
+        .gauge(
+            "skerry_certificate_expiry_timestamp_seconds",
+            "When this node's TLS certificate expires, or 0 without TLS.")
+        .set(expiryMillis / 1e3);
     HttpServer.Options serving =
         new HttpServer.Options(
             listen.resolve(),
@@ -130,7 +138,6 @@ public abstract class NodeCommand implements Callable<Integer> {
             HttpLimits.withBodyBudget(Runtime.getRuntime().maxMemory() / 8),
             common.security.tokens(),
             tls == null ? null : tls.server());
-    PrometheusMetrics metrics = new PrometheusMetrics();
     ObjectStore found = folder.claimed() ? awaitStore() : common.s3.open(store.location);
     ObjectStore objects = new MeteredStore(found, common.uploadBytesPerSecond(), metrics);
     ClusterSpec cluster =
@@ -174,7 +181,8 @@ public abstract class NodeCommand implements Callable<Integer> {
             disk,
             objects,
             formats,
-            metrics));
+            metrics,
+            expiryMillis));
     return process;
   }
 

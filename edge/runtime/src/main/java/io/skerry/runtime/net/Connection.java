@@ -11,9 +11,11 @@ import io.skerry.base.cluster.IdentityCheck.Verdict;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.codec.Codec;
 import io.skerry.base.env.Network;
+import io.skerry.runtime.security.Tls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +112,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof MalformedException || cause instanceof DecoderException) {
-      network.warnOfRefusal(channel, String.valueOf(cause.getMessage()));
+      network.warnOfRefusal(
+          channel,
+          cause.getCause() instanceof SSLException
+              ? Tls.reason(cause)
+              : String.valueOf(cause.getMessage()));
     } else if (!(cause instanceof IOException)) {
       network.loop().crash(cause);
     }

@@ -30,4 +30,10 @@ public record Tls(SslContext server, SslContext client) {
       throw new StartupException("cannot set up TLS: " + unusable.getMessage(), unusable);
     }
   }
+
+  /** Why a handshake failed, which only the innermost exception says. */
+  public static String reason(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause == null ? String.valueOf(failure.getMessage()) : reason(cause);
+  }
 }

@@ -24,6 +24,7 @@ import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.splits.SplitPolicy;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -128,6 +129,9 @@ public final class Views {
         .limit(HOT_KEYS_TOLD)
         .map(SplitPolicy::hotKeyProblem)
         .forEach(problems::add);
+    around.storeAccess().problem().ifPresent(problems::add);
+    around.certificates().problem().ifPresent(problems::add);
+    problems.sort(Comparator.comparing(problem -> !problem.blocking()));
     return new AdminReply.Problems(problems);
   }
 

@@ -4,6 +4,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.control.ControlLink;
+import io.skerry.control.StoreMonitor;
 import io.skerry.control.timing.TimingMessage;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.NodeStatus;
@@ -26,11 +27,13 @@ public final class ControllerLink extends ControlLink {
   }
 
   private final Listener listener;
+  private final StoreMonitor store;
   private final Network.Channel<RollCallMessage> rollCall;
   private final Network.Channel<TimingMessage> timing;
 
-  public ControllerLink(NodeContext context, Listener listener) {
+  public ControllerLink(NodeContext context, StoreMonitor store, Listener listener) {
     super(context);
+    this.store = store;
     this.listener = listener;
     rollCall = context.network().open(RollCallMessage.PROTOCOL, listener::onRollCall);
     timing = context.network().open(TimingMessage.PROTOCOL, listener::onTiming);
@@ -57,6 +60,8 @@ public final class ControllerLink extends ControlLink {
   protected void handle(Address from, ControlMessage message) {
     if (message instanceof ControlMessage.ToController request) {
       listener.onMessage(from, request);
+    } else if (message instanceof ControlMessage.ProbeStore(long round)) {
+      store.probe(round, answer -> send(from, answer));
     }
   }
 

@@ -13,7 +13,9 @@ public record Surroundings(
     Log log,
     ControllerLink link,
     Ticks ticks,
-    Liveness liveness) {
+    Liveness liveness,
+    StoreAccess storeAccess,
+    Certificates certificates) {
 
   public Loop loop() {
     return context.loop();

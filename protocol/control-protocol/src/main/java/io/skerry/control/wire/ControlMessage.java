@@ -30,6 +30,7 @@ public sealed interface ControlMessage {
    * @param leaving whether the process is about to stop and wants its work taken away
    * @param wallMillis the node's clock
    * @param knowsLeases whether its release knows {@link AskWitness}, which 0.5.0 does not
+   * @param certificateExpiryMillis when its TLS certificate expires; 0 without one, and from 0.5.0
    */
   @Tag(1)
   record Heartbeat(
@@ -42,8 +43,35 @@ public sealed interface ControlMessage {
       long settingsVersion,
       long wallMillis,
       NodeStatus status,
-      boolean knowsLeases)
-      implements ToController {}
+      boolean knowsLeases,
+      long certificateExpiryMillis)
+      implements ToController {
+    /** From a node without TLS. */
+    public Heartbeat(
+        NodeInfo node,
+        long incarnation,
+        Session session,
+        long received,
+        boolean ready,
+        boolean leaving,
+        long settingsVersion,
+        long wallMillis,
+        NodeStatus status,
+        boolean knowsLeases) {
+      this(
+          node,
+          incarnation,
+          session,
+          received,
+          ready,
+          leaving,
+          settingsVersion,
+          wallMillis,
+          status,
+          knowsLeases,
+          0);
+    }
+  }
 
   /** Changes in a storage node's {@link RegionReport}s. */
   @Tag(2)

@@ -1,0 +1,76 @@
+package io.skerry.runtime.security;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.skerry.base.env.Address;
+import io.skerry.runtime.StartupException;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/**
+ * A node dials itself in memory, and so learns what its peers will make of its certificate. Only
+ * the end that dials checks the other's, so a node with a bad one would otherwise seem well until
+ * some peer had to dial it.
+ */
+public final class OwnCertificate {
+  private OwnCertificate() {}
+
+  /**
+   * Returns when the first certificate of the node's chain expires.
+   *
+   * @throws StartupException if a peer that dials this address would refuse the node
+   */
+  public static Instant check(Tls tls, Address advertised) {
+    SslHandler dialler =
+        tls.client().newHandler(ByteBufAllocator.DEFAULT, advertised.host(), advertised.port());
+    dialler.setHandshakeTimeoutMillis(0);
+    SslHandler answerer = tls.server().newHandler(ByteBufAllocator.DEFAULT);
+    answerer.setHandshakeTimeoutMillis(0);
+    var client = new EmbeddedChannel(dialler);
+    var server = new EmbeddedChannel(answerer);
+    try {
+      while (!client.outboundMessages().isEmpty()) {
+        carry(client, server);
+        carry(server, client);
+      }
+      return firstExpiry(dialler.engine().getSession().getPeerCertificates());
+    } catch (DecoderException | SSLPeerUnverifiedException refusal) {
+      throw new StartupException(
+          "other nodes would refuse this node's certificate: %s. It must name the host %s, be in date, match --tls-key, and be signed by an authority in --tls-ca"
+              .formatted(Tls.reason(refusal), advertised.host()),
+          refusal);
+    } finally {
+      discard(client);
+      discard(server);
+    }
+  }
+
+  private static void carry(EmbeddedChannel from, EmbeddedChannel to) {
+    for (Object bytes = from.readOutbound(); bytes != null; bytes = from.readOutbound()) {
+      to.writeInbound(bytes);
+    }
+  }
+
+  private static void discard(EmbeddedChannel channel) {
+    // A failed handshake has closed it already.
+    if (channel.isOpen()) {
+      channel.pipeline().removeFirst();
+    }
+    channel.releaseOutbound();
+  }
+
+  private static Instant firstExpiry(Certificate[] chain) {
+    return Arrays.stream(chain)
+        .map(certificate -> ((X509Certificate) certificate).getNotAfter().toInstant())
+        // One that the handshake could do without, such as an old cross-signature.
+        .filter(Instant.now().minusSeconds(60)::isBefore)
+        .min(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,64 @@
+package io.skerry.runtime.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.base.env.Address;
+import io.skerry.runtime.StartupException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OwnCertificateTest {
+  @TempDir private Path dir;
+
+  @BeforeEach
+  void issue() throws Exception {
+    String key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
+    String script =
+        """
+        openssl req -x509 KEY -days 9 -subj /CN=ca -keyout ca.key -out ca.pem
+        openssl req -x509 KEY -days 9 -subj /CN=other -keyout other.key -out other.pem
+        openssl req KEY -subj /CN=node -keyout node.key -out node.csr
+        echo 'subjectAltName=IP:127.0.0.1,IP:::1,DNS:*.example.com' > names
+        sign() { openssl x509 -req -in node.csr -CA ca.pem -CAkey ca.key -extfile names "$@"; }
+        sign -days 2 -out node.pem
+        sign -days -1 -out expired.pem
+        """
+            .replace("KEY", key);
+    Process openssl = new ProcessBuilder("sh", "-ec", script).directory(dir.toFile()).start();
+    assertThat(openssl.waitFor()).isZero();
+  }
+
+  @Test
+  void aGoodOneTellsWhenItExpires() {
+    for (String host : new String[] {"127.0.0.1", "::1", "l1.example.com"}) {
+      assertThat(Duration.between(Instant.now(), check("node.pem", "node.key", "ca.pem", host)))
+          .isBetween(Duration.ofDays(1), Duration.ofDays(2));
+    }
+  }
+
+  @Test
+  void whatPeersWouldRefuseIsRefused() {
+    assertThatThrownBy(() -> check("node.pem", "node.key", "ca.pem", "127.0.0.2"))
+        .isInstanceOf(StartupException.class)
+        .hasMessageContaining("No subject alternative names matching");
+    assertThatThrownBy(() -> check("expired.pem", "node.key", "ca.pem", "127.0.0.1"))
+        .isInstanceOf(StartupException.class)
+        .hasMessageContaining("NotAfter");
+    assertThatThrownBy(() -> check("node.pem", "node.key", "other.pem", "127.0.0.1"))
+        .isInstanceOf(StartupException.class)
+        .hasMessageContaining("certification path");
+    assertThatThrownBy(() -> check("node.pem", "other.key", "ca.pem", "127.0.0.1"))
+        .isInstanceOf(StartupException.class);
+  }
+
+  private Instant check(String certificate, String key, String authority, String host) {
+    return OwnCertificate.check(
+        Tls.load(dir.resolve(certificate), dir.resolve(key), dir.resolve(authority)),
+        new Address(host, 9401));
+  }
+}

@@ -1,0 +1,66 @@
+package io.skerry.controller.process;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.control.admin.Problem;
+import io.skerry.control.wire.ControlMessage.Heartbeat;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * When the running nodes' certificates expire. Open connections outlive a certificate, so nothing
+ * else shows an expiry until some node has to dial.
+ */
+public final class Certificates {
+  private static final Duration NOTICE = Duration.ofHours(6);
+  private static final int MAX_NAMES = 8;
+
+  private final NodeContext context;
+  private final Liveness liveness;
+  private final Map<String, Long> expiryMillis = new TreeMap<>();
+
+  public Certificates(NodeContext context, Liveness liveness) {
+    this.context = context;
+    this.liveness = liveness;
+    expiryMillis.put(context.self().id(), context.certificateExpiryMillis());
+  }
+
+  public void onHeartbeat(Heartbeat heartbeat) {
+    expiryMillis.put(heartbeat.node().id(), heartbeat.certificateExpiryMillis());
+  }
+
+  public Optional<Problem> problem() {
+    long now = context.loop().wallMillis();
+    List<Map.Entry<String, Long>> due =
+        expiryMillis.entrySet().stream()
+            .filter(node -> node.getValue() != 0 && node.getValue() < now + NOTICE.toMillis())
+            .filter(
+                node -> node.getKey().equals(context.self().id()) || liveness.alive(node.getKey()))
+            .sorted(Map.Entry.comparingByValue())
+            .toList();
+    if (due.isEmpty()) {
+      return Optional.empty();
+    }
+    String names =
+        String.join(", ", due.stream().limit(MAX_NAMES).map(Map.Entry::getKey).toList())
+            + (due.size() > MAX_NAMES ? " and " + (due.size() - MAX_NAMES) + " more" : "");
+    Map.Entry<String, Long> first = due.getFirst();
+    boolean expired = first.getValue() < now;
+    return Optional.of(
+        new Problem(
+            expired,
+            "TLS certificates have expired or soon will on %s, and nobody can connect to a node with an expired one."
+                .formatted(names),
+            "The certificate that %s started with %s at %s."
+                .formatted(
+                    first.getKey(),
+                    expired ? "expired" : "expires",
+                    Instant.ofEpochMilli(first.getValue())),
+            "Renew the certificates and restart those nodes: log nodes, controllers, storage nodes,"
+                + " then gateways. A node may not get ready until the others of its role are"
+                + " renewed."));
+  }
+}
