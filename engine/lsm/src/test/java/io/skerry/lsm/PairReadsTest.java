@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.scan.Twins;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.ReplicaMarks;
@@ -31,9 +32,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An HA pair's copies are read as one series, with each scrape once. */
@@ -63,6 +66,7 @@ final class PairReadsTest {
   private final List<FileInfo> files = new ArrayList<>();
   private BatchBuilder batch = new BatchBuilder();
   private Tombstones tombstones = Tombstones.NONE;
+  private int written;
 
   @ParameterizedTest
   @CsvSource({
@@ -149,20 +153,98 @@ final class PairReadsTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 5", "1, -5", "1, 100", "1, -100", "15, 110", "15, -110"})
-  void clocksThatAreManyIntervalsApartFakeNoReset(int interval, int skew) {
-    for (int scrape = 0; scrape < 1500; scrape++) {
-      if (scrape != 300 && (scrape < 600 || scrape > 900) && scrape < 1200) {
-        write("a", scrape * interval, 1_000_000 + scrape);
+  @Test
+  void aBlipAtAChangeOfReplicaHidesNoneOfTheOthersSamples() {
+    for (int scrape = 0; scrape < 60; scrape++) {
+      if (scrape <= 20 || scrape >= 40) {
+        write("a", 15 * scrape, scrape == 20 ? 2 : scrape == 40 ? 0 : 1);
       }
-      write("b", scrape * interval + skew, 1_000_000 + scrape);
+      write("b", 15 * scrape + 3, 1);
     }
-    List<Double> values = List.copyOf(shown().values());
-    assertThat(values).isSorted().endsWith(1_001_499.0);
-    // At two changes of replica, the scrapes within the skew have no time left to show at.
-    assertThat(values.stream().distinct())
-        .hasSizeGreaterThanOrEqualTo(1499 - 2 * Math.abs(skew) / interval);
+    assertThat(shown()).hasSize(60);
+  }
+
+  @Test
+  void theSecondsLastScrapeShowsThoughItCameBeforeTheFirstsWasDue() {
+    for (int scrape = 0; scrape < 6; scrape++) {
+      if (scrape < 5) {
+        write("a", 15 * scrape, scrape);
+      }
+      write("b", 15 * scrape - 3, scrape);
+    }
+    assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(6));
+  }
+
+  /** The samples come at uneven times, and the corrections are a little higher than the next. */
+  @ParameterizedTest
+  @CsvSource({"a, 1", "a, 2", "a, 3", "ab, 2", "ab, 3"})
+  void correctionsHideNoOtherPoint(String replicas, int every) throws IOException {
+    Random random = new Random(every);
+    NavigableMap<Long, Double> expected = new TreeMap<>();
+    for (int scrape = 0, second = 0; scrape < 200; scrape++, second += 1 + random.nextInt(30)) {
+      for (String replica : replicas.split("")) {
+        write(replica, second, scrape);
+      }
+      expected.put(second * SECOND, (double) scrape);
+    }
+    flush();
+    List<Long> times = List.copyOf(expected.keySet());
+    for (int scrape = 50; scrape < 150; scrape += every) {
+      writeAt(METER, "", times.get(scrape), scrape + 1.5);
+      expected.put(times.get(scrape), scrape + 1.5);
+    }
+    flush();
+    assertThat(shown()).isEqualTo(expected);
+    merge(0);
+    assertThat(shown()).isEqualTo(expected);
+  }
+
+  /** A merge may end a file between a series' keys. */
+  @Test
+  void aReplicasVoidInALaterFileReplacesNothing() throws IOException {
+    write("", 0, 2);
+    flush();
+    write("a", 0, Double.longBitsToDouble(Twins.VOID_BITS));
+    flush();
+    assertThat(shown()).isEqualTo(Map.of(0L, 2.0));
+    merge(0);
+    assertThat(shown()).isEqualTo(Map.of(0L, 2.0));
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("pair.seeds", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aGaugeWithBlipsCorrectionsAndDeletesAgreesWithAPlainModel(long seed) throws IOException {
+    Random random = new Random(seed);
+    PairModel model =
+        new PairModel(random, (replica, nanos, value) -> writeAt(METER, replica, nanos, value));
+    flush();
+    for (int step = 0; step < 12; step++) {
+      NavigableMap<Long, Double> before = shown();
+      model.check(before);
+      switch (random.nextInt(4)) {
+        case 0 -> merge(random.nextInt(files.size()));
+        case 1 -> {
+          NavigableMap<Long, Double> gone = model.delete(before);
+          delete(gone.firstKey(), gone.lastKey());
+        }
+        default -> {
+          model.correct(before);
+          flush();
+        }
+      }
+    }
+    merge(0);
+    SeriesSnapshot view = view();
+    var whole = read(view, Selection.of(), SMALL).get(nameOf("m1"));
+    model.check(whole);
+    for (int round = 0; round < 10; round++) {
+      long from = random.nextLong(whole.lastKey());
+      assertThatARangeAgrees(view, whole, from, from + 60 * SECOND);
+    }
   }
 
   @Test
@@ -267,13 +349,8 @@ final class PairReadsTest {
     NavigableMap<Long, Double> expected = shown();
     List<Long> times = List.copyOf(expected.keySet());
     for (int[] range : new int[][] {{10, 10}, {16, 20}, {30, 33}, {40, 40}, {50, 51}}) {
-      Deletion deletion = deletionOf(times.get(range[0]), times.get(range[1]));
-      long id = tombstones.appliedThrough() + 1;
-      store
-          .voidTwins(files, new Erasures(Cutoffs.NONE, tombstones), List.of(deletion), "v" + id)
-          .ifPresent(files::add);
-      tombstones = tombstones.with(id, deletion, files.size());
-      expected.subMap(deletion.minNanos(), true, deletion.maxNanos(), true).clear();
+      delete(times.get(range[0]), times.get(range[1]));
+      expected.subMap(times.get(range[0]), true, times.get(range[1]), true).clear();
       assertThat(shown()).isEqualTo(expected);
     }
     merge(0);
@@ -436,6 +513,15 @@ final class PairReadsTest {
         .isEqualTo(whole.subMap(from, true, to, true));
   }
 
+  private void delete(long minNanos, long maxNanos) throws IOException {
+    Deletion deletion = deletionOf(minNanos, maxNanos);
+    long id = tombstones.appliedThrough() + 1;
+    store
+        .voidTwins(files, new Erasures(Cutoffs.NONE, tombstones), List.of(deletion), "v" + id)
+        .ifPresent(files::add);
+    tombstones = tombstones.with(id, deletion, files.size());
+  }
+
   /** Merges the files from a place on. */
   private void merge(int first) throws IOException {
     List<FileInfo> inputs = files.subList(first, files.size());
@@ -444,15 +530,16 @@ final class PairReadsTest {
             new Compaction(inputs, Long.MIN_VALUE, Compaction.Coding.THRIFTY)
                 .erasing(files, new Erasures(Cutoffs.NONE, tombstones)));
     while (!merge.isDone()) {
-      var _ = merge.writeNext("m" + first + "-" + merge.outputs().size());
+      var _ = merge.writeNext("m" + written++);
     }
+    tombstones = tombstones.afterReplacing(first, files.size(), merge.outputs().size());
     inputs.clear();
     files.addAll(merge.outputs());
   }
 
   private void flush() throws IOException {
     batch.point("other", Map.of(), -SECOND, 0);
-    files.add(store.flush(Fixtures.buffer(batch.build()), "f" + files.size()));
+    files.add(store.flush(Fixtures.buffer(batch.build()), "f" + written++));
     batch = new BatchBuilder();
   }
 

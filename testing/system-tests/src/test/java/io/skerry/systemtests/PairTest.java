@@ -69,7 +69,7 @@ class PairTest {
             .isLessThan(30);
       }
       assertThatTheSecondOnlyFillsGaps(points);
-      if (missesNoScrape(timesOf(points, 1))) {
+      if (missesNoScrape(recordOfTheFirst(first))) {
         assertThat(points).map(point -> point.get(1).asInt()).isSorted();
       }
       String url = "--url=" + cluster.url();
@@ -99,6 +99,16 @@ class PairTest {
       if (missesNoScrape(scraped)) {
         assertThat(shown).hasSameSizeAs(scraped);
       }
+    }
+  }
+
+  /** All that the dead replica had scraped. It is started again on its data, with nothing to do. */
+  private List<Double> recordOfTheFirst(int port) throws IOException, InterruptedException {
+    StoreClient own = new StoreClient(List.of(URI.create("http://127.0.0.1:" + port)), null);
+    String time = Instant.now().toString();
+    try (Programs.Running _ = prometheus("a", "global: {}", port)) {
+      Await.until("the first has read its disk", () -> !pointsOf(own, "kw[5m]", time).isEmpty());
+      return timesOf(pointsOf(own, "kw[5m]", time), 1);
     }
   }
 
@@ -147,6 +157,11 @@ class PairTest {
         """
             .formatted(
                 replica, port, cluster.client().urls().get(gateway).resolve("/api/v1/write"));
+    return prometheus(replica, settings, ownPort);
+  }
+
+  private Programs.Running prometheus(String replica, String settings, int ownPort)
+      throws IOException {
     return Programs.start(
         dir.resolve(replica + ".log"),
         List.of(

@@ -52,7 +52,7 @@ final class ChosenParts implements Parts {
     /** The first of as many samples before a place as bear on a slow poll, or -1. */
     private int countBack(int end) {
       int at = end;
-      for (int samples = 0; samples < ReplicaChoice.SLOW_REACH_SAMPLES && --at >= 0; ) {
+      for (int samples = 0; samples < ReplicaChoice.REACH_SAMPLES && --at >= 0; ) {
         samples += ReplicaChoice.isSample(held, at) ? 1 : 0;
       }
       return at;

@@ -19,8 +19,8 @@ import java.util.function.Function;
  * One series' pieces in a scan, by the replica that sent them.
  *
  * <p>Between a point with no mark and a replica's point of the same time, the last write wins. A
- * file does not know the order of its writes, so flushes and merges leave the {@linkplain
- * Overwritten losers} out.
+ * file does not know the order of its writes, so flushes and merges void the {@linkplain
+ * Overwritten losers}.
  */
 final class Copies {
   /** How many points are held at once where a series is only looked through. */
@@ -73,9 +73,9 @@ final class Copies {
     if (byMark.size() == 1) {
       return reader.apply(Stretch.within(byMark.firstEntry().getValue(), minNanos, maxNanos));
     }
-    // Among three, a point's shown neighbours may be any number of samples away.
+    // Among three, or beside corrections, a point's shown neighbours may be many samples away.
     long whole =
-        byMark.values().stream().filter(copy -> !copy.isEmpty()).count() > 2
+        mixed || byMark.values().stream().filter(copy -> !copy.isEmpty()).count() > 2
             ? ReplicaChoice.REACH_NANOS
             : 0;
     long from = ReplicaChoice.before(minNanos, whole);
@@ -131,7 +131,7 @@ final class Copies {
             .allMatch(
                 copy ->
                     byMark.getOrDefault(copy.getKey(), List.of()).isEmpty()
-                        || copy.getValue().size() >= ReplicaChoice.SLOW_REACH_SAMPLES);
+                        || copy.getValue().size() >= ReplicaChoice.REACH_SAMPLES);
     return isFast ? held : around(nanos, ReplicaChoice.SLOW_REACH_NANOS);
   }
 
@@ -172,10 +172,7 @@ final class Copies {
                       BitSet lost = replaced(piece, rivals, times);
                       if (!lost.isEmpty()) {
                         Overwritten.takeOut(
-                            piece.isMarked(),
-                            into,
-                            first,
-                            nanos -> lost.get(Arrays.binarySearch(times, nanos)));
+                            into, first, nanos -> lost.get(Arrays.binarySearch(times, nanos)));
                       }
                       return complete;
                     }))
@@ -213,7 +210,8 @@ final class Copies {
       while (windows.next(column)) {
         for (int at = 0; at < column.size(); at++) {
           int place = Arrays.binarySearch(times, column.times()[at]);
-          if (place >= 0) {
+          // A replica's void has lost already, though a merge may have put it in a later file.
+          if (place >= 0 && !(rival.isMarked() && Margins.isVoid(column, at))) {
             shared.set(place);
           }
         }

@@ -77,8 +77,11 @@ final class Margins {
 
   /** Whether a copy's point is neither a stale marker nor a {@linkplain Twins void}. */
   static boolean isSample(Column column, int at) {
-    long bits = column.numbers()[at];
-    return column.tags()[at] != Values.DOUBLE
-        || (bits != Points.STALE_BITS && bits != Twins.VOID_BITS);
+    return !isVoid(column, at)
+        && (column.tags()[at] != Values.DOUBLE || column.numbers()[at] != Points.STALE_BITS);
+  }
+
+  static boolean isVoid(Column column, int at) {
+    return column.tags()[at] == Values.DOUBLE && column.numbers()[at] == Twins.VOID_BITS;
   }
 }

@@ -2,7 +2,6 @@ package io.skerry.lsm.scan;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
-import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Values;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -22,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * The points of one source that a later write to another of their series' {@link Copies} replaces.
- * A flush or a merge leaves them out, since the order of the writes ends with it.
+ * A flush or a merge writes voids in their place, since the order of the writes ends with it.
  */
 public final class Overwritten {
   public static final Overwritten NONE = new Overwritten();
@@ -97,7 +96,6 @@ public final class Overwritten {
     NavigableMap<Long, Long> ofCopy = runs.get(new Copy(stored.metric(), key));
     if (ofCopy != null) {
       takeOut(
-          ReplicaMarks.seriesOf(key).length() < key.length(),
           points,
           from,
           nanos -> {
@@ -108,14 +106,10 @@ public final class Overwritten {
   }
 
   /**
-   * A point with no mark leaves a void, in whose place the replica's point shows. The choice could
-   * otherwise take a correction for the twin of a point beside it.
+   * Each leaves a void, in whose place the winner shows. Without its time, the copy would seem to
+   * have a longer interval, and the choice would take the points beside it for twins.
    */
-  static void takeOut(boolean marked, Column points, int from, LongPredicate isOverwritten) {
-    if (marked) {
-      points.erase(from, isOverwritten);
-      return;
-    }
+  static void takeOut(Column points, int from, LongPredicate isOverwritten) {
     for (int at = from; at < points.size(); at++) {
       if (isOverwritten.test(points.times()[at])) {
         points.tags()[at] = Values.DOUBLE;

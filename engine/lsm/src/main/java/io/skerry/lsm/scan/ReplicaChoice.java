@@ -21,20 +21,11 @@ final class ReplicaChoice {
   /** The distance to a point that is missing or out of reach. */
   private static final long FAR = 8 * SLOW_REACH_NANOS;
 
-  /** The most that clocks are taken to differ by. It is well within a query's usual lookback. */
-  private static final long SKEW_NANOS = Duration.ofMinutes(2).toNanos();
-
-  /** The same in samples, so that a read of a fast series holds few. */
-  private static final int SKEW_SAMPLES = 128;
-
   /** How many of its neighbours on each side tell a point's interval and trend. */
   private static final int NEIGHBOURS = 2;
 
   /** Between two copies, no more of each one's samples on either side of a point bear on it. */
-  static final int REACH_SAMPLES = SKEW_SAMPLES + NEIGHBOURS + 2;
-
-  /** No more of them than this do from beyond {@link #REACH_NANOS}. */
-  static final int SLOW_REACH_SAMPLES = NEIGHBOURS + 2;
+  static final int REACH_SAMPLES = NEIGHBOURS + 2;
 
   private enum Trend {
     LEVEL,
@@ -51,12 +42,12 @@ final class ReplicaChoice {
    * @param copies the replicas' points, in the order of preference
    */
   static Points of(Points withVoids, List<Points> copies) {
-    List<Points> sent = copies.stream().map(copy -> only(copy, at -> !isVoid(copy, at))).toList();
-    Points unmarked = corrected(withVoids, sent);
+    Points unmarked = corrected(withVoids, copies);
+    List<Points> sent = copies.stream().map(copy -> corrected(copy, List.of(unmarked))).toList();
     Points shown = samplesOf(unmarked);
     Points ends = new Points();
     for (Points copy : sent) {
-      shown = union(shown, inGaps(samplesOf(copy), shown));
+      shown = union(shown, inGaps(samplesOf(copy), withoutCorrections(shown, unmarked, copy)));
       ends =
           union(
               ends,
@@ -69,24 +60,39 @@ final class ReplicaChoice {
     return union(unmarked, union(shown, ends));
   }
 
-  /** The unmarked points, with the replicas' in place of those that are {@link Overwritten}. */
-  private static Points corrected(Points unmarked, List<Points> copies) {
+  /** A copy with, in place of each void, the point by which it was {@link Overwritten}, if any. */
+  private static Points corrected(Points copy, List<Points> rivals) {
     Points corrected = new Points();
-    for (int at = 0; at < unmarked.size(); at++) {
-      if (!isVoid(unmarked, at)) {
-        corrected.addFrom(unmarked, at);
+    for (int at = 0; at < copy.size(); at++) {
+      if (!isVoid(copy, at)) {
+        corrected.addFrom(copy, at);
         continue;
       }
-      for (Points copy : copies) {
-        int found =
-            Arrays.binarySearch(copy.timestamps(), 0, copy.size(), unmarked.timestamps()[at]);
-        if (found >= 0) {
-          corrected.addFrom(copy, found);
+      for (Points rival : rivals) {
+        int found = find(rival, copy.timestamps()[at]);
+        if (found >= 0 && !isVoid(rival, found)) {
+          corrected.addFrom(rival, found);
           break;
         }
       }
     }
     return corrected;
+  }
+
+  /** An unmarked point at one of a copy's times is that copy's own, and hides none of the rest. */
+  private static Points withoutCorrections(Points shown, Points unmarked, Points copy) {
+    return unmarked.size() == 0
+        ? shown
+        : only(
+            shown,
+            at -> {
+              long nanos = shown.timestamps()[at];
+              return find(unmarked, nanos) < 0 || find(copy, nanos) < 0;
+            });
+  }
+
+  private static int find(Points points, long nanos) {
+    return Arrays.binarySearch(points.timestamps(), 0, points.size(), nanos);
   }
 
   static Points samplesOf(Points copy) {
@@ -139,16 +145,9 @@ final class ReplicaChoice {
     if (interval == FAR) {
       interval = interval(shown, before < after ? next - 1 : next, nanos);
     }
-    if (isSameScrape(before, after, interval)) {
-      return false;
-    } else if (after == FAR && distance(copy, at + 1, nanos) == FAR && before < interval) {
-      // The shown replica's next scrape is not due yet.
-      return false;
-    }
-    return !(before <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next - 1, 1))
-        && !(after <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next, -1))
-        && !isSkewed(copy, at, shown, next - 1, 1)
-        && !isSkewed(copy, at, shown, next, -1);
+    return !isSameScrape(before, after, interval)
+        && !(before <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next - 1, 1))
+        && !(after <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next, -1));
   }
 
   /** Whether it is within half an interval of a shown point, or those two leave no gap. */
@@ -178,44 +177,6 @@ final class ReplicaChoice {
       }
     }
     return step;
-  }
-
-  /**
-   * The same as {@link #runsBackwards} for clocks that are many intervals apart, which takes more
-   * proof. The copy was sending at the edge, and has not fallen between there and the point, so it
-   * saw no reset. And one replica, by rising alone, gets to the value that the other has.
-   */
-  private static boolean isSkewed(Points copy, int at, Points shown, int edge, int direction) {
-    long nanos = copy.timestamps()[at];
-    if (distance(shown, edge, nanos, SKEW_NANOS) == FAR
-        || shown.kinds()[edge] == Points.STRING
-        || copy.kinds()[at] == Points.STRING
-        || !(direction * (shown.number(edge) - copy.number(at)) > 0)) {
-      return false;
-    }
-    long edgeNanos = shown.timestamps()[edge];
-    IntPredicate sentAtEdge = each -> direction * (edgeNanos - copy.timestamps()[each]) >= 0;
-    IntPredicate caughtUp = each -> direction * (copy.number(each) - shown.number(edge)) >= 0;
-    IntPredicate hadValue = each -> direction * (copy.number(at) - shown.number(each)) >= 0;
-    return neverFallsUntil(copy, at, -direction, nanos, sentAtEdge)
-        && (neverFallsUntil(copy, at, direction, nanos, caughtUp)
-            || neverFallsUntil(shown, edge, -direction, nanos, hadValue));
-  }
-
-  /** Whether a walk from a point finds what it seeks before it finds a fall, or goes too far. */
-  private static boolean neverFallsUntil(
-      Points points, int from, int direction, long nanos, IntPredicate sought) {
-    for (int steps = 1; steps <= SKEW_SAMPLES; steps++) {
-      int at = from + steps * direction;
-      if (distance(points, at, nanos) == FAR
-          || points.kinds()[at] == Points.STRING
-          || !(direction * (points.number(at) - points.number(at - direction)) >= 0)) {
-        return false;
-      } else if (sought.test(at)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**
@@ -271,7 +232,7 @@ final class ReplicaChoice {
 
   /** The place of the first point that is not before a time. */
   static int firstFrom(Points points, long nanos) {
-    int found = Arrays.binarySearch(points.timestamps(), 0, points.size(), nanos);
+    int found = find(points, nanos);
     return found >= 0 ? found : -found - 1;
   }
 

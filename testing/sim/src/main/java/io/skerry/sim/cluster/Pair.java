@@ -11,15 +11,21 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * An HA pair that scrapes a device in every region, and readers of it. A scrape's value is its
- * number. Like Prometheus, a replica sends in order, tries again through any gateway, and is down
- * now and then.
+ * An HA pair that scrapes two devices in every region, and readers of it. A scrape's value is its
+ * number. Like Prometheus, a replica spreads its series over shards, each of which sends in order,
+ * stalls on its own, and tries again through any gateway. A replica dies now and then, maybe in the
+ * middle of a scrape.
  */
 public final class Pair {
   /** The samples are 15 s apart by their timestamps, but come this often. */
   private static final Duration PACE = Duration.ofMillis(200);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration STALL = Duration.ofSeconds(3);
+  private static final int SHARDS = 2;
+
+  /** Fewer scrapes in a row do not tell a reader the interval. */
+  private static final int RUN_MIN = 3;
 
   private final SimCluster cluster;
   private final SimWorld world;
@@ -39,8 +45,8 @@ public final class Pair {
     history = new History(cluster.shape().ranges());
     writers = new Writers(cluster, fleet);
     readers = new Readers(cluster, fleet, "p_v", history);
-    scrapes =
-        new Scrapes(Writers.NOW_NANOS, Duration.ofMillis(world.random().nextInt(-7000, 7000)));
+    int offsetMillis = world.chance(0.3) ? 0 : world.random().nextInt(-7000, 7000);
+    scrapes = new Scrapes(Writers.NOW_NANOS, Duration.ofMillis(offsetMillis));
   }
 
   public void start() {
@@ -52,7 +58,10 @@ public final class Pair {
   public void finish(Duration limit) {
     working = false;
     world.await(
-        "the pair's backlog", limit, () -> replicas.stream().allMatch(it -> it.queue.isEmpty()));
+        "the pair's backlog",
+        limit,
+        () ->
+            replicas.stream().flatMap(it -> it.shards.stream()).allMatch(it -> it.queue.isEmpty()));
   }
 
   public void readAll(Duration limit) {
@@ -81,25 +90,41 @@ public final class Pair {
   }
 
   private final class Replica {
+    private final List<Shard> shards;
+    private int downUntil;
+
+    Replica(int number) {
+      shards = IntStream.range(0, SHARDS).mapToObj(shard -> new Shard(number, shard)).toList();
+    }
+
+    void scrape(int scrape) {
+      if (scrape < downUntil) {
+        return;
+      }
+      boolean dies = scrape >= downUntil + RUN_MIN && world.chance(0.15);
+      if (dies) {
+        downUntil = scrape + world.pick(List.of(1, 1, 2, 5, 20));
+      }
+      for (Shard shard : shards) {
+        if (!dies || world.chance(0.3)) {
+          shard.queue.add(scrape);
+          shard.send();
+        }
+      }
+    }
+  }
+
+  /** One replica's queue for one device of each region. */
+  private final class Shard {
+    private final int replica;
     private final int number;
     private final List<Integer> queue = new ArrayList<>();
-    private int downUntil;
     private int tries;
     private boolean sending;
 
-    Replica(int number) {
+    Shard(int replica, int number) {
+      this.replica = replica;
       this.number = number;
-    }
-
-    /** Once back, it takes three scrapes at least. Fewer do not tell a reader the interval. */
-    void scrape(int scrape) {
-      if (scrape >= downUntil + 3 && world.chance(0.15)) {
-        downUntil = scrape + world.pick(List.of(1, 1, 2, 5, 20));
-      }
-      if (scrape >= downUntil) {
-        queue.add(scrape);
-        send();
-      }
     }
 
     private void send() {
@@ -108,6 +133,10 @@ public final class Pair {
       }
       sending = true;
       int thisTry = ++tries;
+      if (working && world.chance(0.05)) {
+        world.after(STALL, () -> end(thisTry));
+        return;
+      }
       List<Integer> batch = List.copyOf(queue);
       world.after(TIMEOUT, () -> end(thisTry));
       cluster
@@ -120,7 +149,7 @@ public final class Pair {
                       linesOf(batch),
                       outcome -> {
                         if (outcome == Write.Outcome.ACKNOWLEDGED) {
-                          batch.forEach(it -> scrapes.acknowledge(number, it, world.nowNanos()));
+                          samplesOf(batch).forEach(it -> scrapes.acknowledge(it, world.nowNanos()));
                           queue.removeAll(batch);
                         }
                         world.after(PACE.dividedBy(4), () -> end(thisTry));
@@ -134,17 +163,25 @@ public final class Pair {
       }
     }
 
-    private StringBuilder linesOf(List<Integer> batch) {
-      StringBuilder lines = new StringBuilder();
+    private List<Scrapes.Sample> samplesOf(List<Integer> batch) {
+      List<Scrapes.Sample> samples = new ArrayList<>();
       for (int scrape : batch) {
         for (int region : everyRegion()) {
-          Writers.addLine(
-              lines,
-              "p," + Writers.REPLICA_LABEL + "=r" + number,
-              fleet.devices(region).getFirst(),
-              "v=" + scrape,
-              scrapes.timestamp(number, scrape));
+          samples.add(new Scrapes.Sample(region, fleet.devices(region).get(number), scrape));
         }
+      }
+      return samples;
+    }
+
+    private StringBuilder linesOf(List<Integer> batch) {
+      StringBuilder lines = new StringBuilder();
+      for (Scrapes.Sample sample : samplesOf(batch)) {
+        Writers.addLine(
+            lines,
+            "p," + Writers.REPLICA_LABEL + "=r" + replica,
+            sample.device(),
+            "v=" + sample.scrape(),
+            scrapes.timestamp(replica, sample.scrape()));
       }
       return lines;
     }

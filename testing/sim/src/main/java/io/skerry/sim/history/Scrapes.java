@@ -1,18 +1,18 @@
 package io.skerry.sim.history;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 
-/** An HA pair's numbered scrapes, and when each replica first had them acknowledged. */
+/** An HA pair's numbered scrapes, and when either replica first had each sample acknowledged. */
 public final class Scrapes {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(15).toNanos();
 
-  private final List<Map<Integer, Long>> acknowledged = List.of(new TreeMap<>(), new TreeMap<>());
+  /** One device's part of a scrape. */
+  public record Sample(int region, int device, int scrape) {}
+
+  private final Map<Sample, Long> acknowledged = new LinkedHashMap<>();
   private final long firstNanos;
   private final Duration offset;
 
@@ -26,14 +26,14 @@ public final class Scrapes {
     return firstNanos + scrape * INTERVAL_NANOS + replica * offset.toNanos();
   }
 
-  public void acknowledge(int replica, int scrape, long nowNanos) {
-    acknowledged.get(replica).putIfAbsent(scrape, nowNanos);
+  public void acknowledge(Sample sample, long nowNanos) {
+    acknowledged.putIfAbsent(sample, nowNanos);
   }
 
-  public NavigableSet<Integer> acknowledgedBefore(int replica, long nanos) {
-    return acknowledged.get(replica).entrySet().stream()
-        .filter(scrape -> scrape.getValue() < nanos)
+  public List<Sample> acknowledgedBefore(int region, long nanos) {
+    return acknowledged.entrySet().stream()
+        .filter(each -> each.getKey().region == region && each.getValue() < nanos)
         .map(Map.Entry::getKey)
-        .collect(Collectors.toCollection(TreeSet::new));
+        .toList();
   }
 }

@@ -3,7 +3,9 @@ package io.skerry.sim.promises;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Read;
 import io.skerry.sim.history.Scrapes;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -13,37 +15,34 @@ import java.util.Set;
 public record EachScrapeShowsOnce(Scrapes scrapes) implements Promise {
   @Override
   public void check(History history) {
+    for (int region = 0; region < history.regions(); region++) {
+      if (scrapes.acknowledgedBefore(region, Long.MAX_VALUE).isEmpty()) {
+        throw new Violation(this, "region " + region + " acknowledged none of the pair's writes");
+      }
+    }
     history.reads().forEach(this::check);
   }
 
   private void check(Read read) {
-    Set<Integer> shown = new HashSet<>();
+    Map<Integer, Set<Integer>> byDevice = new HashMap<>();
     read.points()
         .forEach(
             (cell, scrape) -> {
               if (cell.timestamp() != scrapes.timestamp(0, scrape)
                   && cell.timestamp() != scrapes.timestamp(1, scrape)) {
                 throw new Violation(this, "no replica sent " + scrape + " for " + cell);
-              } else if (!shown.add(scrape)) {
+              } else if (!byDevice
+                  .computeIfAbsent(cell.device(), _ -> new HashSet<>())
+                  .add(scrape)) {
                 throw new Violation(this, "scrape " + scrape + " shows twice, once as " + cell);
               }
             });
-    for (int replica = 0; replica < 2 && read.fromLeader(); replica++) {
-      for (int scrape : scrapes.acknowledgedBefore(replica, read.sentNanos())) {
-        if (!shown.contains(scrape) && !isNotYetDue(replica, scrape, shown)) {
-          throw new Violation(
-              this,
-              "region %d lacks scrape %d of replica %d in a read sent at %d ns"
-                  .formatted(read.region(), scrape, replica, read.sentNanos()));
+    if (read.fromLeader()) {
+      for (Scrapes.Sample due : scrapes.acknowledgedBefore(read.region(), read.sentNanos())) {
+        if (!byDevice.getOrDefault(due.device(), Set.of()).contains(due.scrape())) {
+          throw new Violation(this, read + " lacks " + due);
         }
       }
     }
-  }
-
-  /** The second's newest scrape waits if it comes before the first's next is due. */
-  private boolean isNotYetDue(int replica, int scrape, Set<Integer> shown) {
-    return scrapes.timestamp(replica, scrape) < scrapes.timestamp(0, scrape)
-        && shown.contains(scrape - 1)
-        && shown.stream().allMatch(other -> other < scrape);
   }
 }

@@ -114,6 +114,10 @@ final class Pair {
     for (Future<Boolean> replica : replicas) {
       replica.get();
     }
+    rule(
+        history.now(),
+        !acknowledged.isEmpty(),
+        "it had " + acknowledged.size() + " scrapes acknowledged");
     check();
   }
 
