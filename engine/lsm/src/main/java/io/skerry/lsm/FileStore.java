@@ -104,6 +104,11 @@ public final class FileStore {
     return voids.isEmpty() ? Optional.empty() : Optional.of(flush(voids.freeze(), name));
   }
 
+  /** The files to rewrite next, or none if these twins are all gone. Blocks. */
+  public List<FileInfo> firstWith(TwinPurge twins) {
+    return twins.nextInputs(files);
+  }
+
   /** Prepares a compaction, of which nothing is read or written yet. */
   public Merge merge(Compaction compaction) {
     return new Merge(

@@ -5,6 +5,7 @@ import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileMerge;
+import io.skerry.lsm.scan.BuriedTwins;
 import io.skerry.lsm.scan.Overwritten;
 import io.skerry.lsm.scan.Source;
 import io.skerry.series.retention.Erasure;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,12 +50,14 @@ public final class Merge {
   private List<Supplier<FileMerge.Input>> inputs() {
     List<Overwritten> overwritten =
         Overwritten.in(compaction.inputs().stream().map(this::sourceOf).toList());
+    Map<String, BuriedTwins> twins = compaction.twins().find(files);
     List<Supplier<FileMerge.Input>> inputs = new ArrayList<>();
     for (int index = 0; index < compaction.inputs().size(); index++) {
       FileInfo file = compaction.inputs().get(index);
       Erasure erasure = compaction.erasures().get(index);
       Overwritten replaced = overwritten.get(index);
-      inputs.add(() -> files.mergeInput(file).without(erasure).without(replaced));
+      BuriedTwins buried = twins.getOrDefault(file.name(), BuriedTwins.NONE);
+      inputs.add(() -> files.mergeInput(file).without(erasure).without(replaced).without(buried));
     }
     return inputs;
   }

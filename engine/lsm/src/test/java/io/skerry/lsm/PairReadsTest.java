@@ -237,6 +237,7 @@ final class PairReadsTest {
         }
       }
     }
+    purgeTwins();
     merge(0);
     SeriesSnapshot view = view();
     var whole = read(view, Selection.of(), SMALL).get(nameOf("m1"));
@@ -524,17 +525,36 @@ final class PairReadsTest {
 
   /** Merges the files from a place on. */
   private void merge(int first) throws IOException {
-    List<FileInfo> inputs = files.subList(first, files.size());
+    merge(first, files.size(), TwinPurge.NONE);
+  }
+
+  /** No step of it may change what shows. */
+  private void purgeTwins() throws IOException {
+    NavigableMap<Long, Double> before = shown();
+    while (true) {
+      TwinPurge twins = new TwinPurge(List.copyOf(files), tombstones.list());
+      List<FileInfo> group = store.firstWith(twins);
+      if (group.isEmpty()) {
+        return;
+      }
+      merge(files.indexOf(group.getFirst()), files.indexOf(group.getLast()) + 1, twins);
+      assertThat(shown()).isEqualTo(before);
+    }
+  }
+
+  private void merge(int first, int end, TwinPurge twins) throws IOException {
+    List<FileInfo> inputs = files.subList(first, end);
     Merge merge =
         store.merge(
             new Compaction(inputs, Long.MIN_VALUE, Compaction.Coding.THRIFTY)
-                .erasing(files, new Erasures(Cutoffs.NONE, tombstones)));
+                .erasing(files, new Erasures(Cutoffs.NONE, tombstones))
+                .dropping(twins));
     while (!merge.isDone()) {
       var _ = merge.writeNext("m" + written++);
     }
-    tombstones = tombstones.afterReplacing(first, files.size(), merge.outputs().size());
+    tombstones = tombstones.afterReplacing(first, end, merge.outputs().size());
     inputs.clear();
-    files.addAll(merge.outputs());
+    files.addAll(first, merge.outputs());
   }
 
   private void flush() throws IOException {

@@ -68,6 +68,18 @@ final class Copies {
     return pieces;
   }
 
+  /** The pieces with a mark that have a point at a time, even one that is overwritten. */
+  List<Piece> holding(Slice mark, long nanos) {
+    Column column = new Column();
+    return pieces.stream()
+        .filter(piece -> piece.mark.equals(mark))
+        .filter(
+            piece ->
+                new Windows(Stretch.within(piece.stretches, nanos, nanos), WINDOW_POINTS, guard)
+                    .next(column))
+        .toList();
+  }
+
   /** What a read of a range shows. The scan must have all that is within this reach of it. */
   Parts shown(long minNanos, long maxNanos, long reachNanos) {
     if (byMark.size() == 1) {

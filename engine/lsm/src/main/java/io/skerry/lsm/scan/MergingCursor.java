@@ -134,7 +134,7 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   /**
-   * Gives each series that has more than one copy, the unmarked one counted, without reading it.
+   * Gives each series that has a replica's copy, without reading it.
    *
    * @param mixedOnly whether to pass over those with no unmarked copy
    */
@@ -160,14 +160,14 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   private boolean isPair(int series, boolean mixedOnly) {
-    boolean several = false;
+    boolean marked = false;
     boolean unmarked = false;
     int newest = pieces.newest(series);
     for (int piece = newest; piece != Pieces.NONE; piece = pieces.earlier(piece)) {
-      several |= pieceMarks.get(piece - 1) != pieceMarks.get(newest - 1);
+      marked |= batches.mark(pieceMarks.get(piece - 1)).length() > 0;
       unmarked |= batches.mark(pieceMarks.get(piece - 1)).length() == 0;
     }
-    return several && (unmarked || !mixedOnly);
+    return marked && (unmarked || !mixedOnly);
   }
 
   private static SeriesCursor of(

@@ -103,7 +103,7 @@ final class ReplicaChoice {
     return !copy.isStaleMarker(at) && !isVoid(copy, at);
   }
 
-  private static boolean isVoid(Points copy, int at) {
+  static boolean isVoid(Points copy, int at) {
     return copy.kinds()[at] == Points.FLOAT && copy.values()[at] == Twins.VOID_BITS;
   }
 

@@ -37,12 +37,7 @@ public final class Twins {
       Selection deleted, Function<Selection, List<Source>> sources, Sink sink) {
     for (boolean atStart : List.of(true, false)) {
       long edge = atStart ? deleted.minNanos() : deleted.maxNanos();
-      Selection around =
-          new Selection(
-              deleted.matchers(),
-              ReplicaChoice.before(edge, ReplicaChoice.SLOW_REACH_NANOS),
-              ReplicaChoice.after(edge, ReplicaChoice.SLOW_REACH_NANOS),
-              Selection.Need.ALL_POINTS);
+      Selection around = around(deleted, edge);
       MergingCursor.forEachPair(
           MergingCursor.scansOf(sources.apply(around), around, ScanGuard.NONE),
           around,
@@ -68,6 +63,15 @@ public final class Twins {
             }
           });
     }
+  }
+
+  /** All that may hold or bear on the twins at one end of a delete. */
+  static Selection around(Selection deleted, long edge) {
+    return new Selection(
+        deleted.matchers(),
+        ReplicaChoice.before(edge, ReplicaChoice.SLOW_REACH_NANOS),
+        ReplicaChoice.after(edge, ReplicaChoice.SLOW_REACH_NANOS),
+        Selection.Need.ALL_POINTS);
   }
 
   private static boolean has(Selection range, Points points, int at) {

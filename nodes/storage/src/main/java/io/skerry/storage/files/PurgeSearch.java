@@ -6,6 +6,7 @@ import io.skerry.lsm.ExpiryOrder;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.Tombstones;
+import io.skerry.lsm.TwinPurge;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.storage.manifest.DeletePurge;
 import io.skerry.storage.manifest.FileSet;
@@ -15,7 +16,8 @@ import java.util.List;
 import java.util.Optional;
 
 /** Looks through the indexes of a region's files for the next rewrite that a purge needs. */
-record PurgeSearch(FileStore store, List<FileInfo> files, Cutoffs cutoffs, Erasures erasures) {
+record PurgeSearch(
+    FileStore store, List<FileInfo> files, Cutoffs cutoffs, Erasures erasures, TwinPurge twins) {
   /**
    * What a search found.
    *
@@ -25,14 +27,20 @@ record PurgeSearch(FileStore store, List<FileInfo> files, Cutoffs cutoffs, Erasu
   record Found(int clean, Optional<Compaction> rewrite, boolean ofCandidate) {
     /** Notes in a set that still lists the old files what the rewrite has achieved. */
     FileSet note(Purge purge, FileSet set, List<FileInfo> outputs) {
-      return ofCandidate
-          ? purge.finish(set, clean + 1, outputs)
-          : purge.finish(set, clean, List.of());
+      if (ofCandidate) {
+        return purge.finish(set, clean + 1, outputs);
+      }
+      return clean == 0 ? set : purge.finish(set, clean, List.of());
     }
   }
 
   /** Blocks. */
   Found run(Purge purge) {
+    List<FileInfo> withTwins = store.firstWith(twins);
+    if (!withTwins.isEmpty()) {
+      Compaction rewrite = ExpiryOrder.limit(rewriteOf(withTwins), files, erasures);
+      return new Found(0, Optional.of(rewrite.dropping(twins)), false);
+    }
     int clean = 0;
     for (List<FileInfo> group : purge.candidates()) {
       Compaction rewrite =

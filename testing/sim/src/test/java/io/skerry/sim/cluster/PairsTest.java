@@ -14,10 +14,12 @@ import io.skerry.query.node.RegionSource;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
+import io.skerry.series.LabelSink;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,6 +123,36 @@ final class PairsTest {
     assertThat(read().values()).hasSize(DEVICES).containsOnly(left);
   }
 
+  /** The other replica's last sample lies after the range. Later flushes bring merges. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 12})
+  void aPurgeLeavesNoLabelOfAPairThatWasDeletedByItsShownTimes(int laterFlushes) {
+    start(laterFlushes);
+    call(
+        new AdminRequest.Configure(
+            ReplicaMarks.LABEL.name(), ReplicaMarks.LABEL.codec().encode("replica")));
+    call(new AdminRequest.Split(0));
+    for (int scrape = 0; scrape < 3; scrape++) {
+      for (int replica = 0; replica < 2; replica++) {
+        send(replica, scrape);
+        world.runFor(ofSeconds(1));
+      }
+    }
+    assertThat(labels()).contains("m0");
+    Selector all = Selector.of(List.of(Matcher.metric("kwh")));
+    call(
+        new AdminRequest.Delete(
+            new Deletion(List.of(all), 0, ofSeconds(30).toNanos()), Deletes.Reach.EVERYWHERE));
+    for (int flush = 0; flush < laterFlushes; flush++) {
+      send("other", 0, flush);
+      world.runFor(ofSeconds(1));
+      call(new AdminRequest.FlushAll());
+    }
+    call(new AdminRequest.Purge());
+    world.runFor(PATIENCE);
+    assertThat(labels()).noneMatch(label -> label.startsWith("m"));
+  }
+
   private void start(long seed) {
     cluster =
         new SimCluster(seed, new Shape(3, 2, 2, 1, 2, 1, 0, 4 << 20, 0), LogSettings.defaults());
@@ -129,10 +162,14 @@ final class PairsTest {
   }
 
   private void send(int replica, int scrape) {
+    send("m", replica, scrape);
+  }
+
+  private void send(String fleet, int replica, int scrape) {
     BatchBuilder batch = new BatchBuilder();
     long nanos = ofSeconds(15L * scrape + 3L * replica).toNanos();
     for (int device = 0; device < DEVICES; device++) {
-      batch.point("kwh", Map.of("d", "m" + device, "replica", "r" + replica), nanos, scrape);
+      batch.point("kwh", Map.of("d", fleet + device, "replica", "r" + replica), nanos, scrape);
     }
     SimHost host = world.hosts(Role.GATEWAY).get(replica);
     GatewayNode gateway = (GatewayNode) cluster.node(host);
@@ -156,18 +193,12 @@ final class PairsTest {
     assertThat(replies.getFirst()).isNotInstanceOf(AdminReply.Failed.class);
   }
 
-  /** The scrapes of each series, from the leaders of the unsplit region and the two new ones. */
+  /** The scrapes of each series. */
   private Map<String, List<Integer>> read() {
     Map<String, List<Integer>> found = new HashMap<>();
-    int child = world.cluster().firstAddedRegion();
-    for (SimHost host : world.hosts(Role.STORAGE)) {
-      RegionSource regions = ((StorageNode) cluster.node(host)).regionSource();
-      List<RegionSource.Answer> answers = new ArrayList<>();
-      host.post(() -> regions.pin(new int[] {1, child, child + 1}, false, answers::addAll));
-      world.await("snapshots", PATIENCE, () -> !answers.isEmpty());
-      for (RegionSource.Answer answer : answers) {
-        if (answer instanceof RegionSource.Pinned pinned) {
-          try (SeriesCursor cursor = pinned.snapshot().open(Selection.of(), ScanGuard.NONE)) {
+    forEachRegion(
+        snapshot -> {
+          try (SeriesCursor cursor = snapshot.open(Selection.of(), ScanGuard.NONE)) {
             while (cursor.next()) {
               List<Integer> scrapes =
                   IntStream.range(0, cursor.points().size())
@@ -176,9 +207,34 @@ final class PairsTest {
               assertThat(found.put(cursor.key().toString(), scrapes)).isNull();
             }
           }
+        });
+    return found;
+  }
+
+  /** The devices that the files' indexes list. */
+  private Set<String> labels() {
+    Set<String> found = new TreeSet<>();
+    forEachRegion(
+        snapshot ->
+            snapshot.labelValues("d", Selection.of(), ScanGuard.NONE, LabelSink.of(found::add)));
+    return found;
+  }
+
+  /** At the leaders of the unsplit region and the two new ones. */
+  private void forEachRegion(Consumer<SeriesSnapshot> action) {
+    int child = world.cluster().firstAddedRegion();
+    for (SimHost host : world.hosts(Role.STORAGE)) {
+      RegionSource regions = ((StorageNode) cluster.node(host)).regionSource();
+      List<RegionSource.Answer> answers = new ArrayList<>();
+      host.post(() -> regions.pin(new int[] {1, child, child + 1}, false, answers::addAll));
+      world.await("snapshots", PATIENCE, () -> !answers.isEmpty());
+      for (RegionSource.Answer answer : answers) {
+        if (answer instanceof RegionSource.Pinned pinned) {
+          try (SeriesSnapshot snapshot = pinned.snapshot()) {
+            action.accept(snapshot);
+          }
         }
       }
     }
-    return found;
   }
 }
