@@ -204,6 +204,7 @@ public final class Run {
       warmUp();
     } else {
       clients.start();
+      pair.ifPresent(Pair::start);
     }
     operator.startMoving();
     if (world.chance(0.5)) {

@@ -62,6 +62,11 @@ public final class Pair {
         limit,
         () ->
             replicas.stream().flatMap(it -> it.shards.stream()).allMatch(it -> it.queue.isEmpty()));
+    for (int region : everyRegion()) {
+      if (scrapes.acknowledgedBefore(region, Long.MAX_VALUE).isEmpty()) {
+        throw world.failure("region " + region + " acknowledged none of the pair's writes");
+      }
+    }
   }
 
   public void readAll(Duration limit) {

@@ -15,11 +15,6 @@ import java.util.Set;
 public record EachScrapeShowsOnce(Scrapes scrapes) implements Promise {
   @Override
   public void check(History history) {
-    for (int region = 0; region < history.regions(); region++) {
-      if (scrapes.acknowledgedBefore(region, Long.MAX_VALUE).isEmpty()) {
-        throw new Violation(this, "region " + region + " acknowledged none of the pair's writes");
-      }
-    }
     history.reads().forEach(this::check);
   }
 
