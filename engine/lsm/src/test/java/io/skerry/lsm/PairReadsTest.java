@@ -177,12 +177,12 @@ final class PairReadsTest {
 
   /** The samples come at uneven times, and the corrections are a little higher than the next. */
   @ParameterizedTest
-  @CsvSource({"a, 1", "a, 2", "a, 3", "ab, 2", "ab, 3"})
-  void correctionsHideNoOtherPoint(String replicas, int every) throws IOException {
+  @CsvSource({"1, 1", "1, 2", "1, 3", "2, 2", "2, 3"})
+  void correctionsHideNoOtherPoint(int replicas, int every) throws IOException {
     Random random = new Random(every);
     NavigableMap<Long, Double> expected = new TreeMap<>();
     for (int scrape = 0, second = 0; scrape < 200; scrape++, second += 1 + random.nextInt(30)) {
-      for (String replica : replicas.split("")) {
+      for (String replica : List.of("a", "b").subList(0, replicas)) {
         write(replica, second, scrape);
       }
       expected.put(second * SECOND, (double) scrape);
