@@ -1,12 +1,17 @@
-# Open: `expired_certificates_unseen`
+# Certificates expired unseen, and renewing them stopped writes
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/expired_certificates_unseen.py) shows it.
+Found by an independent test.
 
-- Kind: all writes stop during the documented renewal, and neither the problems nor the log name the cause. No point is lost. Akin to `wrong_certificate_stops_writes_later`, but a check at start does not reach it.
-- Trigger: the nodes' certificates expire while they run, and are then renewed in the runbook's order (log, storage, controller, gateway).
-- Expected: refusing an expired certificate is right, but it should be listed as a problem, before and after.
-- Got: after the expiry every node is ready and `/admin/problems` is empty. Each renewed storage node never gets ready, since it cannot dial the controller, so the runbook's "wait for `/ready`" never ends. Once the last is restarted, writes get 503,
-  with the remedy "Start or undrain a storage node, or mend the object store". The log says only "SSLHandshakeException: General OpenSslEngine problem". In a run with two storage nodes, writes came back when the controllers were renewed, and all acknowledged points were there.
-- Runs: 2 of 2, and that run. Control (renewed in time): holds.
-- Cause: nothing looks at a certificate's dates after `Tls.load`. The refusal that is logged is the outer exception, without its cause.
-- Fix: list a problem, and export a metric with an alert, when a node's own certificate has expired or soon will. Log the handshake's root cause. Say in the runbook that after an expiry the controllers go first.
+**How it showed.** Open connections outlived the certificates, so nothing showed. Storage nodes that were then renewed, in the order of an upgrade, could not dial the controller. Neither the problems nor the log named a certificate.
+
+**Cause.** Nothing looked at a certificate's dates, and a refused handshake was logged without its cause.
+
+**Fix** (83a64a7f). Each heartbeat says when the node's certificate expires. The controller lists a problem from six hours before, with the order in which to renew: controllers before storage nodes. A metric and `SkerryCertificateExpires` warn a week ahead. The log gives a handshake's innermost cause. An expired certificate is still refused, as it must be.
+
+**Test.** `CertificatesTest`, seen to fail without the fix, and a case in `ExampleAlertsTest`.
+
+**Cost.** A new last field in the heartbeat. Nodes of 0.5.0 do not send it, and are not listed. Users must take the new deploy/alerts.yml, and shorten its week if their certificates last less.
+
+**Considered and dropped.** Listing the problem a week ahead, which would stand for ever with short-lived certificates.
+
+**Left.** The expiry of the root authority is not watched.
