@@ -17,5 +17,6 @@ A flush that finds losers codes its file twice, and a merge holds an entry for e
 
 **What failed.**
 
+- Dropping a replica's loser [hid its neighbours](bug-pair_correction_hides_neighbours.md). It now leaves a void too.
 - The first version dropped the unmarked loser. Where a pair corrected every other point of an import, the corrections then looked like a slower replica's twins of the points between, and vanished. Hence the void.
 - Keeping both points in a file, with ties going to the unmarked one, was dropped on paper. A merge can end a file between a series' keys, and the later part would then pass for the later write.

@@ -18,7 +18,7 @@ followers, moves, splits and backups get both or neither.
 **Cost.** Only in a cluster that has ever had a replica label: a delete with a bound reads the files within 38 hours of each end, and the region's next checkpoint waits for that.
 A delete of 2,000 pairs took 0.9 s, against 0.3 s, in one run each on a busy machine. If a file there is damaged or missing, the delete goes on without the search, and logs it.
 
-**What is left.** The twin's value stays in its file, unreadable, until a merge, since a purge goes by the range. A series of which only a void remains is still listed by look-ups.
+**What is left.** A purge at first [left the twin and its void](bug-pair_void_outlives_purge.md).
 A restore that applies a later delete to an older backup does not look for twins. The manual says to widen an erasure by half an interval.
 
 **Set aside on paper.** Leaving a placeholder for each deleted sample at an edge needs no search, but would keep the labels of a series that was erased up to "now".

@@ -1,18 +1,20 @@
-# Skew of over two intervals faked a counter's reset
+# Skew of over two intervals fakes a counter's reset
+
+**Open.** It was fixed in 0b6a381d, and b64c668e took the fix out.
 
 **Found by** an independent tester of [e830f3ce](ha-pairs-at-read-time.md). Scrapes came every second, b's clock was 5 s ahead, and a missed one scrape. A rate of 1 read as 20,410.
 
-**Cause.** b's sample filled the gap with a value from 5 s earlier. The check for that looked only two samples away.
+**Cause.** b's sample fills the gap with a value from 5 s earlier. The check for that looks only two samples away.
 
-**Fix** (0b6a381d). `ReplicaChoice.isSkewed` passes over a sample up to 2 minutes and 128 samples from the change of replica, on stronger evidence than the short check needs. The filling replica
-was sending at the change and has not fallen since, so it saw no reset. And one replica, by rising alone, gets to the other's value. Either may supply that, so it works at the newest sample too.
+**The attempt.** `ReplicaChoice.isSkewed` passed over a sample up to 2 minutes and 128 samples from the change of replica. The filling replica had to be sending at the change and not to have fallen since, and one
+replica had to reach the other's value by rising alone. The script held, as did a test with skews up to 110 s. But it [hid two minutes of a plain gauge](bug-pair_blip_hides_other_replica.md) when the clocks agreed, which is worse.
 
-**Test.** `PairReadsTest.clocksThatAreManyIntervalsApartFakeNoReset`, with skews of both signs up to 110 s. All six cases failed without the fix. The script holds with and without its control.
+**No rule can be right for both.** A store has times and values, and knows neither the clocks nor the type. Take scrapes of 15 s. a sends 0, 0, 0, 1 and dies. b sends 0 throughout, and 1 from seven scrapes later.
 
-**Cost.** A read keeps 132 samples on either side of its range, where it kept four. The scrapes within the skew of a change have no time to show at, so up to that stretch is missing from a count. A rate is right.
+- It may be a counter that rose once, with b's clock 105 s ahead. Then b's seven zeros must be hidden, or they fake a reset.
+- It may be an alarm that blipped for a alone and later went off, with clocks that agree. Then they are acknowledged readings, and must show.
 
-**Some limit must stay.** Say a ends at 104, and b begins just after with 0, 1, 2 and so on. Either the target restarted, or b's clock is 105 intervals ahead. The samples are the same, and the right
-answers differ, so b must have been sending at the change. If it was, and was far below a all along, either its clock is far ahead or it counts something else. Passing it over for longer than a
-lookback would then make a live series vanish from alerts, which is why the limit is 2 minutes.
+The samples are the same and the right answers differ. Demanding a strict rise would pass both scripts, but only moves the case: a filling tank that a's probe reads five steps higher than b's has
+exactly this script's samples. It would also miss every counter that pauses. That was set aside on paper.
 
-**A wrong guess.** The test first demanded every scrape but the missed one. But when a returns, b has not yet reached the scrapes just before, and they cannot show in order.
+**What helps.** Clocks within two scrape intervals of each other, as the manual says.

@@ -57,6 +57,9 @@ shows once. 500 new seeds passed, as did 35 scenarios of the suite with kills, f
 both copies and one that fills no gap of one scrape. It excuses one case: the second replica's newest scrape, while the first's next is not yet due. In both, a replica that comes back takes three scrapes at least,
 since lone samples do not tell the interval.
 
+A tester found that this pair could catch none of three later bugs. Since b64c668e the excuse is gone, timestamps may be equal, each replica has queues that stall apart and may die in mid-scrape,
+and a run fails if the pair had nothing acknowledged. Gauges, corrections and deletes are checked against `PairModel`.
+
 `FillPermits` was looked at again, and stays for this release. It is all that is left of the election, and 0.5.0's gateways outlast the upgrade of the controllers.
 
 ## What is left
@@ -64,5 +67,5 @@ since lone samples do not tell the interval.
 - Scrapes from the stretch before an upgrade is finalized [stay doubled](bug-pair_counted_twice_in_upgrade.md).
 - With three or more copies of a series, a point's fate can depend on points up to twice the reach away. That matters only for polls many minutes apart.
 - The expiry of a stretch can uncover the other replica's sample just after it. For deletes, see [their own note](bug-pair_delete_uncovers_twin.md).
-- Clocks that are [over 2 minutes apart](bug-pair_skew_fakes_reset.md) can still fake a reset, and polls that are [rarer than daily](bug-rare_pair_counted_twice.md) can count twice.
+- Clocks that are [over two intervals apart](bug-pair_skew_fakes_reset.md) can still fake a reset, and polls that are [rarer than daily](bug-rare_pair_counted_twice.md) can count twice.
 - Two vmagents were not tried.
