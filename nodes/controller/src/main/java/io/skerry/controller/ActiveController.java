@@ -119,8 +119,8 @@ final class ActiveController implements ControllerNode.Duty {
     identities = new Identities(around.context(), writer);
     views = new Views(around, roster, regions, waits);
     settings = new SettingsKeeper(around, roster);
+    retention = new RetentionKeeper(around, roster, settings);
     deletes = new DeleteKeeper(around, roster, regions, settings);
-    retention = new RetentionKeeper(around, roster, settings, deletes);
     splitter =
         new Splitter(around, roster, regions, settings, surveys, views::topics, moves::remember);
     splitPolicy = new SplitPolicy(around, roster, regions, surveys, splitter);

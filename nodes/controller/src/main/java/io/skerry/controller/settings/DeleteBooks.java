@@ -1,12 +1,10 @@
 package io.skerry.controller.settings;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.control.admin.AdminReply.Failed;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
-import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Retention;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -49,20 +47,6 @@ final class DeleteBooks {
     }
   }
 
-  /**
-   * Adds a delete of expired points, or refuses if the backlog has no room. It has no audit line,
-   * or the next purge would make an erasure of it, and no restore could bring those points back.
-   */
-  void addExpired(long callId, Deletion deletion, long wallMillis) {
-    Deletes next = deletes.with(callId, wallMillis, deletion, Deletes.Reach.EVERYWHERE);
-    DeleteBacklog longer = backlog.with(next.list().getLast());
-    if (longer.isOver(1)) {
-      throw new SettingsKeeper.Refusal(Failed.Kind.UNAVAILABLE, DeleteKeeper.BACKLOG_FULL);
-    }
-    deletes = next;
-    backlog = longer;
-  }
-
   /** An operator's purge of every delete so far. */
   void purge(String asker, long wallMillis) {
     forgetRemovedRules();
@@ -78,10 +62,6 @@ final class DeleteBooks {
     if (deletes.purgedThrough() > purgedBefore) {
       forgetRemovedRules();
     }
-  }
-
-  Retention retention() {
-    return stored.get(Retention.SETTING);
   }
 
   ClusterSettings close() {

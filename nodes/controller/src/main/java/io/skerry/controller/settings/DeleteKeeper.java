@@ -14,8 +14,6 @@ import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import io.skerry.series.retention.Deletes;
-import io.skerry.series.retention.Deletion;
-import io.skerry.series.retention.Retention;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,8 +48,6 @@ public final class DeleteKeeper {
   private static final int EAGER_TICKS = 2 * Ticks.PER_SECOND;
 
   private static final int REGIONS_NAMED = 3;
-
-  static final String BACKLOG_FULL = "too many deletes wait for their purge; try again later";
 
   private record Waiter(long id, boolean forPurge, long askedAt, Consumer<AdminReply> onDone) {}
 
@@ -124,34 +120,6 @@ public final class DeleteKeeper {
     if (!recording) {
       recordAsked();
     }
-  }
-
-  /**
-   * Deletes points that have expired for good, and calls back once no read could show them.
-   *
-   * @param retention that under which they have, which must still be the stored one
-   */
-  void deleteExpired(Retention retention, List<Deletion> deletions, Consumer<AdminReply> onDone) {
-    long callId = around.loop().random().nextLong();
-    long wallMillis = around.loop().wallMillis();
-    change(
-        books -> {
-          if (!books.retention().purgeable().followFrom(retention.purgeable())) {
-            throw RetentionKeeper.overtaken();
-          }
-          deletions.forEach(deletion -> books.addExpired(callId, deletion, wallMillis));
-        },
-        reply -> {
-          if (reply instanceof AdminReply.Done) {
-            long lastId = tellFollowers();
-            LOG.warn(
-                "delete {} takes what is left of expired points, as retention is to be longer",
-                lastId);
-            await(callId, new Waiter(lastId, false, around.ticks().now(), onDone));
-          } else {
-            onDone.accept(reply);
-          }
-        });
   }
 
   public void purge(long callId, String asker, Consumer<AdminReply> onDone) {
@@ -312,23 +280,19 @@ public final class DeleteKeeper {
         });
   }
 
-  /** Returns the id of the latest delete. */
-  private long tellFollowers() {
+  private void onRecorded(List<Asked> batch) {
     long lastId = current().lastId();
     settings.whenInForce(
         node -> mayShowDeleted(node, lastId),
         () -> knownToFollowers = Math.max(knownToFollowers, lastId));
-    return lastId;
-  }
-
-  private void onRecorded(List<Asked> batch) {
-    tellFollowers();
     Map<Long, Long> idOfCall = new HashMap<>();
     current().list().forEach(delete -> idOfCall.put(delete.callId(), delete.id()));
     for (Asked each : batch) {
       Long id = idOfCall.get(each.callId);
       if (id == null) {
-        each.onDone.accept(new Failed(Failed.Kind.UNAVAILABLE, BACKLOG_FULL));
+        each.onDone.accept(
+            new Failed(
+                Failed.Kind.UNAVAILABLE, "too many deletes wait for their purge; try again later"));
       } else {
         int selectors = each.request.deletion().selectors().size();
         LOG.warn("delete {} by {} is recorded, with {} selectors", id, each.asker, selectors);

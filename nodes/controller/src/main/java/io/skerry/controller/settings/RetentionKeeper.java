@@ -9,22 +9,17 @@ import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
-import io.skerry.series.retention.Deletion;
-import io.skerry.series.retention.Leftovers;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RetentionGaps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,21 +27,15 @@ import org.slf4j.LoggerFactory;
 public final class RetentionKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(RetentionKeeper.class);
   private static final int RULES_MAX = 64;
-  private static final String OVERTAKEN =
-      "retention was changed again before this change was made; send it again if it is still"
-          + " wanted";
 
   /** A longer gap between two ticks is a pause or a jump, and counts as no more than this. */
   private static final long TICK_NANOS_MAX = 2 * Ticks.PERIOD.toNanos();
 
   private static final int WARNING_TICKS = 600 * Ticks.PER_SECOND;
 
-  private record Call(long id, AdminRequest.ChangeRetention request, Consumer<AdminReply> onDone) {}
-
   private final Surroundings around;
   private final Roster roster;
   private final SettingsKeeper settings;
-  private final DeleteKeeper deletes;
   private final Metrics.Gauge heldBackGauge;
   private final Map<String, Long> wallOfNode = new HashMap<>();
   private Retention retention = Retention.KEEP_ALL;
@@ -60,12 +49,7 @@ public final class RetentionKeeper {
   private long nextWarningAt;
   private boolean advancing;
 
-  /** The change that waits for its {@link Leftovers} to go. The clock stands still meanwhile. */
-  private @Nullable Call clearing;
-
-  public RetentionKeeper(
-      Surroundings around, Roster roster, SettingsKeeper settings, DeleteKeeper deletes) {
-    this.deletes = deletes;
+  public RetentionKeeper(Surroundings around, Roster roster, SettingsKeeper settings) {
     this.around = around;
     this.roster = roster;
     this.settings = settings;
@@ -91,7 +75,6 @@ public final class RetentionKeeper {
     if (current.policy().keepsAll()) {
       heldBackGauge.set(0);
     } else if (!advancing
-        && clearing == null
         && around.ticks().now() >= nextAttemptAt
         && (!current.clock().started() || elapsedMillis >= current.stepMillis())) {
       wallMillis().ifPresent(wall -> advance(current, elapsedMillis, wall));
@@ -116,66 +99,9 @@ public final class RetentionKeeper {
       onDone.accept(new AdminReply.RetentionState(before, after, wall.getAsLong(), false));
       return true;
     }
-    Call earlier = clearing;
-    clearing = null;
-    if (earlier != null) {
-      earlier.onDone.accept(new AdminReply.Failed(AdminReply.Failed.Kind.UNAVAILABLE, OVERTAKEN));
-    }
-    Call call = new Call(callId, request, onDone);
-    if (leftovers(before, after).isEmpty()
-        || after.policy().rules().size() > RULES_MAX
-        || isMade(call)) {
-      store(call, List.of(), wall.getAsLong());
-    } else {
-      clearing = call;
-      // Behind the changes that are being stored, a step of the clock among them.
-      settings.store(UnaryOperator.identity(), _ -> clear(call, List.of(), wall.getAsLong()));
-    }
-    return true;
-  }
-
-  private boolean isMade(Call call) {
-    return settings.current().get(SettingsClaim.SETTING).calls().contains(call.id);
-  }
-
-  /** The old retention stays until they are gone, so that their delete can take no backfill. */
-  private void clear(Call call, List<Deletion> cleared, long wallMillis) {
-    if (!call.equals(clearing)) {
-      return;
-    }
-    Retention old = current();
-    List<Deletion> leftovers = leftovers(old, call.request.change().applyTo(old, wallMillis));
-    if (cleared.containsAll(leftovers)) {
-      store(call, cleared, wallMillis);
-      return;
-    }
-    deletes.deleteExpired(
-        old,
-        leftovers,
-        reply -> {
-          if (reply instanceof AdminReply.Done) {
-            clear(call, leftovers, wallMillis);
-          } else if (call.equals(clearing)) {
-            clearing = null;
-            call.onDone.accept(reply);
-          }
-        });
-  }
-
-  private static List<Deletion> leftovers(Retention old, Retention next) {
-    return Leftovers.between(old, next).orElse(List.of());
-  }
-
-  static SettingsKeeper.Refusal overtaken() {
-    return new SettingsKeeper.Refusal(AdminReply.Failed.Kind.UNAVAILABLE, OVERTAKEN);
-  }
-
-  private void store(Call call, List<Deletion> cleared, long wallMillis) {
-    clearing = null;
-    Retention before = current();
     settings.storeAndSpread(
-        call.id,
-        stored -> apply(call.request, cleared, stored, wallMillis),
+        callId,
+        stored -> apply(request, stored, wall.getAsLong()),
         reply -> {
           if (reply instanceof AdminReply.Done) {
             LOG.warn(
@@ -183,27 +109,23 @@ public final class RetentionKeeper {
                 before.policy().forLogs(around.cluster().id()),
                 current().policy().forLogs(around.cluster().id()),
                 Duration.ofMillis(current().graceMillis()),
-                call.request.change().acceptClock() ? ", by the nodes' clocks" : "");
-            call.onDone.accept(new AdminReply.RetentionState(before, current(), wallMillis, true));
+                change.acceptClock() ? ", by the nodes' clocks" : "");
+            onDone.accept(new AdminReply.RetentionState(before, current(), wall.getAsLong(), true));
           } else {
-            call.onDone.accept(reply);
+            onDone.accept(reply);
           }
         });
+    return true;
   }
 
   private static ClusterSettings apply(
-      AdminRequest.ChangeRetention request,
-      List<Deletion> cleared,
-      ClusterSettings stored,
-      long wallMillis) {
+      AdminRequest.ChangeRetention request, ClusterSettings stored, long wallMillis) {
     Retention old = stored.get(Retention.SETTING);
     Retention next = request.change().applyTo(old, wallMillis);
     if (request.change().needsConfirming(old, next) && !request.confirmed()) {
       throw new SettingsKeeper.Refusal("retention was lengthened meanwhile; look at it again");
     } else if (next.policy().rules().size() > RULES_MAX) {
       throw new SettingsKeeper.Refusal("retention has its limit of " + RULES_MAX + " rules");
-    } else if (!cleared.containsAll(leftovers(old, next))) {
-      throw overtaken();
     }
     return RetentionGaps.withRetention(stored, next);
   }

@@ -1,31 +1,25 @@
 package io.skerry.sim.cluster;
 
-import io.skerry.base.cluster.SettingsStore;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.series.Matcher;
-import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.Selector;
 import io.skerry.sim.history.Cell;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Write;
 import io.skerry.testkit.SimWorld;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * Corrects old points in a few flushes of different sizes, lets them expire past their grace, and
- * lengthens retention again. After a start's flag each point may be gone, but none may show a value
- * that was corrected. After an operator's change all must be gone, and a backfill must show.
+ * lengthens retention again. Each point may be gone, but none may show a value that was corrected.
  */
 public final class Corrector {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
@@ -54,20 +48,6 @@ public final class Corrector {
     Optional<Selector> rule =
         Optional.of(Selector.of(List.of(Matcher.metric("c_old")))).filter(_ -> world.chance(0.5));
     retain(Optional.empty(), LONG_PERIOD);
-    correctAndExpire(rule);
-    lengthenInStore(rule);
-    check(cell -> cell.metric().equals("c_old"));
-
-    correctAndExpire(rule);
-    world.await("the end of the grace", PATIENCE, () -> stored().replaced().isEmpty());
-    retain(rule, LONG_PERIOD);
-    latest.keySet().removeIf(cell -> cell.metric().equals("c_old"));
-    check(_ -> false);
-    writeAndFlush(true);
-    check(_ -> false);
-  }
-
-  private void correctAndExpire(Optional<Selector> rule) {
     for (int flushes = world.random().nextInt(2, 6); flushes > 0; flushes--) {
       writeAndFlush(true);
     }
@@ -78,37 +58,16 @@ public final class Corrector {
       writeAndFlush(false);
     }
     world.runFor(Duration.ofMillis(world.random().nextInt(2_000)));
-  }
-
-  /** Behind the controller, whose next change, which changes nothing, spreads it. */
-  private void lengthenInStore(Optional<Selector> rule) {
-    RetentionChange longer = change(rule, LONG_PERIOD);
-    try {
-      SettingsStore.update(
-          world.store(),
-          old -> old.with(Retention.SETTING, longer.applyTo(old.get(Retention.SETTING), 0)));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
     retain(rule, LONG_PERIOD);
-  }
-
-  private Retention stored() {
-    try {
-      return SettingsStore.load(world.store()).get(Retention.SETTING);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static RetentionChange change(Optional<Selector> rule, Duration period) {
-    return new RetentionChange(
-        rule, Optional.of(period.toMillis()), false, Optional.of(1_000L), false);
+    check();
   }
 
   private void retain(Optional<Selector> rule, Duration period) {
+    var change =
+        new RetentionChange(
+            rule, Optional.of(period.toMillis()), false, Optional.of(1_000L), false);
     operator.await(
-        new AdminRequest.ChangeRetention(change(rule, period), true, false),
+        new AdminRequest.ChangeRetention(change, true, false),
         PATIENCE,
         reply -> reply instanceof AdminReply.RetentionState);
   }
@@ -138,19 +97,16 @@ public final class Corrector {
     operator.flush(PATIENCE);
   }
 
-  private void check(Predicate<Cell> mayBeGone) {
-    int readsBefore = history.reads().size();
+  private void check() {
     Readers readers = new Readers(cluster, fleet, "c_.*", history);
     Clients.untilSuccess(
         world, "a read of corrections", PATIENCE, done -> readers.read(everyRegion(), true, done));
     Map<Cell, Integer> shown = new HashMap<>();
-    history.reads().stream().skip(readsBefore).forEach(read -> shown.putAll(read.points()));
-    if (!latest.keySet().containsAll(shown.keySet())) {
-      throw world.failure("NoLeftoversShow: points show that had expired for good");
-    }
+    history.reads().forEach(read -> shown.putAll(read.points()));
     latest.forEach(
         (cell, write) -> {
-          if (shown.containsKey(cell) ? !shown.get(cell).equals(write) : !mayBeGone.test(cell)) {
+          boolean mayBeGone = cell.metric().equals("c_old");
+          if (shown.containsKey(cell) ? !shown.get(cell).equals(write) : !mayBeGone) {
             throw world.failure(
                 "CorrectionsStay: %s shows write %s, not %d"
                     .formatted(cell, shown.get(cell), write));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Setting;
-import io.skerry.base.cluster.SettingsStore;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.GatewayNode;
@@ -15,13 +14,11 @@ import io.skerry.rows.BatchBuilder;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
-import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.Selector;
 import io.skerry.sim.history.History;
 import io.skerry.storage.StorageNode;
 import io.skerry.testkit.SimWorld;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -70,19 +67,11 @@ final class CutOffNodesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"c1", "c1 store"})
-  void aStorageNodeThatIsCutOffShowsAndKeepsWhatALongerRetentionLetsIn(String from)
-      throws IOException {
+  void aStorageNodeThatIsCutOffShowsAndKeepsWhatALongerRetentionLetsIn(String from) {
     start(1, 1, 0);
     retain(Duration.ofDays(7));
     world.runFor(Duration.ofSeconds(5));
     cut("s1", from);
-    // As a start's flag does, which waits for no region. The call then only spreads it.
-    SettingsStore.update(
-        world.store(),
-        old ->
-            old.with(
-                Retention.SETTING,
-                period(Duration.ofDays(365)).change().applyTo(old.get(Retention.SETTING), 0)));
     retain(Duration.ofDays(365));
     write(Duration.ofDays(30));
     assertThat(read()).isEqualTo(1);
@@ -92,45 +81,6 @@ final class CutOffNodesTest {
     world.network().heal();
     world.runFor(Duration.ofSeconds(5));
     assertThat(read()).isEqualTo(1);
-  }
-
-  @Test
-  void aLongerRetentionWaitsForTheLeftoversOfARegionThatIsCutOff() {
-    List<AdminReply> replies = lengthenWhileCutOff();
-    world.network().heal();
-    world.await("the change", PATIENCE, () -> !replies.isEmpty());
-    assertThat(replies.getFirst()).isInstanceOf(AdminReply.RetentionState.class);
-    assertThat(read()).isZero();
-    write(Duration.ofDays(30));
-    world.runFor(Duration.ofSeconds(30));
-    assertThat(read()).isEqualTo(1);
-  }
-
-  @Test
-  void aLongerRetentionThatStillWaitsNeverFollowsALaterChange() {
-    List<AdminReply> replies = lengthenWhileCutOff();
-    retain(Duration.ofDays(6));
-    assertThat(replies).singleElement().isInstanceOf(AdminReply.Failed.class);
-    world.network().heal();
-    world.runFor(Duration.ofSeconds(30));
-    assertThat(
-            gateway("g1").controlLink().settings().get(Retention.SETTING).policy().periodMillis())
-        .isEqualTo(Duration.ofDays(6).toMillis());
-  }
-
-  private List<AdminReply> lengthenWhileCutOff() {
-    start(1, 1, 0);
-    write(Duration.ofDays(20));
-    retain(Duration.ofDays(7));
-    world.runFor(Duration.ofSeconds(5));
-    cut("s1", "c1");
-    List<AdminReply> replies = new ArrayList<>();
-    world
-        .host("g1")
-        .post(() -> gateway("g1").controlLink().call(period(Duration.ofDays(365)), replies::add));
-    world.runFor(Duration.ofSeconds(20));
-    assertThat(replies).isEmpty();
-    return replies;
   }
 
   @Test
@@ -305,14 +255,11 @@ final class CutOffNodesTest {
   }
 
   private void retain(Duration period) {
-    assertThat(call(period(period))).isInstanceOf(AdminReply.RetentionState.class);
-  }
-
-  private static AdminRequest.ChangeRetention period(Duration period) {
     RetentionChange change =
         new RetentionChange(
             Optional.empty(), Optional.of(period.toMillis()), false, Optional.of(1_000L), false);
-    return new AdminRequest.ChangeRetention(change, true, false);
+    assertThat(call(new AdminRequest.ChangeRetention(change, true, false)))
+        .isInstanceOf(AdminReply.RetentionState.class);
   }
 
   private void write(Duration age) {
