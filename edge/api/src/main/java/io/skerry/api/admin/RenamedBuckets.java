@@ -111,13 +111,29 @@ public final class RenamedBuckets {
     }
     long ordinary = ofWhole(after).orElse(policy.periodMillis());
     long shortest = ofWhole(after).orElse(new Policy(ordinary, after).shortestMillis());
-    Policy.Rule whole =
-        new Policy.Rule(new Selector(List.of()), ofWhole(before).orElse(policy.periodMillis()));
-    return Stream.concat(Stream.of(whole), before.stream().filter(rule -> !isWhole(rule)))
+    Stream<Policy.Rule> general =
+        ofWhole(before)
+            .map(period -> Stream.of(new Policy.Rule(new Selector(List.of()), period)))
+            .orElseGet(() -> copiesOfDefault(policy.periodMillis(), before, after));
+    return Stream.concat(general, before.stream().filter(rule -> !isWhole(rule)))
         .filter(rule -> rule.periodMillis() >= ordinary && rule.periodMillis() > shortest)
         .filter(rule -> !after.contains(rule))
         .map(rule -> new Policy.Rule(narrowed(rule.selector(), renamed), rule.periodMillis()))
         .filter(rule -> policy.periodOf(rule.selector()).isEmpty());
+  }
+
+  /**
+   * Only for the series that a shorter rule takes under the new name. A copy for any other would
+   * keep it from following the default.
+   */
+  private static Stream<Policy.Rule> copiesOfDefault(
+      long periodMillis, List<Policy.Rule> before, List<Policy.Rule> after) {
+    boolean whole = ofWhole(after).isPresent();
+    return after.stream()
+        .filter(rule -> isWhole(rule) == whole)
+        .filter(rule -> rule.periodMillis() < periodMillis && !before.contains(rule))
+        .map(rule -> new Policy.Rule(rule.selector(), periodMillis))
+        .distinct();
   }
 
   /** The rules that can match series with these labels, less their conditions on them. */

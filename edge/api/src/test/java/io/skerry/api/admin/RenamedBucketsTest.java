@@ -23,6 +23,13 @@ class RenamedBucketsTest {
   }
 
   @Test
+  void theDefaultIsCopiedOnlyForSeriesThatAShorterRuleWouldTake() {
+    assertThat(added(100, rule(1, GRID, PMU))).containsExactly(rule(100, GRID, RAW, PMU));
+    assertThat(added(100, rule(1, GRID, PMU), rule(2, GRID))).containsExactly(rule(100, GRID, RAW));
+    assertThat(added(200, rule(1, GRID, PMU), rule(100, GRID, RAW, PMU))).isEmpty();
+  }
+
+  @Test
   void nothingIsShortenedOrOverruled() {
     assertThat(added(100, rule(1, PMU))).isEmpty();
     assertThat(added(100, rule(1, OLD))).isEmpty();
