@@ -23,6 +23,7 @@ import io.skerry.testkit.SimHost;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,6 +182,37 @@ class LateChangesTest {
     sendThroughSecond(DELETE, silentFor(Duration.ofSeconds(5)));
     cluster.run(1_000);
     assertThat(stored().get(Deletes.SETTING).list()).hasSize(2);
+  }
+
+  @Test
+  void aDeleteOfAControllerWhoseClockWasAheadIsNoYoungerThanTheTakeover() throws IOException {
+    sendThroughSecond(DELETE, impatient);
+    cluster.run(2_000);
+    waiting.set(false);
+    cluster.activeController().kill();
+    cluster.run(15_000);
+    cluster.activeController().jumpClock(Duration.ofMinutes(-2));
+    sendThroughSecond(DELETE, silentFor(Duration.ofSeconds(3)));
+    cluster.run(1_000);
+    assertThat(stored().get(Deletes.SETTING).list()).hasSize(2);
+  }
+
+  @Test
+  void aLongerRetentionLeavesNoDeleteThatCouldTakeABackfill() throws IOException {
+    var week =
+        new RetentionChange(
+            Optional.empty(),
+            Optional.of(Duration.ofDays(7).toMillis()),
+            false,
+            Optional.of(1_000L),
+            false);
+    cluster.call(new AdminRequest.ChangeRetention(week, true, false));
+    cluster.run(5_000);
+    cluster.world.host("s1").kill();
+    ModelCluster.Pending longer = sendThroughSecond(retention(Policy.FOREVER), Requester.PATIENT);
+    cluster.run(20_000);
+    assertThat(stored().get(Deletes.SETTING).list()).isEmpty();
+    assertThat(longer.reply).isInstanceOf(AdminReply.RetentionState.class);
   }
 
   @Test

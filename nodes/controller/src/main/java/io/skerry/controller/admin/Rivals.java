@@ -73,8 +73,12 @@ final class Rivals {
     return subject
         .map(begun::get)
         .filter(latest -> undoes(late, latest.periodMillis))
-        .map(latest -> Math.max(0, around.ticks().since(latest.tick) - 1) * Ticks.PERIOD.toMillis())
+        .map(latest -> millisSinceTick(latest.tick))
         .or(() -> millisSinceStored(call));
+  }
+
+  private long millisSinceTick(long tick) {
+    return Math.max(0, around.ticks().since(tick) - 1) * Ticks.PERIOD.toMillis();
   }
 
   private static boolean isAlike(AdminRequest first, AdminRequest second) {
@@ -88,7 +92,10 @@ final class Rivals {
         || (change.confirmed() && periodOf(late) < periodMillis);
   }
 
-  /** The deletes of earlier controllers have only their wall clocks' times. */
+  /**
+   * The deletes of earlier controllers have only their wall clocks' times, which may be wrong, but
+   * each was stored before this one's claim.
+   */
   private Optional<Long> millisSinceStored(Call call) {
     if (!(call.request() instanceof AdminRequest.Delete delete)) {
       return Optional.empty();
@@ -97,7 +104,11 @@ final class Rivals {
         .filter(
             stored -> stored.callId() != call.id() && stored.deletion().equals(delete.deletion()))
         .findFirst()
-        .map(stored -> Math.max(0, around.loop().wallMillis() - stored.startedAtMillis()));
+        .map(
+            stored ->
+                Math.max(
+                    millisSinceTick(settings.claimedAt()),
+                    around.loop().wallMillis() - stored.startedAtMillis()));
   }
 
   /** The removal of a rule leaves its series to the default period. */

@@ -100,6 +100,7 @@ public final class SettingsKeeper {
   private boolean writing;
   private boolean loaded;
   private boolean claimed;
+  private long claimedAt;
   private boolean superseded;
   private boolean stopped;
 
@@ -122,6 +123,11 @@ public final class SettingsKeeper {
   /** Whether this controller has claimed the settings, so that no earlier one can change them. */
   public boolean claimed() {
     return claimed;
+  }
+
+  /** The tick at which they were {@link #claimed}. */
+  public long claimedAt() {
+    return claimedAt;
   }
 
   /** Why the settings are not {@link #claimed}; empty if the first attempt is still under way. */
@@ -271,6 +277,9 @@ public final class SettingsKeeper {
                     around.context().store(),
                     stored -> apply(batch, underClaim(stored, claiming), replies)),
             stored -> {
+              if (claiming) {
+                claimedAt = around.ticks().now();
+              }
               claimed = true;
               adopt(stored);
               finish(batch, replies);
