@@ -14,5 +14,7 @@ for less time, it adds a rule with the old period, and logs that. It never short
 
 **Cost.** One look-up at each such start. An added rule may keep more than was meant: it also covers what was written with `db=grid&rp=billing`, and for `grid/autogen` all of `grid`'s default policy.
 
+Its first form [pinned the default](bug-added_rule_outlasts_longer_default.md) for more series than it had to, until 83b74ad6.
+
 **What is left,** by reading. Late points can get 400 in the moment before the rule is there. A cluster that was finalized on 0.5.0 is not looked at, nor is a bucket with no stored point, and the limit of 64 rules holds.
 Tokens, queries and deletes for `grid` reach the renamed bucket, as the changelog says.
