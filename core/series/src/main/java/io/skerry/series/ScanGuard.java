@@ -19,8 +19,8 @@ public interface ScanGuard {
   default void reserve(long bytes) {}
 
   /**
-   * The same for what the scan can do without, and get again later. If memory is short, a later
-   * call of this method runs {@code letGo} and gives the bytes back.
+   * The same for what the scan can do without, and get again later. If memory is short, the guard
+   * runs {@code letGo}, at any time and on any thread, and gives the bytes back.
    *
    * @param cachedBytes more of it, which is in a cache too, and says nothing of the query's size
    */

@@ -62,6 +62,44 @@ final class AwkwardReadsTest {
     checkPromQl(Selection.of(Matcher.equal("site", "s1")));
   }
 
+  @Test
+  void filesThatFitAreOpenedOnce() throws IOException {
+    assertThat(opensToRead(60, 50)).isEqualTo(60);
+  }
+
+  @Test
+  void filesThatDoNotFitAreNotAllOpenedForEachSeries() throws IOException {
+    assertThat(opensToRead(90, 50)).isBetween(91, 90 * 50 * 9 / 10);
+  }
+
+  private int opensToRead(int days, int sites) throws IOException {
+    Random random = new Random(1);
+    for (int day = 0; day < days; day++) {
+      for (int site = 0; site < sites; site++) {
+        put("v", Map.of("site", "s" + site), day, (long) random.nextInt());
+      }
+      put("text", Map.of(), day, day + "x".repeat(100_000));
+      flush();
+    }
+    LimitedGuard guard = LimitedGuard.promQl(MEMORY);
+    assertThat(Model.read(view(), V, guard).equals(model.expected(V))).isTrue();
+    return guard.holds();
+  }
+
+  @Test
+  void aListingHoldsNoTextOfASeriesWithADeletedPoint() throws IOException {
+    for (int time = 0; time < 80; time++) {
+      put("v", Map.of(), time, time + "x".repeat(200_000));
+    }
+    flush();
+    tombstones =
+        tombstones.with(1, new Deletion(List.of(Selector.of(V.matchers())), 5, 5), files.size());
+    try (var cursor = view().open(V.withNeed(Selection.Need.LABELS), LimitedGuard.promQl(MEMORY))) {
+      assertThat(cursor.next()).isTrue();
+      assertThat(cursor.next()).isFalse();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void shortKeysAmongLongOnesDoNotSizeTheBatches(int flushes) throws IOException {

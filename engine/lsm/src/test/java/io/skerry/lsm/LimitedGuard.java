@@ -10,10 +10,11 @@ final class LimitedGuard implements ScanGuard {
   private final long bytesMax;
   private final int partPoints;
   private final boolean wantsText;
-  private final Holdings holdings = new Holdings(this, 1, this::isMemoryShort);
+  private final Holdings holdings = new Holdings(this, Long.MAX_VALUE);
   private long reservedBytes;
   private int admittedPoints;
   private long checks;
+  private int holds;
 
   private LimitedGuard(long bytesMax, int partPoints, boolean wantsText) {
     this.bytesMax = bytesMax;
@@ -33,8 +34,9 @@ final class LimitedGuard implements ScanGuard {
     return checks;
   }
 
-  private boolean isMemoryShort() {
-    return reservedBytes > bytesMax / 4;
+  /** How many times a file was opened. */
+  int holds() {
+    return holds;
   }
 
   @Override
@@ -44,10 +46,12 @@ final class LimitedGuard implements ScanGuard {
 
   @Override
   public void reserve(long bytes) {
-    reservedBytes += bytes;
-    if (reservedBytes > bytesMax) {
-      throw new AssertionError("refused: the read needs more than " + bytesMax + " bytes");
+    while (reservedBytes + bytes > bytesMax) {
+      if (!holdings.shrink()) {
+        throw new AssertionError("refused: the read needs more than " + bytesMax + " bytes");
+      }
     }
+    reservedBytes += bytes;
   }
 
   @Override
@@ -57,6 +61,7 @@ final class LimitedGuard implements ScanGuard {
 
   @Override
   public void hold(long bytes, long cachedBytes, Runnable letGo) {
+    holds++;
     holdings.hold(bytes, cachedBytes, letGo);
   }
 

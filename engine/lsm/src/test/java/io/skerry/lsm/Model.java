@@ -160,11 +160,12 @@ final class Model {
   private static final class PartGuard implements ScanGuard {
     private final int partPoints;
     private final boolean smallBatches;
-    private final Holdings holdings = new Holdings(this, 10, () -> true);
+    private final Holdings holdings;
 
     PartGuard(int partPoints, boolean smallBatches) {
       this.partPoints = partPoints;
       this.smallBatches = smallBatches;
+      holdings = new Holdings(this, 10L * batchBytes());
     }
 
     @Override

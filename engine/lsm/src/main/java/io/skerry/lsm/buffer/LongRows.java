@@ -31,7 +31,7 @@ final class LongRows {
     this.pages = pages;
     this.found = found;
     this.guard = guard;
-    lists = new Holdings(guard, 2 * RowsByTime.LIST_BATCHES, () -> true);
+    lists = new Holdings(guard, 2L * RowsByTime.LIST_BATCHES * guard.batchBytes());
   }
 
   /**

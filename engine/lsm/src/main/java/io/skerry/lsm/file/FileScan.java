@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * pieces does not grow with the length of a series. A tail's handle is negative.
  *
  * <p>A read can span more files than it has memory to keep open. So only the {@link Readers} refer
- * to the file's index and pages, and they may be let go between any two calls.
+ * to the file's index and pages, and they may be let go at any time, by any thread.
  */
 public final class FileScan implements SourceScan {
   /** Files are under 2 GiB. */
@@ -61,7 +61,7 @@ public final class FileScan implements SourceScan {
   private final List<Tail> tails = new ArrayList<>();
 
   private final Reservation tailMemory;
-  private @Nullable Readers readers;
+  private volatile @Nullable Readers readers;
 
   /** The batch's current metric, or null before its first. */
   private @Nullable Slice metric;
@@ -107,8 +107,9 @@ public final class FileScan implements SourceScan {
   }
 
   private Readers readers() {
-    if (readers != null) {
-      return readers;
+    Readers open = readers;
+    if (open != null) {
+      return open;
     }
     guard.check();
     Opened file = opener.get();
@@ -117,12 +118,13 @@ public final class FileScan implements SourceScan {
 
   private Readers hold(Opened file, KeyIndex keyIndex) {
     FileIndex index = file.index;
+    Readers open = new Readers(file, keyIndex);
+    readers = open;
     guard.hold(
         Math.min(READERS_HEAP_BYTES, 4096L + index.pageOffset(index.pageCount())),
         file.loaded ? index.heapBytes() : 0,
         () -> readers = null);
-    readers = new Readers(file, keyIndex);
-    return readers;
+    return open;
   }
 
   @Override
@@ -160,8 +162,9 @@ public final class FileScan implements SourceScan {
     batchStart = from;
     batchEnd = to;
     metric = null;
-    if (readers != null) {
-      readers.metrics = null;
+    Readers open = readers;
+    if (open != null) {
+      open.metrics = null;
     }
   }
 

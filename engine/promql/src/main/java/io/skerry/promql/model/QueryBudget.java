@@ -1,6 +1,7 @@
 package io.skerry.promql.model;
 
 import io.skerry.series.ScanGuard;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One query's share of memory, and the flag that stops its work. Thread-safe. */
@@ -14,6 +15,7 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
   private long refusedBytes;
   private volatile boolean givesWay;
   private volatile boolean closed;
+  private volatile BooleanSupplier makeRoom = () -> false;
 
   QueryBudget(QueryMemory memory, @Nullable QueryBudget whole) {
     this.memory = memory;
@@ -54,9 +56,27 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
     }
   }
 
+  /** Sets what is tried before memory is refused. It says whether it has released any. */
+  public void whenShort(BooleanSupplier makeRoom) {
+    this.makeRoom = makeRoom;
+  }
+
   /** Accounts for memory about to be allocated, or throws. */
   @Override
-  public synchronized void reserve(long bytes) {
+  public void reserve(long bytes) {
+    while (true) {
+      try {
+        take(bytes);
+        return;
+      } catch (QueryException refusal) {
+        if (closed || !makeRoom.getAsBoolean()) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
+  private synchronized void take(long bytes) {
     check();
     if (whole != null) {
       whole.reserve(bytes);

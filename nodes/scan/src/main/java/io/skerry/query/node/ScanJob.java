@@ -8,7 +8,9 @@ import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Holdings;
 import io.skerry.series.Selection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -29,6 +31,7 @@ final class ScanJob {
   final ReadSettings settings;
 
   private final Slice codedTask;
+  private final Queue<Holdings> holdings = new ConcurrentLinkedQueue<>();
   private final AtomicInteger unfinishedWorkers = new AtomicInteger();
   private volatile @Nullable Decoded decoded;
 
@@ -62,6 +65,7 @@ final class ScanJob {
     this.codedTask = codedTask;
     this.services = services;
     budget = services.memory().newBudget();
+    budget.whenShort(this::shrinkHoldings);
     settings = services.settings();
     pastGlance = admittedBy != null;
     heavy = pastGlance && admittedBy != services.shortScans();
@@ -127,6 +131,22 @@ final class ScanJob {
   /** Counts a worker in. Only while another is unfinished, or before the first starts. */
   void addWorker() {
     unfinishedWorkers.incrementAndGet();
+  }
+
+  /** For one worker. Nothing is let go until the scan would otherwise be refused memory. */
+  Holdings newHoldings() {
+    Holdings added = new Holdings(budget, Long.MAX_VALUE);
+    holdings.add(added);
+    return added;
+  }
+
+  /** The workers share a budget, so the one that holds most gives way, whichever is short. */
+  private boolean shrinkHoldings() {
+    return holdings.stream()
+            .max(Comparator.comparingLong(Holdings::bytes))
+            .map(Holdings::shrink)
+            .orElse(false)
+        || holdings.stream().anyMatch(Holdings::shrink);
   }
 
   /** Takes no lock once decoded, since the loop asks too, and {@link #absorb} can be slow. */

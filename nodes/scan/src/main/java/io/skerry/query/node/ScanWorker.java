@@ -78,8 +78,8 @@ final class ScanWorker implements ScanGuard {
   /** What the store has reserved for the open cursor. */
   private long cursorBytes;
 
-  /** The part of that which the cursor can do without. */
-  private final Holdings holdings = new Holdings(this, 1, this::isMemoryShort);
+  /** What the cursor has besides, and can do without. */
+  private final Holdings holdings;
 
   /** Tells the scheduler that the running slice waits for the object store. */
   private Runnable onFetch = () -> {};
@@ -108,6 +108,7 @@ final class ScanWorker implements ScanGuard {
     regions = job.unscanned;
     budget = job.budget;
     settings = job.settings;
+    holdings = job.newHoldings();
     job.addWorker();
   }
 
@@ -200,11 +201,6 @@ final class ScanWorker implements ScanGuard {
   @Override
   public void hold(long bytes, long cachedBytes, Runnable letGo) {
     holdings.hold(bytes, cachedBytes, letGo);
-  }
-
-  /** The budget is that of all the scan's workers. */
-  private boolean isMemoryShort() {
-    return budget.reservedBytes() > budget.bytesMax() / 4;
   }
 
   @Override
