@@ -193,7 +193,7 @@ final class ErasingScan implements SourceScan {
   }
 
   private boolean hasPoints(long handle) {
-    Column column = new Column();
+    Column column = new Column(false);
     for (Stretch stretch : split(handle, Column.CHUNK_POINTS)) {
       column.clear();
       stretch.reader().read(stretch.minNanos(), stretch.maxNanos(), Integer.MAX_VALUE, column);
