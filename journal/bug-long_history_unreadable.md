@@ -10,6 +10,8 @@
 
 **Cost.** Past that quarter, about 340 files by default, a read reopens files for each series: from the memory cache, or from disk if the indexes outgrow it. That was not timed. No format changes.
 
+The rule of a quarter made queries time out, and [was replaced](bug-reopened_files_time_out.md).
+
 **What remains.** A file still costs 1 KiB, and 4 bytes for each key that is selected from among others. A selector of tens of thousands of label sets in one region over years is refused, and selecting fewer, as the message says, works.
 
 **Wrong guesses.** The first plan let go of pages alone, but a real day's index can outweigh them. The second gave each cursor a fixed 32 MiB, but a scan's workers share one budget, so four regions would have used it up. Neither was built.
