@@ -25,6 +25,13 @@ public final class ExpiryOrder {
         .erasing(files, rulesAreSafe ? erasures : erasures.withoutRules());
   }
 
+  /** The cutoff by which to plan for some neighbours alone, when the older files must stay. */
+  public static long cutoffWithin(List<FileInfo> run, List<FileInfo> files, long retainFromNanos) {
+    return run.isEmpty()
+        ? retainFromNanos
+        : Math.min(retainFromNanos, firstSharedNanos(before(run, files), run));
+  }
+
   /**
    * The older files that must lose their expired points before these may. None is in their own way.
    *

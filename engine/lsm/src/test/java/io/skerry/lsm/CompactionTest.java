@@ -217,6 +217,18 @@ final class CompactionTest {
   }
 
   @Test
+  void noRewriteIsPlannedThatAnOlderFileWouldMakeVain() {
+    FileInfo older = file(1000, 15 * DAY, 0, 30 * DAY);
+    List<FileInfo> run = List.of(file(1000, DAY, 0, 30 * DAY));
+    List<FileInfo> files = List.of(older, run.getFirst());
+    assertThat(CompactionPlanner.plan(run, ExpiryOrder.cutoffWithin(run, run, 20 * DAY), SETTINGS))
+        .isPresent();
+    assertThat(
+            CompactionPlanner.plan(run, ExpiryOrder.cutoffWithin(run, files, 20 * DAY), SETTINGS))
+        .isEmpty();
+  }
+
+  @Test
   void fewLongStringsAreNoShortSeries() {
     List<FileInfo> files = new ArrayList<>();
     for (int flush = 0; flush < SETTINGS.mergeFiles(); flush++) {

@@ -125,7 +125,11 @@ public final class Compactor {
     turns.purgeWaits = false;
     List<List<FileInfo>> runs = turns.damaged.soundRuns(set.files(), services.loop().nowNanos());
     Optional<Compaction> planned =
-        firstOf(runs, run -> CompactionPlanner.plan(run, retainFromNanos, lsm))
+        firstOf(
+                runs,
+                run ->
+                    CompactionPlanner.plan(
+                        run, ExpiryOrder.cutoffWithin(run, set.files(), retainFromNanos), lsm))
             .filter(_ -> !purgesTurn)
             .or(
                 () ->
