@@ -11,3 +11,16 @@
 
 Gzipped lines cost about 15% more, and the other two no more than the runs differ. The gateway's share of the gzipped load rose by 23%. The likely cause is the
 [second pass over a gzip body](bug-gzip_fast_path_drops_members.md), which was not profiled. The later fixes to [pipelining](bug-steady_pipeline_is_refused.md) were not measured.
+
+## With the later fixes
+
+835166c9 against 2713b24f, by the same method. The three loads of a run shared one cluster, and there was no untimed round first. All 18 checks passed.
+
+| M points per CPU-second | 835166c9 | 2713b24f | Median p99, ms |
+| --- | --- | --- | --- |
+| Grouped lines | 3.25, 4.23, 4.17 | 4.12, 4.30, 3.77 | 31 and 31 |
+| `--shuffled --gzip` | 3.79, 3.76, 3.38 | 3.20, 3.15, 3.12 | 30 and 34 |
+| `--shuffled --remote-write` | 0.82, 0.77, 0.82 | 0.75, 0.69, 0.73 | 53 and 56 |
+
+Gzip's loss is as before. Remote write now gets 11% fewer points, with the gateway's share up by 12%. It was not profiled; the likeliest causes are the
+[bounds on what a write becomes](bug-empty_series_hold_large_parser.md) and [on long names](bug-frame_of_long_names.md). Fixes after 2713b24f were not measured.
