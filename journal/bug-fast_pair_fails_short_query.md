@@ -1,6 +1,6 @@
 # A short query of a fast pair was refused
 
-**Found by** an independent tester of [e830f3ce](ha-pairs-at-read-time.md), which brought it. A pair sampled at 500 Hz, and a query of one second failed the limit on a series' points.
+**Found by** an independent test of [e830f3ce](ha-pairs-at-read-time.md), which brought it. A pair sampled at 500 Hz, and a query of one second failed the limit on a series' points.
 
 **Cause.** The choice between replicas held 32 minutes of both copies on either side of the range.
 

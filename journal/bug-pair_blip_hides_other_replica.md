@@ -1,6 +1,6 @@
 # A gauge's blip hid two minutes of the other replica
 
-**Found by** an independent tester of 0b6a381d, which brought it. The clocks agreed. An alarm was 1 in the first replica's last scrape before an outage, and 110 s later it still read 1, though the second sent 0 throughout.
+**Found by** an independent test of 0b6a381d, which brought it. The clocks agreed. An alarm was 1 in the first replica's last scrape before an outage, and 110 s later it still read 1, though the second sent 0 throughout.
 
 **Cause.** `ReplicaChoice.isSkewed` took a level copy for a counter whose clock was ahead, and the blip for a rise that it had yet to see.
 

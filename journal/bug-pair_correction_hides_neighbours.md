@@ -1,6 +1,6 @@
 # Corrections of a pair's points hid the points between them
 
-**Found by** an independent tester of 0b6a381d, which brought it. Every other one of 20 readings was corrected without the replica label. The nine between them vanished, and a flush made that final.
+**Found by** an independent test of 0b6a381d, which brought it. Every other one of 20 readings was corrected without the replica label. The nine between them vanished, and a flush made that final.
 
 **Cause.** A replica's point that lost to a correction was dropped. Its copy then seemed to have twice the interval, so the rest passed for twins of the corrections.
 Beneath that was an older mistake: a correction counted as another sender's sample, and so could hide its own neighbours where their times were uneven or its value was higher.

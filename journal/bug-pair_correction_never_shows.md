@@ -1,6 +1,6 @@
 # A pair's correction of an unmarked point never showed
 
-**Found by** an independent tester of [e830f3ce](ha-pairs-at-read-time.md), which brought it. A point was stored by 0.5.0, or put back by `restore --match`.
+**Found by** an independent test of [e830f3ce](ha-pairs-at-read-time.md), which brought it. A point was stored by 0.5.0, or put back by `restore --match`.
 Both replicas then wrote another value for that time and got 204, and reads still showed the first.
 
 **Cause.** The choice put unmarked points first, whatever the order of the writes. Letting the marked one win would only turn the bug round, so the order is needed.

@@ -1,6 +1,6 @@
 # Open: a pair is counted twice until an upgrade is finalized
 
-**Found by** an independent tester of [e830f3ce](ha-pairs-at-read-time.md), which brought it. A pair sent between the upgrade of a gateway and `--finalize`, with 3 s of skew. 8 scrapes counted as 16, and a rate of 1
+**Found by** an independent test of [e830f3ce](ha-pairs-at-read-time.md), which brought it. A pair sent between the upgrade of a gateway and `--finalize`, with 3 s of skew. 8 scrapes counted as 16, and a rate of 1
 read as 72,047, for good. [Its script](../testing/known-bugs/scripts/pair_counted_twice_in_upgrade.py) shows it.
 
 **Cause.** Below format level 3 a gateway only takes the replica label off, so both replicas go into one series.

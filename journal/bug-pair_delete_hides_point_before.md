@@ -1,6 +1,6 @@
 # The second replica's last sample could stay hidden for good
 
-**Found by** an independent tester of 38744298; the rule dates from e830f3ce. The second replica scraped 3 s before the first, and outlived it. A delete left one sample that only it had taken, which then vanished.
+**Found by** an independent test of 38744298; the rule dates from e830f3ce. The second replica scraped 3 s before the first, and outlived it. A delete left one sample that only it had taken, which then vanished.
 
 **Cause.** The choice hid the second's newest sample while the first's next was "not yet due". Only a later sample ended that wait, so it also hid the last scrape of a pair that had stopped.
 

@@ -1,6 +1,6 @@
 # Deleting a pair's sample uncovered its twin
 
-**Found by** an independent tester of [e830f3ce](ha-pairs-at-read-time.md), which brought it. The replicas scraped 3 s apart. One bad sample was deleted and purged by the
+**Found by** an independent test of [e830f3ce](ha-pairs-at-read-time.md), which brought it. The replicas scraped 3 s apart. One bad sample was deleted and purged by the
 time that an export showed, and the other replica's reading of it then showed, 3 s later.
 
 **Cause.** A delete took its own range from both copies. The hole was then a gap, and the twin lay outside the range.

@@ -1,6 +1,6 @@
 # A counter that seldom rises faked a reset in a pair
 
-**Found by** an independent tester of [e830f3ce](ha-pairs-at-read-time.md). With scrapes of 15 s and one clock 12 s behind, a counter that rose by 1 between the
+**Found by** an independent test of [e830f3ce](ha-pairs-at-read-time.md). With scrapes of 15 s and one clock 12 s behind, a counter that rose by 1 between the
 replicas' first scrapes had an increase of 1,070,239. 0.5.0 does the same.
 
 **Cause.** `ReplicaChoice.runsBackwards` passed over a sample only if its own copy rose around it. Here that copy was level, and the rise was in the shown one.

@@ -1,6 +1,6 @@
 # A short export of a pair's long texts lost a sample
 
-**Found by** an independent tester of [the fix that brought it](bug-fast_pair_fails_short_query.md), 2cdad886. With texts of 66 kB and missed scrapes, a short export lacked a sample that the whole export showed.
+**Found by** an independent test of [the fix that brought it](bug-fast_pair_fails_short_query.md), 2cdad886. With texts of 66 kB and missed scrapes, a short export lacked a sample that the whole export showed.
 
 **Cause and fix** (0b6a381d) are those of [deleted points](bug-pair_margin_ends_in_deleted_points.md): the margin reached its weight before it held enough samples.
 

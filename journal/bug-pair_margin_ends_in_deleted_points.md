@@ -1,6 +1,6 @@
 # A pair's margin could end among deleted points
 
-**Found by** an independent tester of [the fix that brought it](bug-fast_pair_fails_short_query.md), 2cdad886. After a delete of over 8,192 points of each copy, one window counted 99 in an instant
+**Found by** an independent test of [the fix that brought it](bug-fast_pair_fails_short_query.md), 2cdad886. After a delete of over 8,192 points of each copy, one window counted 99 in an instant
 query and 100 in a range query.
 
 **Cause.** `Margins` bisected for a margin that was both light and had enough samples. Where none was, it took the narrowest heavy one, which could hold no sample at all. Deleted points, stale markers,

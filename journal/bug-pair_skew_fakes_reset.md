@@ -2,7 +2,7 @@
 
 **Open.** It was fixed in 0b6a381d, and b64c668e took the fix out.
 
-**Found by** an independent tester of [e830f3ce](ha-pairs-at-read-time.md). Scrapes came every second, b's clock was 5 s ahead, and a missed one scrape. A rate of 1 read as 20,410.
+**Found by** an independent test of [e830f3ce](ha-pairs-at-read-time.md). Scrapes came every second, b's clock was 5 s ahead, and a missed one scrape. A rate of 1 read as 20,410.
 
 **Cause.** b's sample fills the gap with a value from 5 s earlier. The check for that looks only two samples away.
 

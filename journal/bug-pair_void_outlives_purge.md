@@ -1,6 +1,6 @@
 # A purge left the labels of a pair that had no point
 
-**Found by** an independent tester of 38744298, which brought it. A pair was deleted by the times that an export showed. The delete said `purged`, and look-ups still listed the series' label values.
+**Found by** an independent test of 38744298, which brought it. A pair was deleted by the times that an export showed. The delete said `purged`, and look-ups still listed the series' label values.
 
 **Cause.** The other replica's last sample lay just outside the range, under a [void](bug-pair_delete_uncovers_twin.md). A purge went by the range, so the sample and the void both stayed.
 

@@ -1,6 +1,6 @@
 # A pair whose polls were over 32 minutes apart was counted twice
 
-**Found by** an independent tester of [e830f3ce](ha-pairs-at-read-time.md), which brought it. Both replicas polled every 2 hours, 40 minutes apart, and 12 polls added up to 24.
+**Found by** an independent test of [e830f3ce](ha-pairs-at-read-time.md), which brought it. Both replicas polled every 2 hours, 40 minutes apart, and 12 polls added up to 24.
 
 **Cause.** A sample was judged only by what lay within 32 minutes.
 

@@ -57,7 +57,7 @@ shows once. 500 new seeds passed, as did 35 scenarios of the suite with kills, f
 both copies and one that fills no gap of one scrape. It excuses one case: the second replica's newest scrape, while the first's next is not yet due. In both, a replica that comes back takes three scrapes at least,
 since lone samples do not tell the interval.
 
-A tester found that this pair could catch none of three later bugs. Since b64c668e the excuse is gone, timestamps may be equal, each replica has queues that stall apart and may die in mid-scrape,
+An independent test found that this pair could catch none of three later bugs. Since b64c668e the excuse is gone, timestamps may be equal, each replica has queues that stall apart and may die in mid-scrape,
 and a run fails if the pair had nothing acknowledged. Gauges, corrections and deletes are checked against `PairModel`.
 
 `FillPermits` was looked at again, and stays for this release. It is all that is left of the election, and 0.5.0's gateways outlast the upgrade of the controllers.

@@ -38,9 +38,7 @@ class KnownBugsTest {
         "faketime",
         "minio",
         "prometheus",
-        "openssl",
-        "chromium",
-        "chromedriver");
+        "openssl");
     Process probe = new ProcessBuilder(Script.FOLDER.resolve("probe").toString()).start();
     assumeTrue(probe.waitFor() == 0, "the scripts need root, namespaces and loop devices");
   }

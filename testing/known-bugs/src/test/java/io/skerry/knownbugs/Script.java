@@ -15,7 +15,7 @@ record Script(String name) {
   static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
   static final Path FOLDER = ROOT.resolve("testing/known-bugs/scripts");
 
-  private static final Set<String> SHARED = Set.of("lib.py", "browser.py");
+  private static final Set<String> SHARED = Set.of("lib.py");
 
   /** The longest script takes about three minutes. */
   private static final int MAX_MINUTES = 7;
