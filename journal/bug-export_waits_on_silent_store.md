@@ -1,4 +1,6 @@
-# An export waited three minutes for a silent store
+# An export waits too long for a silent store
+
+**Open, and narrowed** from 181 s to 30 s. The promise is 15 s, and [the script](../testing/known-bugs/scripts/export_waits_on_silent_store.py) now checks the time too.
 
 Found by an independent test of the write path and storage nodes.
 
@@ -10,6 +12,6 @@ Found by an independent test of the write path and storage nodes.
 
 **Test.** `SilentStoreTest.anExportFailsWithTheFirstCallThatRunsOutOfTime`, seen to fail without the fix. `anExportOutlastsAShortOutage` guards the other side.
 
-**Cost.** The bound is the store's deadline, 30 s, and the manual now says so. An export that finds nothing for 15 s and then meets a failure is not tried again.
+**Cost.** The bound is the store's deadline, 30 s. The manual was changed to say so, and changed back, since a weaker promise is no fix. An export that finds nothing for 15 s and then meets a failure is not tried again.
 
 **Considered and dropped.** Giving up at 15 s. That is when a call first leaves a dead connection for another, so one dead connection would fail an export that now succeeds.
