@@ -52,6 +52,10 @@ final class OtlpRows {
   /** Each value, after the offset of its row's next and a byte of length. */
   private final ByteWriter values = new ByteWriter();
 
+  /** By group and time, the latest row. */
+  private final TextTable moments = new TextTable();
+
+  private final ByteWriter moment = new ByteWriter();
   private final ByteWriter rowValues = new ByteWriter();
   private final List<Metrics> rowMetrics = new ArrayList<>();
   private int[] rowGroups = new int[16];
@@ -65,6 +69,7 @@ final class OtlpRows {
   void clear() {
     groups.clear();
     spellings.clear();
+    moments.clear();
     values.reset();
     rowMetrics.clear();
     none = new Metrics(List.of());
@@ -108,6 +113,7 @@ final class OtlpRows {
 
   /** Writes the rows out, and forgets every group. */
   void flush(PointWriter points) {
+    reportReplaced(points);
     byte[] all = values.array();
     for (int row = 0; row < rowMetrics.size(); row++) {
       Metrics metrics = rowMetrics.get(row);
@@ -126,6 +132,31 @@ final class OtlpRows {
           rowValues.slice());
     }
     clear();
+  }
+
+  /** A row has each metric once, so a point can be replaced only from another row. */
+  private void reportReplaced(PointWriter points) {
+    int[] earlier = new int[rowMetrics.size()];
+    for (int row = 0; row < earlier.length; row++) {
+      moment.reset();
+      moment.writeInt(rowGroups[row]);
+      moment.writeLong(rowNanos[row]);
+      int entry = moments.entryOf(moment.slice());
+      earlier[row] = moments.get(entry);
+      moments.set(entry, row);
+    }
+    for (int entry = 0; entry < moments.size(); entry++) {
+      if (earlier[moments.get(entry)] != NONE) {
+        var replaced = new ReplacedPoints(points, values.array());
+        for (int row = moments.get(entry); row != NONE; row = earlier[row]) {
+          int at = firstValues[row];
+          for (String metric : rowMetrics.get(row).names) {
+            replaced.add(metric, at + Integer.BYTES + 1);
+            at = Bytes.getInt(values.array(), at);
+          }
+        }
+      }
+    }
   }
 
   private int addRow(int group, long nanos, Metrics metrics) {

@@ -50,6 +50,10 @@ final class TextTable {
     values[entry] = value;
   }
 
+  int size() {
+    return count;
+  }
+
   long bytes() {
     return texts.size() + 5L * Integer.BYTES * count;
   }

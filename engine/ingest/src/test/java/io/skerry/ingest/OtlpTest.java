@@ -312,6 +312,50 @@ class OtlpTest {
       quoteCharacter = '`',
       textBlock =
           """
+          'timeUnixNano':1,'asInt':2                  | 1
+          'timeUnixNano':1,'asDouble':1.5             | 1
+          'timeUnixNano':1,'asDouble':1               | 0
+          'timeUnixNano':1,'flags':1                  | 0
+          'timeUnixNano':2,'asInt':2                  | 0
+          """)
+  void aPointThatALaterOneOfAnotherNameReplacesIsReported(String first, int rejected) {
+    String between =
+        IntStream.range(0, 100)
+            .mapToObj(n -> gauge("other" + n, "{'timeUnixNano':" + (1 + n / 90) + ",'asInt':7}"))
+            .collect(Collectors.joining(","));
+    Parsed parsed =
+        parse(
+            "",
+            String.join(
+                ",",
+                gauge("req.open", "{" + first + "}"),
+                between,
+                gauge("req_open", "{'timeUnixNano':1,'asInt':1}")));
+    assertThat(parsed.rejected()).isEqualTo(rejected);
+    assertThat(Point.all(parsed).getLast()).isEqualTo(new Point("req_open", Map.of(), 1, 1L));
+  }
+
+  @Test
+  void aPointThatOneOfAnotherSpellingOfItsAttributesReplacesIsReported() {
+    String point = "{'timeUnixNano':1,'asInt':%d,'attributes':[%s]}";
+    Parsed parsed =
+        parse(
+            "",
+            gauge(
+                "x",
+                point.formatted(1, attribute("meter.id", "1"))
+                    + ","
+                    + point.formatted(2, attribute("meter_id", "1"))));
+    assertThat(parsed.rejected()).isEqualTo(1);
+    assertThat(parsed.causes()).singleElement().asString().contains("metric x: a later point");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
           'time_unix_nano':'1','as_double':'1.5'           | 1.5
           'timeUnixNano':1e0,'asDouble':'-Infinity'        | -Infinity
           'timeUnixNano':1,'asInt':'-3','new':{'a':[1]}    | -3
