@@ -1,5 +1,6 @@
 package io.skerry.gateway.limits;
 
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
@@ -33,6 +34,7 @@ final class Ledger {
   private final Map<String, Account> accounts = new LinkedHashMap<>();
   private final Set<Account> untold = new LinkedHashSet<>();
   private final Set<Address> gateways = new LinkedHashSet<>();
+  private final StoredUsage stored;
   private Loop.@Nullable Timer report;
   private long reportNanos;
   private boolean greeted;
@@ -42,8 +44,8 @@ final class Ledger {
     this.link = link;
     loop = context.loop();
     channel = context.network().open(UsageMessage.PROTOCOL, this::receive);
-    link.watchSettings(
-        settings -> accounts.values().forEach(each -> each.configure(settings, loop.nowNanos())));
+    stored = new StoredUsage(context, accounts.values());
+    link.watchSettings(settings -> accounts.values().forEach(each -> configure(each, settings)));
     loop.post(this::search);
   }
 
@@ -51,10 +53,21 @@ final class Ledger {
     Account account = accounts.get(token);
     if (account == null) {
       account = new Account(token, context.metrics(), loop.nowNanos());
-      account.configure(link.settings(), loop.nowNanos());
+      configure(account, link.settings());
       accounts.put(token, account);
     }
     return account;
+  }
+
+  private void configure(Account account, ClusterSettings settings) {
+    account.configure(settings, loop.nowNanos());
+    stored.applyTo(account);
+  }
+
+  /** Charges new series that have been stored. */
+  void grow(Account account, Growth growth) {
+    account.grow(growth, loop.nowNanos());
+    stored.onCharged(account, growth.newSeries());
   }
 
   /** Has the other gateways told, within a delay, of what was just charged to an account. */

@@ -174,7 +174,7 @@ public final class Limiter {
   }
 
   private void grow(Account account, Growth growth) {
-    account.grow(growth, loop.nowNanos());
+    ledger.grow(account, growth);
     ledger.tell(account, account.newSeries.isSet() ? TELL_LIMITED_SERIES : TELL_OTHERWISE);
   }
 

@@ -164,6 +164,37 @@ final class SeriesLimitTest {
     assertCharged(830);
   }
 
+  @Test
+  void aRestartOfEveryGatewayRenewsOnlyWhatTimeHas() {
+    start(8);
+    limit(3600);
+    assertThat(write(TOKEN, 0, 3500)).isEqualTo("Stored");
+    restartGatewaysAfter(ofSeconds(100));
+    assertThat(write(TOKEN, 3500, 3800)).isEqualTo("300 left out");
+    assertThat(write(TOKEN, 3500, 3690)).isEqualTo("Stored");
+  }
+
+  @Test
+  void whatWasUsedUnderAHigherLimitIsOwedForAnHourAtMostAfterARestartToo() {
+    start(9);
+    limit(100_000);
+    assertThat(write(TOKEN, 0, 9000)).isEqualTo("Stored");
+    limit(3600);
+    restartGatewaysAfter(ofSeconds(1));
+    assertThat(write(TOKEN, 9000, 9050)).isEqualTo("50 left out");
+    world.runFor(ofSeconds(60));
+    assertThat(write(TOKEN, 9000, 9050)).isEqualTo("Stored");
+  }
+
+  private void restartGatewaysAfter(Duration away) {
+    world.runFor(ofSeconds(1));
+    world.hosts(Role.GATEWAY).forEach(SimHost::kill);
+    world.runFor(away);
+    world.hosts(Role.GATEWAY).forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    world.runFor(ofSeconds(2));
+  }
+
   private void start(long seed) {
     cluster =
         new SimCluster(
