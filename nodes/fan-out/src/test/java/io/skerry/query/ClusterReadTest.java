@@ -281,6 +281,32 @@ class ClusterReadTest {
   }
 
   @Test
+  void aNodeThatStopsFinishesTheRegionsThatItHasBegunAndNoOthers() {
+    for (long seed = 0; seed < 40; seed++) {
+      var test = new ReadWorld(seed);
+      SimHost stopping = test.nodes.getFirst();
+      IntStream.range(0, ReadWorld.REGIONS).forEach(id -> test.move(id, stopping, Duration.ZERO));
+      test.world.runFor(Duration.ofMillis(1));
+      ReadWorld.Outcome export = test.read(EXPORT_ALL);
+      export.keepUp = false;
+      test.world.runFor(Duration.ofMillis(seed * seed));
+      SimHost next = test.nodes.getLast();
+      IntStream.range(0, ReadWorld.REGIONS).forEach(id -> test.move(id, next, Duration.ZERO));
+      test.stop(stopping);
+      test.world.runFor(Duration.ofSeconds(20));
+      assertThat(test.openSnapshots(stopping)).as("seed %d", seed).isLessThanOrEqualTo(3);
+      List<Slice> early = List.copyOf(export.chunks);
+      export.keepUp = true;
+      test.gateway().post(() -> early.forEach(export.read::consumed));
+      test.await(export);
+      assertThat(export.failure).as("seed %d", seed).isNull();
+      assertExported(test, export);
+      test.world.runFor(Duration.ofSeconds(1));
+      assertThat(stopping.running()).as("seed %d", seed).isFalse();
+    }
+  }
+
+  @Test
   void manyExportsShareOneAllowanceOfPagesAndItComesBack() {
     var test = new ReadWorld(1);
     long alone = bytesAheadOfSlowClients(test, 1);

@@ -101,6 +101,7 @@ final class ReadWorld {
   private final SimHost[] leaders = new SimHost[REGIONS];
   private final List<SeriesSnapshot> regions = new ArrayList<>();
   private final Map<String, int[]> openByNode = new TreeMap<>();
+  private final Map<String, ReadService> services = new TreeMap<>();
   private long epoch;
 
   ReadWorld(long seed) {
@@ -147,24 +148,36 @@ final class ReadWorld {
   void start(SimHost node) {
     int[] open = new int[1];
     openByNode.put(node.id(), open);
-    node.start(
-        context ->
-            new ReadService(
-                context,
-                (asked, _, onDone) ->
-                    context
-                        .loop()
-                        .after(
-                            Duration.ofMillis(1),
-                            () -> onDone.accept(pin(node, context.store(), asked, open))),
-                ReadSettings.tiny()));
+    ReadService service =
+        node.start(
+            context ->
+                new ReadService(
+                    context,
+                    (asked, _, onDone) ->
+                        context
+                            .loop()
+                            .after(
+                                Duration.ofMillis(1),
+                                () -> onDone.accept(pin(node, context.store(), asked, open))),
+                    ReadSettings.tiny()));
+    services.put(node.id(), service);
+  }
+
+  /** Stops a node as SIGTERM does, once its regions have been moved. */
+  void stop(SimHost node) {
+    node.post(
+        () ->
+            services
+                .get(node.id())
+                .prepareToStop(() -> world.after(Duration.ofMillis(100), node::kill)));
   }
 
   int openSnapshots() {
-    return nodes.stream()
-        .filter(SimHost::running)
-        .mapToInt(node -> openByNode.get(node.id())[0])
-        .sum();
+    return nodes.stream().mapToInt(this::openSnapshots).sum();
+  }
+
+  int openSnapshots(SimHost node) {
+    return node.running() ? openByNode.get(node.id())[0] : 0;
   }
 
   /** Changes a region's leader now, and tells the gateway later. */

@@ -50,10 +50,12 @@ class SilentStoreTest {
   }
 
   @Test
-  void anExportFailsWithTheFirstCallThatRunsOutOfTime() {
+  void anExportFailsAfterFifteenSeconds() {
     ReadWorld.Outcome export = export("s7");
-    test.world.runFor(Duration.ofSeconds(31));
-    assertThat(export.failure).hasMessageContaining("the simulated store failed");
+    test.world.runFor(Duration.ofMillis(14_900));
+    assertThat(export.over()).isFalse();
+    test.world.runFor(Duration.ofMillis(1_300));
+    assertThat(export.failure).hasMessageContaining("the object store has not answered for 15 s");
   }
 
   @Test

@@ -55,6 +55,7 @@ public final class StorageNode implements Node {
   private final Governor governor;
   private final Snapshots snapshots;
   private final Reads reads;
+  private final ReadService scans;
   private final Deleter deleter;
   private final StorageLink link;
 
@@ -113,7 +114,7 @@ public final class StorageNode implements Node {
     link.onWipe(wipe -> sweeper.wipe(ready && !janitor.awaitsLateUpload() ? wipe.throughId() : 0));
     governor = new Governor(services, workers, regions);
     reads = new Reads(services, regions, snapshots, () -> link.lease().held() || !link.hasOrders());
-    new ReadService(context, reads, settings.reads());
+    scans = new ReadService(context, reads, settings.reads());
     roundNanos = loop.nowNanos();
     tick = loop.after(BUSY_TICK, this::tick);
   }
@@ -126,7 +127,7 @@ public final class StorageNode implements Node {
 
   @Override
   public void prepareToStop(Runnable done) {
-    link.leave(done);
+    link.leave(() -> scans.prepareToStop(done));
   }
 
   /** The regions as the read service sees them. */

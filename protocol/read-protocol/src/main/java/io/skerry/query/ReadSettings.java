@@ -1,5 +1,7 @@
 package io.skerry.query;
 
+import java.time.Duration;
+
 /**
  * Limits on reads, for gateways and storage nodes alike.
  *
@@ -13,6 +15,9 @@ package io.skerry.query;
  */
 public record ReadSettings(
     long memoryBytes, int parallelism, int spareLongScans, int pageBytes, int sliceWork) {
+  /** How long a region may stay unreadable before the read fails. */
+  public static final Duration PATIENCE = Duration.ofSeconds(15);
+
   /** Enough for one point of one series. */
   private static final long GLANCE_WORK_MIN = 20;
 

@@ -47,6 +47,9 @@ final class S3Calls {
 
   private static final int MAX_CONNECTIONS = 256;
 
+  /** A call leaves a silent connection for another before an export gives up on it, at 15 s. */
+  private static final Duration SILENCE_MAX = Duration.ofSeconds(12);
+
   /** A clash with another conditional write, and an upload that was damaged on its way. */
   private static final Set<String> PASSING_ERRORS =
       Set.of("ConditionalRequestConflict", "BadDigest");
@@ -78,7 +81,7 @@ final class S3Calls {
             .maxConnections(MAX_CONNECTIONS)
             .expectContinueEnabled(false)
             .connectionTimeout(Duration.ofSeconds(2))
-            .socketTimeout(Duration.ofSeconds(15));
+            .socketTimeout(SILENCE_MAX);
     AwsSettings.authorities().ifPresent(roots -> client.tlsTrustManagersProvider(() -> roots));
     http = client.build();
   }

@@ -5,6 +5,7 @@ import io.skerry.base.env.Address;
 import io.skerry.control.RegionTree;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
+import io.skerry.query.ReadSettings;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.Turns;
 import java.time.Duration;
@@ -28,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * region count once however it moves.
  */
 public final class Read {
-  /** How long a region may stay unreadable before the read fails. */
-  public static final Duration PATIENCE = Duration.ofSeconds(15);
-
   /** A streaming read keeps few snapshots pinned, and each of them briefly. */
   private static final int STREAMING_SCANS_MAX = 16;
 
@@ -50,7 +48,7 @@ public final class Read {
    * The most patience that one attempt uses up, unless its node is known to have wasted more. Time
    * spent waiting for a slow client, or in a pause, is no reason to give up.
    */
-  private static final long ATTEMPT_NANOS_MAX = PATIENCE.toNanos() / 4;
+  private static final long ATTEMPT_NANOS_MAX = ReadSettings.PATIENCE.toNanos() / 4;
 
   /** A region's failed attempts so far, the time of the last, and the patience they have used. */
   private record Trouble(int attempts, long lastNanos, long usedNanos, Optional<Address> hint) {}
@@ -223,7 +221,7 @@ public final class Read {
       long usedNanos =
           before.usedNanos
               + Math.max(wasted.toNanos(), Math.min(now - before.lastNanos, ATTEMPT_NANOS_MAX));
-      if (usedNanos > PATIENCE.toNanos()) {
+      if (usedNanos > ReadSettings.PATIENCE.toNanos()) {
         fail(
             new QueryException(
                 QueryException.Kind.UNAVAILABLE,

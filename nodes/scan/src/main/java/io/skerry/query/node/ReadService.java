@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Answers gateways' scans on a storage node. Lives on the node's loop. */
 public final class ReadService {
@@ -25,6 +26,8 @@ public final class ReadService {
   /** What a scan counts for beyond its task. */
   private static final int SCAN_BYTES = 8 << 10;
 
+  private static final String STOPS = "the storage node is stopping";
+
   static final int SILENT_SECONDS_MAX = 10;
   static final int STALLED_SECONDS_MAX = 300;
 
@@ -35,6 +38,8 @@ public final class ReadService {
   private final Metrics.Gauge active;
   private long openBytes;
   private boolean ticking;
+  private @Nullable Runnable onStopped;
+  private boolean stopped;
 
   public ReadService(NodeContext context, RegionSource regions, ReadSettings settings) {
     shared = ScanServices.of(context, regions, settings);
@@ -46,6 +51,21 @@ public final class ReadService {
   /** The memory that scans hold now. */
   public long usedBytes() {
     return shared.memory().usedBytes();
+  }
+
+  /** Calls back once no region is half sent. Gateways can ask other nodes for all the rest. */
+  public void prepareToStop(Runnable done) {
+    onStopped = done;
+    runs.values().forEach(ScanRun::beginNoMore);
+    stopIfNothingIsHalfSent();
+  }
+
+  private void stopIfNothingIsHalfSent() {
+    if (onStopped != null && !stopped && runs.values().stream().noneMatch(ScanRun::isHalfSent)) {
+      stopped = true;
+      List.copyOf(runs.values()).forEach(run -> run.fail(QueryException.Kind.UNAVAILABLE, STOPS));
+      onStopped.run();
+    }
   }
 
   private void onMessage(Address from, ReadMessage message) {
@@ -64,8 +84,8 @@ public final class ReadService {
 
   private void open(Address from, ReadMessage.Open open) {
     int taskBytes = open.task().length();
-    if (taskBytes == 0) {
-      refuse(from, open.scan(), 0, "the storage node lost the scan");
+    if (stopped || taskBytes == 0) {
+      refuse(from, open.scan(), 0, stopped ? STOPS : "the storage node lost the scan");
       return;
     }
     if (taskBytes > SMALL_TASK_BYTES
@@ -97,6 +117,7 @@ public final class ReadService {
     runs.remove(open.scan());
     openBytes -= SCAN_BYTES + open.task().length();
     active.set(runs.size());
+    stopIfNothingIsHalfSent();
   }
 
   private void keepTicking() {

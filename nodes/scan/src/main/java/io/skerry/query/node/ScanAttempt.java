@@ -63,6 +63,21 @@ final class ScanAttempt {
     return scanNanos;
   }
 
+  /** The longest that a worker has been waiting for one fetch from the store. */
+  long fetchNanos() {
+    return workers.stream().mapToLong(ScanWorker::fetchNanos).max().orElse(0);
+  }
+
+  /** Gives up the regions that no worker has begun, and returns them. */
+  List<Integer> dropUnbegun() {
+    List<Integer> dropped = new ArrayList<>();
+    for (Pinned next = job.unscanned.poll(); next != null; next = job.unscanned.poll()) {
+      dropped.add(next.region());
+    }
+    release(dropped);
+    return dropped;
+  }
+
   void resume() {
     while (!listener.isFull() && !paused.isEmpty()) {
       schedule(paused.remove());
@@ -167,7 +182,8 @@ final class ScanAttempt {
   }
 
   private void onStep(ScanWorker worker, ScanWorker.Step step) {
-    step.released().forEach(region -> Objects.requireNonNull(snapshots.remove(region)).close());
+    worker.endFetch();
+    release(step.released());
     if (job.admitted || step.chunk() != null) {
       job.leaveEarlyPlace();
     }
@@ -177,6 +193,10 @@ final class ScanAttempt {
       job.sent = true;
       turns.add(worker, step.insideSeries(), () -> proceed(worker, step));
     }
+  }
+
+  private void release(List<Integer> regions) {
+    regions.forEach(region -> Objects.requireNonNull(snapshots.remove(region)).close());
   }
 
   private void proceed(ScanWorker worker, ScanWorker.Step step) {

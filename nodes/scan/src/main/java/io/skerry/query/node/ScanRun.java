@@ -3,11 +3,13 @@ package io.skerry.query.node;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryException;
+import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   private int silentSeconds;
   private int stalledSeconds;
   private boolean ended;
+  private boolean nodeStops;
 
   /** While the node is {@code crowded}, the run fails sooner than wait behind long scans. */
   ScanRun(
@@ -108,6 +111,28 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     }
   }
 
+  /** The node is about to stop, so the regions that are not begun are left to other nodes. */
+  void beginNoMore() {
+    nodeStops = true;
+    refuseUnbegun();
+  }
+
+  /** Whether the gateway may have passed on part of a region, and so cannot ask for it again. */
+  boolean isHalfSent() {
+    return attempt != null && attempt.job.sent;
+  }
+
+  /** A run that has sent nothing may yet begin again, with all its regions. */
+  private void refuseUnbegun() {
+    List<Integer> unbegun =
+        isHalfSent() ? Objects.requireNonNull(attempt).dropUnbegun() : List.of();
+    if (!unbegun.isEmpty()) {
+      pages.refuse(
+          unbegun.stream().map(id -> new ReadMessage.Refusal(id, Optional.empty())).toList(),
+          false);
+    }
+  }
+
   void onPull(int received, int limit, boolean resend) {
     silentSeconds = 0;
     if (!pages.onPull(received, limit, resend) && resend) {
@@ -146,6 +171,13 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
       fail(
           QueryException.Kind.TIMEOUT,
           "a scan sent nothing for " + ReadService.STALLED_SECONDS_MAX + " s");
+    } else if (attempt != null
+        && attempt.fetchNanos() >= ReadSettings.PATIENCE.toNanos()
+        && attempt.job.streamsPoints()) {
+      // Other reads have timeouts of their own.
+      fail(
+          QueryException.Kind.TIMEOUT,
+          "the object store has not answered for " + ReadSettings.PATIENCE.toSeconds() + " s");
     }
   }
 
@@ -168,6 +200,8 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     pages.add(chunk, progress, last);
     if (last) {
       endIfOnePage();
+    } else if (nodeStops) {
+      refuseUnbegun();
     }
   }
 
@@ -241,7 +275,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     }
   }
 
-  private void fail(QueryException.Kind kind, String message) {
+  void fail(QueryException.Kind kind, String message) {
     send.accept(new ReadMessage.Failed(request.scan(), token, kind, message));
     end();
   }

@@ -86,6 +86,9 @@ final class ScanWorker implements ScanGuard {
 
   private boolean fetched;
 
+  /** When the fetch that it waits for began, if there is one. The loop reads it. */
+  private volatile @Nullable Long fetchBeganNanos;
+
   /** Tells the scheduler that the running slice has outgrown the short lane; null once it has. */
   private @Nullable Runnable onHeavy;
 
@@ -165,6 +168,9 @@ final class ScanWorker implements ScanGuard {
   @Override
   public void check() {
     budget.check();
+    if (fetched) {
+      endFetch();
+    }
     if (!job.admitted) {
       long work = readWork + (collector == null ? 0 : collector.work());
       job.checkLength(work, job.pastGlance ? work : expectedWork(), holdings.cachedBytes());
@@ -229,6 +235,7 @@ final class ScanWorker implements ScanGuard {
     if (!job.prefetched && !job.admitted && !job.sent && !job.streamsPoints()) {
       throw new ScanPutOff(null);
     }
+    fetchBeganNanos = clock.getAsLong();
     if (!fetched) {
       fetched = true;
       yielding = true;
@@ -249,6 +256,16 @@ final class ScanWorker implements ScanGuard {
       budget.reserve((wanted - admittedPoints) * BYTES_PER_POINT);
       admittedPoints = wanted;
     }
+  }
+
+  /** How long it has waited for one fetch from the store. */
+  long fetchNanos() {
+    Long began = fetchBeganNanos;
+    return began == null ? 0 : clock.getAsLong() - began;
+  }
+
+  void endFetch() {
+    fetchBeganNanos = null;
   }
 
   /** Called when no job is running. */
