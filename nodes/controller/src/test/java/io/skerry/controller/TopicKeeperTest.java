@@ -201,6 +201,37 @@ class TopicKeeperTest {
   }
 
   @Test
+  void aDrainIsRefusedIfTheOnlySpareIsFull() {
+    full.add("a2");
+    addLogNode("a2");
+    cluster.run(2_000);
+    var refused = cluster.send(new AdminRequest.Drain("a1"));
+    cluster.run(2_000);
+    assertThat(String.valueOf(refused.reply)).contains("CONFLICT", "the disk of a2");
+    assertThat(cluster.stateOf("a1")).isEqualTo("up");
+
+    addLogNode("b2");
+    cluster.run(2_000);
+    assertThat(cluster.call(new AdminRequest.Drain("a1"))).isEqualTo(new AdminReply.Done());
+  }
+
+  @Test
+  void aDrainSaysWhyItStopsIfTheOnlySpareFillsUp() {
+    addLogNode("a2");
+    cluster.run(1_000);
+    stalled = _ -> true;
+    var drain = cluster.send(new AdminRequest.Drain("a1"));
+    cluster.run(2_000);
+    full.add("a2");
+    stalled = _ -> false;
+    cluster.run(35_000);
+    assertThat(String.valueOf(drain.reply)).contains("CONFLICT", "goes on", "the disk of a2");
+
+    full.clear();
+    cluster.await("the drain", 60_000, () -> held("a1") == 0);
+  }
+
+  @Test
   void aDrainWaitsUntilEachRemovalIsStored() {
     addLogNode("a2");
     cluster.run(1_000);

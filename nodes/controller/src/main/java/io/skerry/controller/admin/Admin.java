@@ -298,7 +298,10 @@ public final class Admin {
     List<Member> others =
         roster.withRole(node.role()).stream().filter(other -> !other.equals(node)).toList();
     long takers = others.stream().filter(Member::usable).count();
-    if (takers >= needed || views.empty(node, views.topics())) {
+    List<Member> full = fullTakers(node, views.topics());
+    if (takers >= needed && !full.isEmpty()) {
+      answer(id, conflict("draining " + node.id() + " " + needsRoom(full)));
+    } else if (takers >= needed || views.empty(node, views.topics())) {
       roster.setDrained(node, true, () -> drains.put(id, node));
     } else if (!views.knowsWhatItHolds(node, views.topics())) {
       awaitTopics(id);
@@ -318,6 +321,27 @@ public final class Admin {
               "draining %s needs %s other %s node(s) up and not drained, and there are %s%s"
                   .formatted(node.id(), needed, node.role().label(), takers, ailments)));
     }
+  }
+
+  /** The nodes that could take one of a log node's replicas, if every one of them is full. */
+  private List<Member> fullTakers(Member node, Topics topics) {
+    List<Member> usable = roster.usable(Role.LOG);
+    return topics
+        .ids()
+        .filter(topic -> topics.voters(topic).contains(node.id()))
+        .mapToObj(
+            topic ->
+                usable.stream()
+                    .filter(other -> !topics.voters(topic).contains(other.id()))
+                    .toList())
+        .filter(takers -> !takers.isEmpty() && takers.stream().allMatch(other -> other.lowOnDisk))
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private static String needsRoom(List<Member> full) {
+    return "needs a log node with room, and under two --disk-reserves are free on the disk of "
+        + full.stream().limit(AILMENTS_TOLD).map(Member::id).collect(joining(" and "));
   }
 
   private void forget(long id, String name) {
@@ -350,6 +374,13 @@ public final class Admin {
       answer(id, conflict(node.id() + " was undrained before it was empty"));
     } else if (known && views.empty(node, topics)) {
       answer(id, new AdminReply.Done());
+    } else if (node.role() == Role.LOG) {
+      List<Member> full = fullTakers(node, topics);
+      long patience = Ticks.of(around.settings().replaceLogAfter());
+      if (!full.isEmpty()
+          && full.stream().allMatch(it -> around.ticks().since(it.lowOnDiskSince) > patience)) {
+        answer(id, conflict("the drain of " + node.id() + " goes on, but " + needsRoom(full)));
+      }
     }
   }
 
