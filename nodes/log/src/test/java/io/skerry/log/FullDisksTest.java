@@ -7,10 +7,12 @@ import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that run out of room stop new writes in time, and can always be freed. */
@@ -291,6 +293,77 @@ class FullDisksTest {
     other.flush(small);
     client.settle();
     assertThat(large.committed).isEqualTo(1);
+  }
+
+  /** A dead node's regions flush only once the controller has recorded where they go. */
+  @ParameterizedTest
+  @ValueSource(ints = {24_000, 6_000})
+  void theControllerMayUseTheReserveAndWritesMayNot(int freeBytes) {
+    Client.Lease ordinary = client.takeOver(0);
+    Client.Lease control = other.takeOver(SimWorld.spec(4, 1, 3).controlRegion());
+    cluster.ids().forEach(id -> leaveFree(id, freeBytes));
+    world.runFor(Duration.ofSeconds(1));
+    client.run(() -> ordinary.append(10));
+    other.run(() -> control.append(10));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(control.committed).isEqualTo(1);
+    assertThat(ordinary.committed).isZero();
+  }
+
+  /** With one follower away, the other can be elected only by the leader that has the append. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void checkpointsGetPastAnAppendThatTheOnlyFollowerHasNoRoomFor(
+      boolean otherRestarts, boolean leaderIsElectedAgain) {
+    Client.Lease large = client.takeOver(0);
+    Client.Lease small = other.takeOver(1);
+    other.write(small, 150, 1000);
+    String leader = cluster.leader(0);
+    List<String> followers = cluster.followers(0);
+    followers.forEach(world.network()::isolate);
+    client.run(() -> large.append(14_000));
+    world.runFor(LogCluster.MOMENT);
+    cluster.host(followers.getFirst()).kill();
+    followers.forEach(id -> leaveFree(id, 9_000));
+    world.runFor(Duration.ofMillis(leaderIsElectedAgain ? 3_000 : 600));
+    assertThat(cluster.leader(0)).isEqualTo(leaderIsElectedAgain ? "" : leader);
+    world.network().heal();
+    if (otherRestarts) {
+      cluster.start(followers.getFirst());
+    }
+
+    other.flush(small);
+    assertThat(small.checkpoint.sequence()).isEqualTo(150);
+    client.settle();
+    assertThat(other.readAll(0, 1 << 20)).isEqualTo(1);
+    cluster.awaitReady();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLearnerThatIsShortOfRoomIsPromotedOnlyIfThereIsNoSpare(boolean spare) {
+    Client.Lease lease = client.takeOver(0);
+    client.write(lease, 20, 500);
+    String learner = cluster.followers(0).getFirst();
+    String partner = cluster.followers(0).getLast();
+    if (spare) {
+      cluster.add("l4");
+    }
+    cluster.host(learner).kill();
+    cluster.await("the demotion", () -> !cluster.storedAsVoter(learner));
+    client.write(lease, 20, 500);
+    cluster.host(partner).kill();
+    leaveFree(learner, spare ? 3_000 : 60_000);
+    cluster.start(learner);
+
+    other.claim(1);
+    assertThat(cluster.storedAsVoter(learner)).isEqualTo(!spare);
+    assertThat(other.readAll(0, 1 << 20)).isEqualTo(40);
+  }
+
+  private void leaveFree(String id, long bytes) {
+    SimDisk disk = cluster.host(id).disk();
+    disk.setCapacity(disk.usedBytes() + bytes);
   }
 
   @Test

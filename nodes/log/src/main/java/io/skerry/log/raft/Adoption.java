@@ -1,8 +1,8 @@
 package io.skerry.log.raft;
 
-import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Position;
+import io.skerry.log.store.DiskSpace;
 import io.skerry.log.store.TopicLog;
 
 /**
@@ -114,7 +114,7 @@ final class Adoption {
     long index = agreed.index();
     for (Entry entry : pulled.entries()) {
       if (++index <= pulled.committed()
-          && entry.command() instanceof Command.Records
+          && !DiskSpace.mayUseReserve(entry.command(), replica.cluster())
           && !log.contains(new Position(entry.term(), index))) {
         bytes += entry.weight();
       }

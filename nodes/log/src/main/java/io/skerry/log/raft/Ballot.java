@@ -60,6 +60,8 @@ final class Ballot {
    */
   private boolean upToDate(Position last) {
     StoredMembership stored = replica.stored();
-    return !last.isBefore(log.last()) && stored != null && !last.isBefore(stored.committed());
+    return !last.isBefore(replica.proposals().toMatch())
+        && stored != null
+        && !last.isBefore(stored.committed());
   }
 }

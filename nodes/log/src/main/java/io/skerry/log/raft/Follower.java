@@ -1,12 +1,12 @@
 package io.skerry.log.raft;
 
 import io.skerry.base.Invariant;
-import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Position;
 import io.skerry.log.store.DiskSpace;
 import io.skerry.log.store.TopicLog;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a leader's entries, acknowledges them once they are synced, and notices its silence. */
@@ -23,6 +23,9 @@ final class Follower implements Phase {
    * the other follower declined it too, the leader would by now have had it overwritten.
    */
   private static final int TICKS_UNTIL_BLOCKING = 20;
+
+  /** Time for the leader's partner to stand, find a spare and store it as the learner. */
+  private static final int TICKS_FOR_SPARES = 50;
 
   private final Replica replica;
   private final TopicLog log;
@@ -70,6 +73,17 @@ final class Follower implements Phase {
 
   boolean inLease() {
     return leader != null && silence.ticks() < LEASE_TICKS;
+  }
+
+  /**
+   * A learner that answers a pre-vote is promoted, and a topic with one dead voter and one full one
+   * can change its members no more. So one that is short of room lets a spare go first.
+   */
+  boolean givesWayToSpares() {
+    return !replica.host().store().room().plenty()
+        && !isVoter()
+        && replica.membership().learner().equals(Optional.of(replica.id()))
+        && silence.ticks() < TICKS_FOR_SPARES;
   }
 
   @Override
@@ -181,7 +195,7 @@ final class Follower implements Phase {
     return log.state().contradicts(at);
   }
 
-  /** The entries before the first append that does not fit. Other kinds may use the reserve. */
+  /** The entries before the first write that does not fit. Other kinds may use the reserve. */
   private List<Entry> thoseThatFit(List<Entry> entries) {
     if (entries.isEmpty()) {
       return entries;
@@ -192,7 +206,7 @@ final class Follower implements Phase {
     for (int i = 0; i < entries.size(); i++) {
       Entry entry = entries.get(i);
       bytes += entry.weight();
-      if (entry.command() instanceof Command.Records && bytes > roomBytes) {
+      if (bytes > roomBytes && !DiskSpace.mayUseReserve(entry.command(), replica.cluster())) {
         declinedBytes = entry.weight();
         return entries.subList(0, i);
       }

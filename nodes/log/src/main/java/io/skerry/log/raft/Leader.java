@@ -77,6 +77,7 @@ final class Leader implements Phase {
   /** An entry of a later term would make a log that is behind look better than the right one. */
   private void begin() {
     if (!begun() && replica.rollbackGuard().mayLog()) {
+      replica.proposals().begin();
       firstIndex = propose(new Command.Noop());
     }
   }
@@ -302,19 +303,28 @@ final class Leader implements Phase {
   /**
    * An append that no other voter takes holds up the checkpoints that would make room. A leader
    * cannot take an entry back, so it has the furthest of them elected, which overwrites the entry.
-   * That one has no room for it, and the other has none either, or is still further behind.
+   * That one has no room for it, and the other has none either, is still further behind, or is
+   * away. In the last case it takes this replica's own vote: see {@link Proposals}.
    */
   private void yieldIfNobodyHasRoom() {
     List<Progress> others =
         followers.values().stream()
             .filter(follower -> follower.present() && voters.contains(follower.peer()))
             .toList();
-    if (others.size() < replica.membership().quorum()) {
+    if (others.isEmpty()) {
       return;
     }
+    Proposals proposals = replica.proposals();
     Progress furthest = Collections.max(others, Comparator.comparingLong(Progress::durable));
-    if (others.stream().allMatch(Progress::outOfRoom) || furthest.reserveSpent()) {
+    boolean yields =
+        others.size() < replica.membership().quorum()
+            ? furthest.reserveSpent() && furthest.durable() >= proposals.binding()
+            : others.stream().allMatch(Progress::outOfRoom) || furthest.reserveSpent();
+    if (yields) {
+      proposals.waive();
       replica.send(furthest.peer(), new PeerMessage.TimeoutNow(log.term()));
+    } else if (proposals.wary() && requests.uncommitted() == 0 && quorumHasPlenty()) {
+      proposals.onQuorumHasPlenty();
     }
   }
 

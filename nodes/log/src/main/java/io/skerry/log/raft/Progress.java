@@ -71,9 +71,17 @@ final class Progress {
     return round;
   }
 
-  /** Taken to be like the leader's until the follower has said otherwise. */
+  /**
+   * Taken to be like the leader's until the follower has said otherwise. A leader that has had to
+   * give up an append hopes for nothing, or it would log the same one as soon as it leads again.
+   */
   DiskReport room() {
-    return room == null ? replica.host().store().room().report() : room;
+    if (room != null) {
+      return room;
+    }
+    return replica.proposals().wary()
+        ? new DiskReport(0, false)
+        : replica.host().store().room().report();
   }
 
   /**

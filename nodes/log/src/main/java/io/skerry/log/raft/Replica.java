@@ -1,6 +1,7 @@
 package io.skerry.log.raft;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.Address;
 import io.skerry.control.wire.TopicCommit;
 import io.skerry.control.wire.TopicStatus;
@@ -32,6 +33,7 @@ public final class Replica {
   private final TopicLog log;
   private final long incarnation;
   private final Ballot ballot;
+  private final Proposals proposals;
   private final Backfill backfill;
   private final Salvage salvage;
   private final FlushRequests flushRequests;
@@ -62,6 +64,7 @@ public final class Replica {
     incarnation = host.context().loop().random().nextLong(1, Long.MAX_VALUE);
     stored = host.directory().stored(log.topic());
     ballot = new Ballot(this, log);
+    proposals = new Proposals(log);
     salvage = new Salvage(this, log);
     backfill = new Backfill(this, log, host.context().metrics());
     flushRequests = new FlushRequests(this);
@@ -236,6 +239,9 @@ public final class Replica {
   }
 
   private void answerPreVote(String from, PeerMessage.PreVote request) {
+    if (phase instanceof Follower follower && follower.givesWayToSpares()) {
+      return;
+    }
     boolean inLease = inLease();
     ballot.onPreVote(from, request, inLease);
     if (!inLease
@@ -492,6 +498,10 @@ public final class Replica {
     return host.context().self().id();
   }
 
+  ClusterSpec cluster() {
+    return host.context().cluster();
+  }
+
   RandomGenerator random() {
     return host.context().loop().random();
   }
@@ -514,6 +524,10 @@ public final class Replica {
 
   public RollbackGuard rollbackGuard() {
     return rollbackGuard;
+  }
+
+  Proposals proposals() {
+    return proposals;
   }
 
   Backfill backfill() {

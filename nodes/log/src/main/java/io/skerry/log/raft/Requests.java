@@ -86,10 +86,8 @@ final class Requests implements TopicLog.Listener {
           large.holdOff(client, append.records().length());
         } else if (uncommitted() >= host.settings().tailBytes()) {
           overflowed.add(client);
-        } else if (!host.store().overcommitted()
-            && disksCanTake(append.records().length())
-            && wellFormed(client, append.records())) {
-          gather(client, append);
+        } else if (!host.store().overcommitted() && wellFormed(client, append.records())) {
+          onAppend(client, append);
         }
       }
       case LogMessage.Claim claim ->
@@ -109,6 +107,17 @@ final class Requests implements TopicLog.Listener {
         }
       }
       case LogMessage.Read read -> reads.onRead(client, read);
+    }
+  }
+
+  private void onAppend(Address client, LogMessage.Append append) {
+    int bytes = append.records().length();
+    Command alone = new Command.Records(append.records());
+    if (disksCanTake(bytes)) {
+      gather(client, append);
+    } else if (DiskSpace.mayUseReserve(alone, replica.cluster())
+        && bytes <= host.store().room().forBlockingAppends()) {
+      propose(client, append, alone);
     }
   }
 

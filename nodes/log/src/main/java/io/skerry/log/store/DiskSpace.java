@@ -1,5 +1,10 @@
 package io.skerry.log.store;
 
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.log.state.Command;
+import io.skerry.logclient.AppendRecords;
+
 /**
  * Every rule about what a log node's disk still has room for.
  *
@@ -16,6 +21,8 @@ package io.skerry.log.store;
  *   <tr><td>1/16<td>taking even those that nothing commits without
  * </table>
  *
+ * <p>The rest is for the entries that {@link #mayUseReserve}.
+ *
  * @param freeBytes what will be free once all pending writes are done; 0 while writes fail
  * @param uncommittedBytes the entries of all topics that are not committed yet. Each index file
  *     repeats them, so they may take room again.
@@ -24,7 +31,7 @@ public record DiskSpace(long reserveBytes, long freeBytes, long uncommittedBytes
   /** An append is written to the journal, and perhaps again to an index file. */
   private static final int COPIES_OF_AN_APPEND = 2;
 
-  /** DiskReport is kept for the next segment's index file, and for those of two restarts. */
+  /** Room is kept for the next segment's index file, and for those of two restarts. */
   private static final int INDEX_FILES_AHEAD = 3;
 
   /** The open segment, its file of runs, the one before it and a spare. */
@@ -40,6 +47,22 @@ public record DiskSpace(long reserveBytes, long freeBytes, long uncommittedBytes
    * @param topics how many topics share the leader's disk
    */
   public record Members(DiskReport quorum, long leastSpareBytes, int topics) {}
+
+  /**
+   * Whether an entry is one that freeing the log may take. The controller's appends are, since a
+   * region whose leader is dead flushes only once its new place is recorded.
+   */
+  public static boolean mayUseReserve(Command command, ClusterSpec cluster) {
+    if (command instanceof Command.Records(Slice records)) {
+      AppendRecords cursor = new AppendRecords();
+      for (cursor.reset(records); cursor.next(); ) {
+        if (cursor.region() != cluster.controlRegion()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
 
   /** Whether new writes may be admitted. Those in flight when this ends must fit in one reserve. */
   public boolean plenty() {
