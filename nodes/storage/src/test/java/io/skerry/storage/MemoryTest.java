@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.control.wire.RegionOrder;
+import io.skerry.logclient.LogMessage;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.memory.FairShares;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class MemoryTest {
@@ -333,6 +335,31 @@ class MemoryTest {
     rig.keepWriting(50, () -> admitted.add(rig.sender.offer(0, 0)));
     rig.runMillis(3_000);
     assertThat(admitted).contains(false).endsWith(true);
+  }
+
+  @Test
+  void aFlushThatAFullLogAsksForDoesNotWaitForTheAppendsThatItHasNoRoomFor() {
+    Rig rig = new Rig(5, 1, SETTINGS);
+    rig.write(0, 3, 0);
+    AtomicBoolean full = new AtomicBoolean(true);
+    rig.world
+        .network()
+        .addFilter(
+            (_, _, message) ->
+                !(full.get()
+                    && (message instanceof LogMessage.Append
+                        || message instanceof LogMessage.Appends)));
+    rig.host("g1").post(() -> assertThat(rig.sender.offer(0, 0)).isTrue());
+    for (int notice = 0; notice < 10; notice++) {
+      rig.runMillis(200);
+      rig.host("l1").post(() -> rig.log.reportPressure(0));
+      rig.host("l1").post(() -> rig.log.askToFlush(0));
+    }
+    assertThat(rig.log.state(0).nextSequence()).isEqualTo(4);
+    assertThat(rig.log.state(0).checkpoint().sequence()).isEqualTo(3);
+
+    full.set(false);
+    rig.await("the rest", () -> rig.log.state(0).checkpoint().sequence() == 4);
   }
 
   @Test

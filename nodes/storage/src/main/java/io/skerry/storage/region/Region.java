@@ -494,6 +494,11 @@ public final class Region {
     @Override
     public void onFlushWanted() {
       if (data.frozen().isEmpty()) {
+        if (data.awaitsFreeze()
+            && services.log().congested(services.context().cluster().topicOf(id))) {
+          // The entries that the flush waits for may need the room that it is to free.
+          data.freeze();
+        }
         ((Leader) role).flushThrough(Long.MAX_VALUE);
       }
     }
