@@ -14,6 +14,7 @@ import io.skerry.log.raft.Batches;
 import io.skerry.log.raft.Clients;
 import io.skerry.log.raft.Directory;
 import io.skerry.log.raft.Host;
+import io.skerry.log.raft.LinkRates;
 import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.raft.Replays;
 import io.skerry.log.raft.Replica;
@@ -84,6 +85,7 @@ public final class LogNode implements Node {
             directory,
             replicas.all(),
             peers,
+            new LinkRates(context.network(), directory),
             clients,
             metrics.counter(
                 "skerry_log_fenced_total", "Appends and checkpoints refused for their epoch"),
@@ -157,6 +159,7 @@ public final class LogNode implements Node {
       return;
     }
     clients.tick();
+    host.links().tick();
     host.store().tick(clients.appenders());
     replays.tick(host.store());
     replicas.tick(host);
@@ -176,6 +179,10 @@ public final class LogNode implements Node {
     return host == null
         ? 0
         : host.store().wiper().proceed(level ? order.throughId() : 0, order.hasten());
+  }
+
+  private static boolean takesWrites(LogStore store) {
+    return store.room().plenty() && !store.stalled();
   }
 
   private boolean exists(int topic) {
@@ -251,7 +258,7 @@ public final class LogNode implements Node {
           // The sender takes this node for a member, and may have no other peer that knows better.
           answer(from, envelope, new PeerMessage.MembershipChanged());
         }
-      } else if (host != null && !stopping && host.store().room().plenty()) {
+      } else if (host != null && !stopping && takesWrites(host.store())) {
         answer(from, envelope, new PeerMessage.SpareResponse());
       }
     }
@@ -310,7 +317,7 @@ public final class LogNode implements Node {
 
     @Override
     public boolean lowOnDisk() {
-      return host != null && !host.store().room().plenty();
+      return host != null && !takesWrites(host.store());
     }
   }
 }

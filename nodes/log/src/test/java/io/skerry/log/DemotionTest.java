@@ -54,6 +54,29 @@ class DemotionTest {
     assertThat(client.takeOver(0).committed).isEqualTo(41);
   }
 
+  @ParameterizedTest
+  @CsvSource({"leader, leader", "leader, follower", "follower, leader", "follower, follower"})
+  void aSecondAfterAProcessHasEndedAnotherRestartsWithoutIt(String dead, String restarted) {
+    client.write(lease, 10, 1000);
+    cluster.host(dead.equals("leader") ? leader : third).kill();
+    world.runFor(Duration.ofSeconds(1));
+    restartEmpty(restarted.equals("leader") ? cluster.leader(0) : cluster.followers(0).getFirst());
+    assertThat(timeOfAWrite()).isLessThan(FIVE_SECONDS);
+    assertThat(client.takeOver(0).committed).isEqualTo(11);
+  }
+
+  @Test
+  void aRestartAtTheMomentOfADeathWaitsOnlyUntilTheDeadOneIsBack() {
+    client.write(lease, 10, 1000);
+    cluster.host(third).kill();
+    cluster.restart(partner);
+    world.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.leader(0)).isEmpty();
+    restartEmpty(third);
+    assertThat(timeOfAWrite()).isLessThan(FIVE_SECONDS);
+    assertThat(client.takeOver(0).committed).isEqualTo(11);
+  }
+
   @Test
   void writesDoNotWaitForAnEmptyDiskToBeFilled() {
     client.write(lease, 40, 1000);

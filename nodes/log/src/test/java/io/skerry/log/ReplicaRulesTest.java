@@ -127,6 +127,7 @@ class ReplicaRulesTest {
           false,
           false,
           !hasGaps,
+          false,
           false);
     }
 

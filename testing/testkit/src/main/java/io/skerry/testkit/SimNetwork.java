@@ -66,7 +66,14 @@ public final class SimNetwork {
   private record Detour(String from, Class<?> kind, Duration delay) {}
 
   /** The time for which a link has, or last had, bytes to carry without a break. */
-  private record Spell(long fromNanos, long untilNanos) {}
+  private record Spell(long fromNanos, long untilNanos, long bytesBefore, long bytes) {
+    static final Spell NONE = new Spell(Long.MIN_VALUE, Long.MIN_VALUE, 0, 0);
+
+    long bytesCarriedBy(long nanos) {
+      double part = nanos >= untilNanos ? 1 : (nanos - fromNanos) / (untilNanos - fromNanos + 0.0);
+      return bytesBefore + (long) (part * bytes);
+    }
+  }
 
   private static final long BUSY_AFTER_NANOS = 100_000_000;
 
@@ -77,6 +84,7 @@ public final class SimNetwork {
   private final Set<Link> cut = new HashSet<>();
   private final Map<String, Drag> drags = new HashMap<>();
   private final Map<Link, Duration> slowLinks = new HashMap<>();
+  private final Map<Link, Long> bandwidths = new HashMap<>();
   private final List<Filter> filters = new ArrayList<>();
   private Faults faults = Faults.NONE;
   private long messages;
@@ -135,6 +143,12 @@ public final class SimNetwork {
     bytesPerSecond = linkBytesPerSecond;
   }
 
+  /** As {@link #limitBandwidth(long)}, for what one host sends to one other. */
+  public void limitBandwidth(String from, String to, long linkBytesPerSecond) {
+    LOG.info("LINK {} -> {} of {} bytes a second", from, to, linkBytesPerSecond);
+    bandwidths.put(new Link(from, to), linkBytesPerSecond);
+  }
+
   /** Undoes every cut and delay. */
   public void heal() {
     LOG.info("HEAL");
@@ -142,6 +156,7 @@ public final class SimNetwork {
     detours.clear();
     drags.clear();
     slowLinks.clear();
+    bandwidths.clear();
     bytesPerSecond = 0;
   }
 
@@ -187,14 +202,16 @@ public final class SimNetwork {
 
   /** Puts a message on a link, and returns how long it takes until its last byte is across. */
   private long transitNanos(Link link, int bytes) {
-    if (bytesPerSecond == 0) {
+    if (bytesPerSecond == 0 && bandwidths.isEmpty()) {
       return 0;
     }
+    long rate = bandwidths.getOrDefault(link, bytesPerSecond);
     long now = world.nowNanos();
-    Spell last = spells.get(link);
-    Spell spell = last == null || last.untilNanos < now ? new Spell(now, now) : last;
-    long untilNanos = spell.untilNanos + bytes * 1_000_000_000L / bytesPerSecond;
-    spells.put(link, new Spell(spell.fromNanos, untilNanos));
+    Spell last = spells.getOrDefault(link, Spell.NONE);
+    Spell spell = last.untilNanos < now ? new Spell(now, now, last.bytesCarriedBy(now), 0) : last;
+    long untilNanos = spell.untilNanos + (rate == 0 ? 0 : bytes * 1_000_000_000L / rate);
+    spells.put(
+        link, new Spell(spell.fromNanos, untilNanos, spell.bytesBefore, spell.bytes + bytes));
     return untilNanos - now;
   }
 
@@ -279,11 +296,20 @@ public final class SimNetwork {
 
     @Override
     public boolean busyWith(Address peer) {
+      return runs(peer) && (busy(new Link(id, peer.host())) || busy(new Link(peer.host(), id)));
+    }
+
+    /** Bytes are counted only while some link has a bandwidth. */
+    @Override
+    public Inflow inflowFrom(Address peer) {
+      Link link = new Link(peer.host(), id);
+      long bytes = spells.getOrDefault(link, Spell.NONE).bytesCarriedBy(world.nowNanos());
+      return new Inflow(bytes, runs(peer) && busy(link));
+    }
+
+    private boolean runs(Address peer) {
       Endpoint other = endpoints.get(peer);
-      return other != null
-          && other.process.alive()
-          && !other.process.paused()
-          && (busy(new Link(id, other.id)) || busy(new Link(other.id, id)));
+      return other != null && other.process.alive() && !other.process.paused();
     }
 
     private void send(Address to, Object message, Packet packet) {

@@ -30,6 +30,17 @@ public interface Network {
    */
   boolean busyWith(Address peer);
 
+  /** What is arriving from the peer. */
+  Inflow inflowFrom(Address peer);
+
+  /**
+   * One direction of the traffic with a peer.
+   *
+   * @param bytes a running count, which includes the part of a message that has arrived so far
+   * @param busy as in {@link #busyWith}, but for this direction alone
+   */
+  record Inflow(long bytes, boolean busy) {}
+
   /**
    * Running counts of a connection's packets.
    *

@@ -78,6 +78,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf in = (ByteBuf) message;
+    if (established && peer != null) {
+      peer.onReceived(in.readableBytes());
+    }
     try {
       while (in.isReadable() && channel.isOpen()) {
         readSome(in);

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
+import io.skerry.base.env.Network.Inflow;
 import io.skerry.base.env.Network.Packets;
 import io.skerry.runtime.Sockets;
 import java.time.Duration;
@@ -46,7 +47,9 @@ final class Peer {
   private boolean dialling;
   private long redialMillis;
   private long busyUntilNanos = System.nanoTime();
+  private long receivingUntilNanos = busyUntilNanos;
   private long nextNoticeNanos = busyUntilNanos;
+  private long receivedBytes;
 
   Peer(TcpNetwork network, Address address) {
     this.network = network;
@@ -73,6 +76,14 @@ final class Peer {
     return System.nanoTime() - busyUntilNanos < 0;
   }
 
+  Inflow inflow() {
+    return new Inflow(receivedBytes, System.nanoTime() - receivingUntilNanos < 0);
+  }
+
+  void onReceived(int bytes) {
+    receivedBytes += bytes;
+  }
+
   void onBusy() {
     busyUntilNanos = System.nanoTime() + BUSY_NANOS;
   }
@@ -80,6 +91,7 @@ final class Peer {
   /** The sender is told, since it cannot see what the kernels hold, or whether this end runs. */
   void onReceivingAtLength() {
     onBusy();
+    receivingUntilNanos = busyUntilNanos;
     if (System.nanoTime() - nextNoticeNanos >= 0 && queuedBytes < MAX_CHUNK_BYTES) {
       nextNoticeNanos = System.nanoTime() + NOTICE_NANOS;
       enqueue(NOTICE);

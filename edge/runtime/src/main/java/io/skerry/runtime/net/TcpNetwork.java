@@ -151,6 +151,11 @@ public final class TcpNetwork implements Network {
     return peer(to).busy();
   }
 
+  @Override
+  public Inflow inflowFrom(Address from) {
+    return peer(from).inflow();
+  }
+
   private <M> void enqueue(Peer peer, Protocol<M> protocol, M message) {
     long queued = peer.queuedBytes();
     if (queued > queueBudgetBytes / 4

@@ -213,6 +213,10 @@ class TcpNetworkTest {
       assertThat(receiver.next()).isInstanceOf(Heard.class);
     }
     slow.set(false);
+    receiver.loop.post(() -> receiver.events.add(receiver.network.inflowFrom(sender.address)));
+    assertThat(((Network.Inflow) receiver.next()).bytes()).isGreaterThan(32 << 20);
+    sender.loop.post(() -> sender.events.add(sender.network.inflowFrom(receiver.address)));
+    assertThat(((Network.Inflow) sender.next()).busy()).as("it has only sent").isFalse();
     do {
       sender.send(receiver.address, HELLO);
       assertThat(receiver.next()).isInstanceOf(Heard.class);

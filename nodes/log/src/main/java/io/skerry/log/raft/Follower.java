@@ -8,9 +8,13 @@ import io.skerry.log.store.TopicLog;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes a leader's entries, acknowledges them once they are synced, and notices its silence. */
 final class Follower implements Phase {
+  private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+
   /** For this long after hearing a leader, a follower helps nobody to depose it. */
   private static final int LEASE_TICKS = 6;
 
@@ -72,7 +76,9 @@ final class Follower implements Phase {
   }
 
   boolean inLease() {
-    return leader != null && silence.ticks() < LEASE_TICKS;
+    return leader != null
+        && silence.ticks() < LEASE_TICKS
+        && !replica.host().links().trickles(leader);
   }
 
   /**
@@ -93,7 +99,11 @@ final class Follower implements Phase {
 
   @Override
   public void tick() {
-
+    if (leader != null && wouldLeadFasterThan(leader)) {
+      LOG.warn("topic {} stands for election, since the link from {} is slow", log.topic(), leader);
+      replica.become(new Candidate(replica, false));
+      return;
+    }
     ticksHoldingUp = declinedBytes > 0 && leaderCommitted <= matched ? ticksHoldingUp + 1 : 0;
     if (silence.tick(leader) % TICKS_PER_REFRESH == 0) {
       replica.host().directory().refresh();
@@ -104,6 +114,16 @@ final class Follower implements Phase {
       replica.peers().forEach(peer -> replica.send(peer, new PeerMessage.MembershipChanged()));
     }
     standIfDue();
+  }
+
+  /** If the slow link is this node's own, the other follower refuses it. */
+  private boolean wouldLeadFasterThan(String present) {
+    LinkRates links = replica.host().links();
+    return links.trickles(present)
+        && caughtUp
+        && replica.mayStand()
+        && replica.peers().stream()
+            .anyMatch(peer -> !peer.equals(present) && links.outpaces(replica, present, peer));
   }
 
   private boolean leaderless() {
@@ -282,7 +302,8 @@ final class Follower implements Phase {
             busy(),
             outOfRoom() && replica.host().store().room().forBlockingAppends() > 0,
             replica.backfill().complete(),
-            replica.stopping()));
+            replica.stopping(),
+            replica.host().store().stalled()));
   }
 
   @Override

@@ -21,6 +21,7 @@ public record Host(
     Directory directory,
     Collection<Replica> replicas,
     Network.Channel<PeerMessage.Envelope> peers,
+    LinkRates links,
     Clients clients,
     Metrics.Counter fenced,
     Metrics.Counter elections,

@@ -263,7 +263,9 @@ final class Leader implements Phase {
   boolean inSync(String member) {
     Progress follower = followers.get(member);
     return follower == null
-        ? member.equals(replica.id()) && replica.backfill().complete()
+        ? member.equals(replica.id())
+            && replica.backfill().complete()
+            && !replica.host().store().stalled()
         : follower.inSync();
   }
 
@@ -280,7 +282,7 @@ final class Leader implements Phase {
       replica.tellOwners(new LogMessage.Leading(log.topic()));
     }
     LogStore store = replica.host().store();
-    if (replica.stopping() || store.failing() || store.backlogged()) {
+    if (replica.stopping() || store.failing() || store.backlogged() || store.stalled()) {
       transferLeadershipToAny();
     } else if (!store.room().plenty()) {
       followers.values().stream()
@@ -368,7 +370,14 @@ final class Leader implements Phase {
   void onRestarted(String peer) {
     Progress follower = followers.get(peer);
     if (follower != null) {
-      follower.distrust();
+      follower.onRestarted();
+    }
+  }
+
+  void onDisconnect(String peer) {
+    Progress follower = followers.get(peer);
+    if (follower != null) {
+      follower.onDisconnect();
     }
   }
 

@@ -58,6 +58,7 @@ public sealed interface PeerMessage {
    *     entries
    * @param complete whether it holds every unflushed entry that its state implies
    * @param stopping whether its process is about to end, so that it should not lead
+   * @param stalled whether its disk has finished no write for seconds; false until 0.6.0
    */
   @Tag(2)
   record AppendEntriesResponse(
@@ -72,7 +73,8 @@ public sealed interface PeerMessage {
       boolean busy,
       boolean declining,
       boolean complete,
-      boolean stopping)
+      boolean stopping,
+      boolean stalled)
       implements Termed {}
 
   /** Asks whether a vote for the term would be granted, and changes nothing. */
@@ -90,6 +92,14 @@ public sealed interface PeerMessage {
   /** From a leader to a follower with its whole log: stand for election now. */
   @Tag(6)
   record TimeoutNow(long term) implements Termed {}
+
+  /** From a follower that times its link to another. Dropped until 0.6.0. */
+  @Tag(7)
+  record LinkTrial(long id, Slice padding) implements PeerMessage {}
+
+  /** The trial has arrived whole. */
+  @Tag(8)
+  record LinkTrialResponse(long id) implements PeerMessage {}
 
   /** From a replica that has just started. A leader stops counting its earlier acknowledgements. */
   @Tag(10)

@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of one follower, and the sending of entries to it. */
 final class Progress {
-  /** A follower that has been silent for this long counts as away. */
+  /** A follower that has been silent for this long counts as away, and as late if it lags by it. */
   private static final int TICKS_UNTIL_AWAY = 10;
 
-  /** A voter that has been silent for this long is demoted. */
+  /** A voter that has been silent for this long, or lags by it, is demoted. */
   private static final int TICKS_UNTIL_GIVEN_UP = 20;
+
+  /** A process that runs is connected again, and has answered, by this long after a break. */
+  private static final int TICKS_UNTIL_ENDED = 3;
 
   private static final int TICKS_UNTIL_OUT_OF_ROOM = 10;
 
@@ -24,6 +27,7 @@ final class Progress {
   private final TopicLog log;
   private final String peer;
   private final Silence silence;
+  private final Lag lag = new Lag();
   private long session;
 
   /** The incarnation that has answered in this session; 0 if none has. */
@@ -47,6 +51,8 @@ final class Progress {
 
   private @Nullable DiskReport room;
   private boolean stopping;
+  private boolean stalled;
+  private boolean disconnected;
   private boolean declining;
   private int decliningTicks;
 
@@ -96,8 +102,22 @@ final class Progress {
     return silence.ticks() < TICKS_UNTIL_AWAY;
   }
 
+  /** Whether it answers, and also syncs what the others commit. */
+  boolean working() {
+    return present() && !stalled && !ended() && lag.ticks() < TICKS_UNTIL_AWAY;
+  }
+
   boolean givenUp() {
-    return silence.ticks() >= TICKS_UNTIL_GIVEN_UP;
+    return stalled || ended() || Math.max(silence.ticks(), lag.ticks()) >= TICKS_UNTIL_GIVEN_UP;
+  }
+
+  /** Until it is demoted no other voter can restart without it, so there is no time to lose. */
+  private boolean ended() {
+    return disconnected && silence.ticks() >= TICKS_UNTIL_ENDED;
+  }
+
+  boolean stalled() {
+    return stalled;
   }
 
   /** Whether it has lacked the room for its next append for a while. */
@@ -115,15 +135,25 @@ final class Progress {
 
   /** Whether it takes new entries as they come, though it may have gaps before them. */
   boolean keepsUp() {
-    return present()
-        && !probing
-        && durable > 0
-        && durable >= log.base().index()
+    return working() && !probing && durable > 0 && withinAPage();
+  }
+
+  private boolean withinAPage() {
+    return durable >= log.base().index()
         && log.weightBetween(durable, log.committed()) <= replica.host().settings().pageBytes();
   }
 
   boolean fitToLead() {
     return inSync() && !stopping && replica.host().store().room().mayPassLeadTo(room());
+  }
+
+  void onDisconnect() {
+    disconnected = true;
+  }
+
+  void onRestarted() {
+    disconnected = false;
+    distrust();
   }
 
   /** Voids all that the follower has acknowledged, even in answers that are still on their way. */
@@ -137,6 +167,12 @@ final class Progress {
 
   void tick(Leader leader) {
     decliningTicks = declining && present() ? decliningTicks + 1 : 0;
+    // One that only lacks room keeps its vote, which is needed to overwrite an append that fits
+    // nowhere.
+    lag.tick(
+        declining ? log.committed() : durable,
+        log.committed(),
+        !withinAPage() || Silence.busyWith(replica.host(), peer));
     if (silence.tick(peer) > 1 || !streaming) {
       sendHeartbeat(leader);
     }
@@ -182,6 +218,7 @@ final class Progress {
 
   void onAnswer(Leader leader, PeerMessage.AppendEntriesResponse answer) {
     silence.end();
+    disconnected = false;
     round = Math.max(round, answer.round());
     if (answer.session() != session) {
       return;
@@ -193,6 +230,7 @@ final class Progress {
     incarnation = answer.incarnation();
     room = answer.room();
     stopping = answer.stopping();
+    stalled = answer.stalled();
     declining = answer.declining();
     durable = Math.max(durable, answer.durable());
     if (answer.complete()) {

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * A leader's changes of members: it demotes a voter that has gone silent, promotes a learner that
+ * A leader's changes of members: it demotes a voter that is silent or lags, promotes a learner that
  * has caught up, and steps toward the voters that the controller wants.
  *
  * <p>A change that leaves two voters is logged first, and stored once it is committed and both hold
@@ -71,9 +71,20 @@ final class Reconfiguration {
     } else if (current.isPair() && learnerInSync(current)) {
       // This needs no commit, so it also helps a leader whose partner takes no entries.
       replica.store(stored.changedTo(current.promotingLearner()));
+    } else if (current.isPair() && !stored.forced() && needsStandIn(current)) {
+      reinforcement.seekLearner(stored, current);
     } else if (leader.established() && !leader.transferring()) {
       step(stored, current);
     }
+  }
+
+  /** A partner whose disk hangs still answers, so no election would bring in a spare. */
+  private boolean needsStandIn(Membership pair) {
+    return leader.progressOf(pair.votersWithout(replica.id()).getFirst()).stalled()
+        && pair.learner()
+            .map(leader::progressOf)
+            .filter(it -> it.present() && !it.stalled())
+            .isEmpty();
   }
 
   private void storeOrCallOff(StoredMembership stored, Membership logged) {
@@ -103,7 +114,7 @@ final class Reconfiguration {
       leader.configure(current.promotingLearner());
     } else if (current.voters().size() == 1) {
       findPartner(stored, current);
-    } else if (!removeSilentVoter(current) && !wanted.isEmpty()) {
+    } else if (!removeFailedVoter(current) && !wanted.isEmpty()) {
       stepTowardWanted(stored, current);
     }
   }
@@ -120,10 +131,10 @@ final class Reconfiguration {
   }
 
   /** Returns whether one is being removed. */
-  private boolean removeSilentVoter(Membership current) {
+  private boolean removeFailedVoter(Membership current) {
     for (String voter : replica.othersAmong(current.voters())) {
       Progress progress = leader.progressOf(voter);
-      if (!progress.present() && canDoWithout(current, voter) && progress.givenUp()) {
+      if (!progress.working() && canDoWithout(current, voter) && progress.givenUp()) {
         leader.configure(
             learnerInSync(current) ? current.replacing(voter) : current.demoting(voter));
         return true;

@@ -75,7 +75,7 @@ final class Reinforcement {
     }
   }
 
-  /** Runs each tick of a lone voter whose learner is silent, or that has none. */
+  /** Runs each tick of a leader that has no working partner, and no learner that could be one. */
   void seekLearner(StoredMembership stored, Membership current) {
     if (current.learner().isEmpty() || ++ticks >= spareDueAtTick) {
       // The node may be new.

@@ -140,6 +140,8 @@ public final class Replica {
       case PeerMessage.FetchRegion fetch -> backfill.serve(from, fetch);
       case PeerMessage.FetchRegionResponse fetched -> backfill.onFetched(from, fetched);
       case PeerMessage.FetchQueued(int region) -> backfill.onQueued(region);
+      case PeerMessage.LinkTrial trial -> send(from, new PeerMessage.LinkTrialResponse(trial.id()));
+      case PeerMessage.LinkTrialResponse(long id) -> host.links().onTrialAnswered(from, id);
       case PeerMessage.MembershipChanged _ -> host.directory().refresh();
       case PeerMessage.PreVote request when !(phase instanceof Recovery) ->
           answerPreVote(from, request);
@@ -242,6 +244,10 @@ public final class Replica {
     if (phase instanceof Follower follower && follower.givesWayToSpares()) {
       return;
     }
+    if (host.store().stalled()) {
+      // It could sync no vote, and as a learner it would be promoted for having answered.
+      return;
+    }
     boolean inLease = inLease();
     ballot.onPreVote(from, request, inLease);
     if (!inLease
@@ -256,6 +262,9 @@ public final class Replica {
   public void onDisconnect(Address peer) {
     for (String member : peers()) {
       if (peer.equals(host.directory().addressOf(member))) {
+        if (phase instanceof Leader leader) {
+          leader.onDisconnect(member);
+        }
         phase.onPeerLost(member);
       }
     }

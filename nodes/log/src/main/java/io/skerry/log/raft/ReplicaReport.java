@@ -16,6 +16,9 @@ record ReplicaReport(Replica replica, Phase phase) {
     if (phase.outOfRoom() || store.failing()) {
       return "its disk refuses writes";
     }
+    if (store.stalled()) {
+      return "its disk finishes no write";
+    }
     List<Integer> damaged = store.damagedRegions(replica.log().topic());
     if (!damaged.isEmpty()) {
       return "repairing damaged entries of regions " + damaged;

@@ -19,6 +19,7 @@ final class Journal {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final int RECENT_CHUNKS = 4;
+  private static final int TICKS_UNTIL_STALLED = 30;
 
   /**
    * Only one entry takes a chunk past this. It then has an array of its size, until it is synced.
@@ -62,6 +63,7 @@ final class Journal {
   private long pendingBytes;
 
   private boolean failing;
+  private int waitingTicks;
 
   Journal(
       NodeContext context, int chunkBytes, StoredFile segment, long nextBatch, Runnable onDurable) {
@@ -102,6 +104,15 @@ final class Journal {
 
   boolean failing() {
     return failing;
+  }
+
+  /** Counts ticks, so that a pause of the process is not taken for the disk's. */
+  void tick() {
+    waitingTicks = pendingBytes > 0 ? Math.min(waitingTicks + 1, TICKS_UNTIL_STALLED) : 0;
+  }
+
+  boolean stalled() {
+    return waitingTicks == TICKS_UNTIL_STALLED;
   }
 
   /** Adds a record, which ends at what is now the segment's size. */
@@ -220,6 +231,7 @@ final class Journal {
               chunk -> chunk.lastBatch <= durableBatch && chunk.bytes.size() > MAX_CHUNK_BYTES);
           times.end(took);
           failing = false;
+          waitingTicks = 0;
           onDurable.run();
         },
         failure -> {

@@ -172,6 +172,11 @@ public final class LogStore {
     return journal.failing() || images.failing();
   }
 
+  /** Whether the journal has had records to write for seconds, and has finished no write. */
+  public boolean stalled() {
+    return journal.stalled();
+  }
+
   /** Whether every file has been checked since the start, and another start would load them all. */
   public boolean scrubbed() {
     return scrubber.satisfied();
@@ -255,6 +260,7 @@ public final class LogStore {
         roll(false);
       }
     }
+    journal.tick();
     reader.tick();
     trimmer.tick();
     scrubber.tick(reader.replaysWait());

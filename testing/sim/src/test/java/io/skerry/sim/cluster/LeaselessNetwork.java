@@ -86,4 +86,9 @@ record LeaselessNetwork(Network real, BooleanSupplier old) implements Network {
   public boolean busyWith(Address peer) {
     return real.busyWith(peer);
   }
+
+  @Override
+  public Inflow inflowFrom(Address peer) {
+    return real.inflowFrom(peer);
+  }
 }
