@@ -10,6 +10,7 @@ import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -114,6 +115,24 @@ class MembershipTest {
       cluster.add(third);
     }
     cluster.reconfigure(1, List.of("l1", "l2", third));
+  }
+
+  @Test
+  void anAddedTopicStartsThoughAFounderDiesWhileItsBirthIsBeingStored() throws IOException {
+    Splits splits = Splits.NONE.beginning(List.of(0), List.of(List.of("l1", "l2", "l3")));
+    SettingsStore.update(world.store(), stored -> stored.with(Splits.SETTING, splits));
+    List<String> puts = new ArrayList<>();
+    world.store().failPuts(key -> !puts.add(key));
+    world
+        .network()
+        .addFilter((from, _, _) -> !from.equals("l3") || !puts.contains("log/members/1/1"));
+    cluster.ids().forEach(cluster::restart);
+    cluster.await("the birth", () -> puts.contains("log/members/1/1"));
+    cluster.host("l3").losePower();
+    cluster.await("a leader of the new topic", () -> !cluster.leader(1).isEmpty());
+
+    cluster.add("l4");
+    cluster.reconfigure(1, List.of("l1", "l2", "l4"));
   }
 
   @Test

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * So once each has answered a fresh nonce, the highest term bounds its old votes, the best log
  * holds all that it helped to commit, and no leader still counts its old acknowledgements. It takes
  * on that term and that log, durably, before it votes or acknowledges. A learner has no witnesses.
+ *
+ * <p>Nor has a founder of an added topic that has been running since before the birth. No run votes
+ * or acknowledges until it has read of the birth, so its earlier runs have promised nothing.
  */
 final class Recovery implements Phase {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -48,12 +51,29 @@ final class Recovery implements Phase {
   private int ticks;
 
   Recovery(Replica replica) {
+    this(replica, false);
+  }
+
+  private Recovery(Replica replica, boolean promisedNothing) {
     this.replica = replica;
     log = replica.log();
     nonce = replica.random().nextLong();
     stored = replica.stored();
     List<String> all = replica.host().directory().membership(log.topic()).voters();
-    witnesses = all.contains(replica.id()) ? replica.othersAmong(all) : List.of();
+    witnesses =
+        all.contains(replica.id()) && !promisedNothing ? replica.othersAmong(all) : List.of();
+  }
+
+  /** For a replica whose last reading of the store had the topic as yet to be born. */
+  static Recovery afterBirth(Replica replica) {
+    return new Recovery(replica, replica.storedVersion() == 1 && isUnusedAddedTopic(replica));
+  }
+
+  private static boolean isUnusedAddedTopic(Replica replica) {
+    TopicLog log = replica.log();
+    return log.topic() >= replica.host().context().cluster().topics()
+        && log.whole()
+        && log.lastIndex() == 0;
   }
 
   @Override
@@ -224,8 +244,7 @@ final class Recovery implements Phase {
    */
   private void giveBirthAsPair() {
     List<String> synced = witnesses.stream().filter(this::isReadyForBirth).toList();
-    boolean added = log.topic() >= replica.host().context().cluster().topics();
-    if (added && synced.size() == 1 && log.whole() && log.lastIndex() == 0) {
+    if (synced.size() == 1 && isUnusedAddedTopic(replica)) {
       Directory directory = replica.host().directory();
       String silent = witnesses.stream().filter(id -> !synced.contains(id)).findAny().orElseThrow();
       directory.publish(

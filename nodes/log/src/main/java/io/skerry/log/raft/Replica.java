@@ -287,7 +287,7 @@ public final class Replica {
     }
     if (before == null || phase instanceof Recovery || now.forcedVersion() > before.version()) {
       backfill.abandonSnapshot();
-      become(new Recovery(this));
+      become(before == null ? Recovery.afterBirth(this) : new Recovery(this));
       return;
     }
     if (phase instanceof Leader || phase instanceof Candidate) {
