@@ -2,6 +2,7 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.raft.RollbackGuard;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.LogMessage;
@@ -95,6 +96,36 @@ class WitnessesTest {
     ForcedRecovery.force(world.store(), forced, cluster.ids(), () -> new Baseline(100, List.of()));
     cluster.ids().forEach(cluster::restart);
     assertThat(state(newClient("s3"), IDLE).nextSequence()).isEqualTo(3);
+  }
+
+  @Test
+  void anIdleTopicWaitsForAVoterThatDiesBeforeTheBusyOneHasRecovered() {
+    var old = images();
+    client.write(busy, 3, 10);
+    world.runFor(Duration.ofSeconds(11));
+    client.host.losePower();
+    var latest = images();
+    SimNetwork.Filter late =
+        (from, _, message) ->
+            !(from.equals("l3")
+                && message instanceof PeerMessage.Envelope sent
+                && sent.topic() == BUSY);
+    world.network().addFilter(late);
+    startOn(old);
+    world.runFor(Duration.ofSeconds(1));
+    cluster.host("l3").losePower();
+    world.network().removeFilter(late);
+
+    Client next = newClient("s2");
+    List<Boolean> answers = new ArrayList<>();
+    next.run(() -> next.tryClaim(IDLE, answers::add));
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(answers).isEmpty();
+    assertThat(cluster.leaderStatus(IDLE).waiting()).contains("topic 1");
+
+    startOn(latest);
+    cluster.awaitReady();
+    assertThat(state(next, BUSY).nextSequence()).isEqualTo(4);
   }
 
   @Test

@@ -11,13 +11,16 @@ import java.util.Optional;
  * that has all of its voters, and against no other.
  */
 final class Neighbours {
-  /** A neighbour that cannot be judged for this long is no proof, and the topic goes on. */
+  /** A neighbour that has its answers, and cannot be judged for this long, is no proof. */
   private static final int PATIENCE_TICKS = 50;
 
   /** What a replica can tell of its topic's disks. */
   enum Standing {
     SOUND,
     UNKNOWN,
+
+    /** It will know once a voter or the object store answers, and is awaited for that long. */
+    PENDING,
     BEHIND
   }
 
@@ -40,8 +43,9 @@ final class Neighbours {
 
   /** Whether none is behind, and each has been judged or has had its time. */
   boolean allow() {
-    waiting = true;
-    return with(Standing.BEHIND).isEmpty()
+    waiting = with(Standing.PENDING).isEmpty();
+    return waiting
+        && with(Standing.BEHIND).isEmpty()
         && (ticksWaited == PATIENCE_TICKS
             || (replica.host().directory().knowsEveryTopic() && with(Standing.UNKNOWN).isEmpty()));
   }

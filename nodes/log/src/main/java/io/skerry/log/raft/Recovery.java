@@ -149,7 +149,7 @@ final class Recovery implements Phase {
 
   private void decide() {
     Salvage salvage = replica.salvage();
-    if (responses.size() < witnesses.size() || salvage.copying()) {
+    if (awaitsWitness() || salvage.copying()) {
       return;
     }
     salvage.finish(
@@ -209,6 +209,10 @@ final class Recovery implements Phase {
   /** Whether two or more of the voters' disks have been found to lack what they once held. */
   boolean disksTooOld() {
     return disksTooOld;
+  }
+
+  boolean awaitsWitness() {
+    return responses.size() < witnesses.size();
   }
 
   private Optional<Fork> fork() {

@@ -10,6 +10,7 @@ import io.skerry.log.state.Position;
 import io.skerry.log.state.TopicState;
 import io.skerry.log.state.WitnessedCommits;
 import io.skerry.logclient.LogMessage;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -85,6 +86,9 @@ public final class RollbackGuard {
   private boolean reading;
   private int ticksUntilReading;
   private boolean failing;
+
+  /** Whether the last failure was not the store's, so that waiting would not help. */
+  private boolean markMalformed;
 
   /** The term in which this replica led, and so changed nothing, when the mark was asked for. */
   private long askedInTerm = -1;
@@ -232,9 +236,12 @@ public final class RollbackGuard {
 
   private Standing judge() {
     if (replica.phase() instanceof Recovery recovery) {
+      if (recovery.awaitsWitness()) {
+        return Standing.PENDING;
+      }
       return recovery.disksTooOld() ? Standing.BEHIND : Standing.UNKNOWN;
     } else if (!informed()) {
-      return Standing.UNKNOWN;
+      return markMalformed ? Standing.UNKNOWN : Standing.PENDING;
     }
     TopicState state = replica.log().projected();
     if (mark != null && mark.proofAgainst(state).isPresent()) {
@@ -341,6 +348,7 @@ public final class RollbackGuard {
                 LOG.warn("topic {} cannot list its manifests: {}", topic, failure.toString());
               }
               failing = true;
+              markMalformed = !(failure instanceof IOException);
               if (number == readings) {
                 reading = false;
                 ticksUntilReading = TICKS_AFTER_FAILURE;
@@ -358,8 +366,13 @@ public final class RollbackGuard {
 
   /** Why a leader serves nothing yet. */
   String waiting() {
-    return complaint.isEmpty()
-        ? "comparing its log with the object store and its clients"
-        : complaint;
+    if (!complaint.isEmpty()) {
+      return complaint;
+    }
+    return neighbours
+        .with(Standing.PENDING)
+        .filter(_ -> heedsNeighbours())
+        .map(other -> "waiting for topic " + other.log().topic() + " to check the same disks")
+        .orElse("comparing its log with the object store and its clients");
   }
 }
