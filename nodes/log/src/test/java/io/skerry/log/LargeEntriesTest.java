@@ -2,10 +2,14 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.log.raft.PeerMessage;
+import io.skerry.log.state.Command;
+import io.skerry.log.state.Entry;
 import io.skerry.logclient.LogMessage;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,6 +145,37 @@ class LargeEntriesTest {
     cluster.start(node.id());
     cluster.awaitReady();
     assertThat(copies[0] * (fromTheLeadersMemory ? 2 : 1)).isBetween(1.0, 1.1);
+  }
+
+  /** One for each topic would fill the heap, however slowly they came. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noTopicKeepsItsLastEntryInMemory(boolean inBatches) {
+    List<Client.Lease> leases = claimAll();
+    if (inBatches) {
+      leases.forEach(lease -> client.write(lease, 2, 10));
+    }
+    List<WeakReference<byte[]>> arrays = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof PeerMessage.Envelope envelope
+                  && envelope.body() instanceof PeerMessage.AppendEntries append) {
+                for (Entry entry : append.entries()) {
+                  if (entry.command() instanceof Command.Records(Slice records)) {
+                    arrays.add(new WeakReference<>(records.array()));
+                  }
+                }
+              }
+              return true;
+            });
+    leases.forEach(lease -> client.write(lease, 1, LARGE));
+    cluster.world.runFor(Duration.ofSeconds(3));
+
+    System.gc();
+    assertThat(arrays).hasSizeGreaterThanOrEqualTo(TOPICS).allMatch(array -> array.refersTo(null));
   }
 
   @Test

@@ -47,7 +47,6 @@ final class AppendQueue {
   private final LogNodes nodes;
   private final Deque<Append> sent = new ArrayDeque<>();
   private final Deque<Append> unsent = new ArrayDeque<>();
-  private final AppendRecords cursor = new AppendRecords();
 
   // The append that is being filled.
   private final List<Writer> writers = new ArrayList<>();
@@ -189,6 +188,7 @@ final class AppendQueue {
     sentBytes -= append.bytes();
     progressNanos = loop.nowNanos();
     fruitlessResends = 0;
+    AppendRecords cursor = new AppendRecords();
     cursor.reset(append.message.records());
     for (Writer writer : append.writers) {
       cursor.next();

@@ -19,7 +19,6 @@ final class BatchedAppends {
   private record Proposal(long index, Slice records, List<Stretch> stretches) {}
 
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
-  private final AppendRecords cursor = new AppendRecords();
   private ByteWriter gathered = new ByteWriter();
   private List<Stretch> stretches = new ArrayList<>();
 
@@ -81,6 +80,7 @@ final class BatchedAppends {
       return;
     }
     Proposal proposal = proposals.removeFirst();
+    AppendRecords cursor = new AppendRecords();
     cursor.reset(proposal.records);
     int end = 0;
     for (Stretch stretch : proposal.stretches) {

@@ -19,7 +19,6 @@ public final class Batches {
   private final ClusterSpec cluster;
   private final Clients clients;
   private final IntFunction<@Nullable Replica> replicas;
-  private final AppendRecords cursor = new AppendRecords();
 
   public Batches(ClusterSpec cluster, Clients clients, IntFunction<@Nullable Replica> replicas) {
     this.cluster = cluster;
@@ -47,26 +46,27 @@ public final class Batches {
     int topic = -1;
     int start = records.offset();
     int end = start;
+    AppendRecords cursor = new AppendRecords();
     for (cursor.reset(records); cursor.nextChecked(); end = cursor.end()) {
       int next = cluster.topicOf(cursor.region());
       if (next != topic && end > start) {
-        give(topic, new Stretch(batch, receipts, run.cut(), end - start), start);
+        give(topic, new Stretch(batch, receipts, run.cut(), end - start), records.array(), start);
         start = end;
       }
       topic = next;
     }
     if (end > start) {
-      give(topic, new Stretch(batch, receipts, run.cut(), end - start), start);
+      give(topic, new Stretch(batch, receipts, run.cut(), end - start), records.array(), start);
     }
   }
 
-  private void give(int topic, Stretch stretch, int offset) {
+  private void give(int topic, Stretch stretch, byte[] source, int offset) {
     Replica replica = replicas.apply(topic);
     Requests requests = replica == null ? null : replica.requests();
     if (requests == null) {
       stretch.batch().fail();
     } else {
-      requests.onStretch(stretch, cursor.array(), offset);
+      requests.onStretch(stretch, source, offset);
     }
   }
 }

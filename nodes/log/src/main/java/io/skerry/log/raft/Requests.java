@@ -50,7 +50,6 @@ final class Requests implements TopicLog.Listener {
   private final RegionReads reads;
   private final LargeAppends large;
   private final BatchedAppends batched = new BatchedAppends();
-  private final AppendRecords cursor = new AppendRecords();
   private final ArrayDeque<Promise> promises = new ArrayDeque<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
 
@@ -166,6 +165,7 @@ final class Requests implements TopicLog.Listener {
   /** Checked before it is logged, since every replica would stop at a frame that it cannot read. */
   private boolean wellFormed(Address client, Slice records) {
     try {
+      AppendRecords cursor = new AppendRecords();
       cursor.reset(records);
       while (cursor.nextChecked()) {}
       return true;
@@ -280,6 +280,7 @@ final class Requests implements TopicLog.Listener {
 
   /** A log that has only refused a write has lost nothing if its disks are replaced. */
   private boolean anyStored(Asked asked, TopicState.Verdict verdict) {
+    AppendRecords cursor = new AppendRecords();
     for (cursor.reset(recordsOf(asked)); cursor.next(); ) {
       if (!verdict.refused().contains(cursor.region())) {
         return true;

@@ -27,7 +27,6 @@ public final class TopicState {
   private final long[] nextSequences;
   private final Owner[] owners;
   private final Checkpoint[] checkpoints;
-  private final AppendRecords cursor = new AppendRecords();
   private final ArrayDeque<Position> termEnds;
   private Position applied;
   private Membership membership;
@@ -127,6 +126,7 @@ public final class TopicState {
    */
   public Slice withoutOutdated(Slice records) {
     byte[] copy = null;
+    AppendRecords cursor = new AppendRecords();
     for (cursor.reset(records); cursor.next(); ) {
       int place = regions.placeOf(cursor.region());
       if (place >= 0
@@ -172,6 +172,7 @@ public final class TopicState {
   private Verdict append(Slice records, Effects effects) {
     Set<Integer> refused = null;
     int fenced = 0;
+    AppendRecords cursor = new AppendRecords();
     cursor.reset(records);
     while (cursor.next()) {
       int place = regions.placeOf(cursor.region());

@@ -96,7 +96,6 @@ final class Regrouper {
       return;
     }
     for (int place = 0; place < regions.length; place++) {
-      targets[place] = null;
       if (counts[place] > 0 && nextSequences[place] - 1 > regions[place].floor()) {
         Slice room = extentAt(place, segment, begun).grow(counts[place], sizes[place], memory);
         targets[place] = room.array();
@@ -110,6 +109,8 @@ final class Regrouper {
       int end = i + 1 < sources.size() ? sources.get(i + 1).firstNote : noted;
       copy(sources.get(i).array, sources.get(i).firstNote, end);
     }
+    // An idle topic would keep them alive long after their segment has closed.
+    Arrays.fill(targets, null);
     sources.clear();
     lastSource = null;
     sourceBytes = 0;
