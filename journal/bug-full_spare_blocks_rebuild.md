@@ -14,4 +14,4 @@ Dropping the goal is not enough for that. Once the dead voter is demoted, the le
 
 **Cost.** A new field in a heartbeat. Nodes of 0.5.0 count as having room.
 
-**What is left.** By the code, a survivor still promotes a full learner if a second voter dies before the controller has replaced it. A drain whose only spare is full waits for room, and is not refused.
+**What was left,** and is fixed since: [the promotion of a full learner](bug-full_learner_is_promoted.md), and [a drain whose only spare is full](bug-log_drain_onto_full_spare_hangs.md).

@@ -1,16 +1,14 @@
-# Open: `low_disks_stop_the_controller`
+# Low log disks stopped the failover that would have freed them
 
-No fix has been tried. [Its script](../testing/known-bugs/scripts/low_disks_stop_the_controller.py) shows it, and the finder's note follows.
+**Found by** an independent test of the log. Two log disks had three quarters of a reserve free, and a storage node was dead with 20 MiB unflushed. Its regions stayed `opening` for good, beside a healthy node.
 
-Kind: hang (deadlock: reads and writes down until an operator frees space). Promises: short disks: writes get 503 and regions flush, "through moves and failovers too"; the reserve is kept so that the log can be freed, M5, W4.
+**Cause.** The controller's state is a region of topic 0, and its appends stopped at the reserve like any others. So the regions' new place was never committed, and nobody opened or flushed them.
 
-Trigger: two log disks have under one --disk-reserve free (6 of 8 MiB; other files took the room), and a storage node is dead with 20 MiB unflushed. A healthy storage node is up. No restart of any log node, no large append, and far above the quarter reserve of the known full-disk stall.
-Expected: its regions fail over, are read, flush, and free the log (31 MiB free in the control). Got: they stay "opening" for good; reads and writes fail; /admin/problems says "check the object store and the leaders' logs" and nothing about disks.
-Also seen once without mounts (log nodes restarted with a --disk-reserve above the free space, two storage nodes, everything flushed): killing s1 left its regions unreadable until s1 itself came back.
-Runs: 3 of 3. Control (1.5 reserves free): holds 2 of 2.
+**Fix** (be103f95). An entry that has only the controller's records may use the reserve, as claims and checkpoints do. One rule, `DiskSpace.mayUseReserve`, says so for the leader, a follower and a recovery.
+The leader logs such an append as an entry of its own, so no write rides along, and stops at a sixteenth of its own reserve. Moves and drains need the same append.
 
-Cause: the controller's state is an ordinary region of topic 0, and Requests.onRequest/disksCanTake -> DiskSpace.leaderMayLog drop its appends like any others once the quorum has under one reserve. The new placement never commits, so no storage node is told to open the regions. Only claims and checkpoints may use the reserve.
-Fix: let the control region's appends use the reserve (leader and Follower.thoseThatFit), or fail over without waiting for the append.
-Same mistake (read, not run): moves and drains need the same append. A log node that is down counts as a full disk, so one short disk and one dead log node should be enough.
+**Test.** `FullDisksTest.theControllerMayUseTheReserveAndWritesMayNot`, at three quarters and at under a fifth of a reserve. Both failed without the fix. The script holds, with and without its control.
 
-Found by an independent test of the log. Run again apart from its finder, at 835166c9: it showed in 1 of 1, and its control held in 1 of 1. It takes about 53 s.
+**Cost.** The controller's records, a few hundred bytes for a move, now take from the reserve. No format or message changed. It helps once topic 0's leader has this release.
+
+**What is left.** `/admin/problems` still does not name low disks.

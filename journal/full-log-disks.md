@@ -133,7 +133,9 @@ That spread would hide a small cost, and old and new were not run alternately.
 One of the first run's 1,000 requested moves failed, with no error for a writer. It may have met a move of the balancer's, but the
 benchmark did not print the cause. It does now.
 
-## What is left
+## What was left
+
+Both were taken up later: [the overshoot](bug-gateways_overshoot_log_reserve.md) and [the wait](bug-known_full_log_disks_and_restart.md).
 
 What is in flight must fit in one reserve. A gateway holds up to half its memory in admitted writes, 128 MiB by default,
 against a reserve of 256 MiB, so several gateways that all open on a full queue can still overshoot. Those writes
@@ -152,4 +154,4 @@ A node that is down counts as one of the two disks.
 | Under 1, on two disks or the leader's | Appends |
 | Under 1/2 | Side files |
 | Under 1/4 | That replica's taking of appends, unless nothing has committed without it for 2 s |
-| Under 1/16 | Those too. Claims and checkpoints get the rest |
+| Under 1/16 | Those too. Claims, checkpoints and the controller's records get the rest |
