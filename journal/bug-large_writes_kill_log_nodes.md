@@ -28,3 +28,5 @@ which showed the bug before and holds with and without its control: 104 requests
 **Cost.** An append over 2 MiB that finds no room is sent again, half a second after there is some. A sync carries at most 16 MiB and one entry. The control's 1 MiB bodies took 34 and 40 s, against 42 s in one run before, on a busy machine.
 
 **What is left.** What a node follows is bounded only through its leaders, so it grows with the number of nodes that lead its topics. A start reads a whole segment into memory.
+
+The cause of the deaths at 512 MiB was [found later](bug-large_writes_kill_small_log_heap.md), and was another.
