@@ -10,6 +10,7 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +29,15 @@ class ForeignDirectoryTest {
       assertThat(NodeDirectory.register(store, NODE, 3 + start)).isPresent();
     }
     assertThat(NodeDirectory.rulesOut(store, foreign)).isTrue();
+    assertThat(NodeDirectory.rulesOut(store, own)).isFalse();
+  }
+
+  @Test
+  void aStartIsKnownAfterAnEarlierReleaseHasDeletedItsRecord() throws IOException {
+    var store = new SimWorld(1, SimWorld.spec(4, 1, 3)).store();
+    Incarnation own = NodeDirectory.register(store, NODE, 2).orElseThrow();
+    assertThat(store.list("incarnations/log/l1/")).hasSize(1);
+    store.delete(store.list("incarnations/log/l1/").getFirst());
     assertThat(NodeDirectory.rulesOut(store, own)).isFalse();
   }
 }

@@ -28,7 +28,7 @@ public final class NodeDirectory {
 
   /**
    * How many of a node's incarnations are listed. Keeping more than one lets a listing find a node
-   * that registers meanwhile. Each earlier one leaves an empty object, for {@link #rulesOut}.
+   * that registers meanwhile. Each also leaves an empty object for good, for {@link #rulesOut}.
    */
   private static final int KEPT = 16;
 
@@ -47,6 +47,8 @@ public final class NodeDirectory {
     if (!newest(store, node).equals(Optional.of(taken))) {
       return Optional.empty();
     }
+    // Now, since the starts of an earlier release delete records and leave nothing in their place.
+    store.put(pastKeyOf(taken), Slice.EMPTY);
     for (String key : earlier) {
       if (numberIn(key) <= number - KEPT) {
         Optional<Incarnation> past = load(store, key);
