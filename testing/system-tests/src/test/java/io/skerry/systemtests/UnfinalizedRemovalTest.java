@@ -46,6 +46,20 @@ class UnfinalizedRemovalTest {
   }
 
   @Test
+  void theAuditHidesTheExpressionOfADeleteJustAfterTheFinalize(@TempDir Path dir) throws Exception {
+    try (var cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1 --regions 1")) {
+      reopenUnfinalized(cluster);
+      cluster.client().post("/admin/upgrade/finalize");
+      assertThat(post(cluster, REMOVALS.getFirst() + escape("m{id=~`alice.*`}")).statusCode())
+          .isEqualTo(204);
+      assertThat(post(cluster, "/api/v1/admin/tsdb/clean_tombstones").statusCode()).isEqualTo(204);
+      assertThat(cluster.client().get("/admin/deletes/audit").toString())
+          .contains("H{")
+          .doesNotContain("alice");
+    }
+  }
+
+  @Test
   void aBucketThatIsRenamedKeepsItsPeriod(@TempDir Path dir) throws Exception {
     try (var cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1 --regions 1")) {
       cluster

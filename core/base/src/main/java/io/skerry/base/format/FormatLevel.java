@@ -2,6 +2,7 @@ package io.skerry.base.format;
 
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
+import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +16,9 @@ public final class FormatLevel {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
   private volatile int level;
+
+  /** The highest that this process can run at, once it follows the store. */
+  private volatile int newest;
 
   public FormatLevel(int level) {
     this.level = level;
@@ -32,7 +36,8 @@ public final class FormatLevel {
 
   /** Watches the store while the level could still rise, which is only during an upgrade. */
   public void follow(Loop loop, ObjectStore store, Levels own) {
-    if (level >= own.newest()) {
+    newest = own.newest();
+    if (level >= newest) {
       return;
     }
     loop.after(
@@ -40,14 +45,23 @@ public final class FormatLevel {
         () ->
             loop.offload(
                 Loop.Pool.IO,
-                () -> new LevelStore(store).settledLevel(),
-                stored -> {
-                  if (stored > level) {
-                    LOG.info("the cluster's format level is now {}", stored);
-                    level = stored;
-                  }
-                  follow(loop, store, own);
-                },
+                () -> refresh(store),
+                _ -> follow(loop, store, own),
                 _ -> follow(loop, store, own)));
+  }
+
+  /** The level without its lag, for what a finalized upgrade promises at once. It blocks. */
+  public int refresh(ObjectStore store) throws IOException {
+    if (level < newest) {
+      raiseTo(new LevelStore(store).settledLevel());
+    }
+    return level;
+  }
+
+  private synchronized void raiseTo(int stored) {
+    if (stored > level) {
+      LOG.info("the cluster's format level is now {}", stored);
+      level = stored;
+    }
   }
 }

@@ -2,7 +2,6 @@ package io.skerry.api.admin;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
-import io.skerry.base.format.LevelStore;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.regex.EarlierRegexes;
@@ -45,9 +44,8 @@ record RollbackCheck(NodeContext context) {
             .distinct()
             .flatMap(condition -> condition.compile().objectionOfEarlierReleases().stream())
             .findFirst();
-    // This node hears of a new level some seconds late.
     if (objection.isEmpty()
-        || new LevelStore(context.store()).level() >= EarlierRegexes.GONE_AT_LEVEL) {
+        || context.formats().refresh(context.store()) >= EarlierRegexes.GONE_AT_LEVEL) {
       return Optional.empty();
     }
     return Optional.of(

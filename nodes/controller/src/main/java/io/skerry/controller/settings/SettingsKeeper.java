@@ -272,10 +272,13 @@ public final class SettingsKeeper {
         .loop()
         .offload(
             Loop.Pool.IO,
-            () ->
-                SettingsStore.update(
-                    around.context().store(),
-                    stored -> apply(batch, underClaim(stored, claiming), replies)),
+            () -> {
+              // What the audit hides of a delete depends on the level.
+              int _ = around.context().formats().refresh(around.context().store());
+              return SettingsStore.update(
+                  around.context().store(),
+                  stored -> apply(batch, underClaim(stored, claiming), replies));
+            },
             stored -> {
               if (claiming) {
                 claimedAt = around.ticks().now();
