@@ -1,5 +1,6 @@
 package io.skerry.runtime.security;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.runtime.StartupException;
@@ -64,14 +65,22 @@ public final class Tokens {
   /** Looks up an {@code Authorization} header in the Bearer, Token or Basic form. */
   public Optional<Grant> find(@Nullable String authorization) {
     for (String text : presented(authorization == null ? "" : authorization)) {
-      byte[] token = text.getBytes(UTF_8);
-      for (Listed each : listed) {
-        if (MessageDigest.isEqual(token, each.token())) {
-          return Optional.of(each.grant());
+      for (byte[] token : encodings(text)) {
+        for (Listed each : listed) {
+          if (MessageDigest.isEqual(token, each.token())) {
+            return Optional.of(each.grant());
+          }
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** A header has a character for each byte. Browsers send Latin-1 there, and curl sends UTF-8. */
+  private static List<byte[]> encodings(String text) {
+    return text.chars().allMatch(character -> character <= 0xFF)
+        ? List.of(text.getBytes(UTF_8), text.getBytes(ISO_8859_1))
+        : List.of(text.getBytes(UTF_8));
   }
 
   /** What may be the token. InfluxDB 1 sends {@code Token user:password}. */

@@ -21,6 +21,15 @@ class TokensTest {
   }
 
   @Test
+  void aTokenOutsideAsciiIsFoundInAHeaderOfEitherEncoding() {
+    String token = "zähler-nord-2027-?";
+    Tokens tokens = parse("write " + token);
+    assertThat(tokens.find("Bearer " + token)).isPresent();
+    assertThat(tokens.find("Bearer zÃ¤hler-nord-2027-?")).isPresent();
+    assertThat(tokens.find("Bearer zÃ¤hler-nord-2027-€")).isEmpty();
+  }
+
+  @Test
   void aMistakeThatCouldWidenAScopeIsRefusedWithoutQuotingTheToken() {
     for (String text :
         List.of(
