@@ -53,6 +53,19 @@ final class BodyBudget {
     usedBytes.addAndGet(-bytes);
   }
 
+  /** Takes bytes for a pipelined request, unless the bodies in hand may need them. */
+  boolean reserveParked(int bytes) {
+    if (usedBytes.addAndGet(bytes) > limits.bodyBudgetBytes() / 4 * 3) {
+      releaseParked(bytes);
+      return false;
+    }
+    return true;
+  }
+
+  void releaseParked(int bytes) {
+    usedBytes.addAndGet(-bytes);
+  }
+
   /** Whether bodies should take little more room than they need. */
   boolean tight() {
     return usedBytes.get() > limits.bodyBudgetBytes() / 2;

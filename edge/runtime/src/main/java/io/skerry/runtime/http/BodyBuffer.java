@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * announcing a large body costs a client's neighbours nothing.
  */
 final class BodyBuffer {
+  static final String NO_ROOM = "too many request bodies are arriving at once";
+
   private static final int GROWTH = 4;
   private static final HttpExchange.Body EMPTY = new HttpExchange.Body(new byte[0], 0, 0);
 
@@ -46,7 +48,7 @@ final class BodyBuffer {
       int capacity =
           (int) Math.min(limitBytes, budget.tight() ? needed + needed / 4 : needed * GROWTH);
       if (!budget.reserve(this, capacity - (bytes == null ? 0 : bytes.capacity()))) {
-        throw new HttpException(503, "too many request bodies are arriving at once");
+        throw new HttpException(503, NO_ROOM);
       }
       bytes =
           bytes == null

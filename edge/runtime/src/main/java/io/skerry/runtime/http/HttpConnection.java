@@ -69,14 +69,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** A part of a pipelined request, and the earliest that it can have arrived. */
-  private record Parked(HttpObject part, long arrivedNanos) {}
-
   private final HttpServer server;
   private final SocketChannel channel;
   private final LoopChoice loops;
   private final SocketBacklog backlog;
-  private final ArrayDeque<Parked> pipelined = new ArrayDeque<>(0);
+  private final ArrayDeque<ParkedPart> pipelined = new ArrayDeque<>(0);
   private @Nullable Call call;
   private @Nullable Future<?> deadlineCheck;
   private long deadlineNanos;
@@ -122,12 +119,30 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (overflowed) {
       ReferenceCountUtil.release(message);
     } else if ((call != null && call.received) || !pipelined.isEmpty() || moving) {
-      pipelinedRequests += message instanceof HttpRequest ? 1 : 0;
-      pipelined.add(new Parked((HttpObject) message, System.nanoTime() - backlog.ageNanos()));
+      park((HttpObject) message);
       backlog.stopReading();
     } else {
       accept((HttpObject) message, backlog.ageNanos());
     }
+  }
+
+  /** One request may always wait, since the answer before it may have promised to keep alive. */
+  private void park(HttpObject part) {
+    var parked = ParkedPart.of(part, System.nanoTime() - backlog.ageNanos(), server.bodyBudget());
+    if (part instanceof HttpRequest && !parked.fits() && pipelinedRequests > 0) {
+      overflowed = true;
+      ReferenceCountUtil.release(parked.part());
+    } else {
+      pipelinedRequests += part instanceof HttpRequest ? 1 : 0;
+      pipelined.add(parked);
+    }
+  }
+
+  private ParkedPart unpark() {
+    ParkedPart next = pipelined.remove();
+    pipelinedRequests -= next.part() instanceof HttpRequest ? 1 : 0;
+    server.bodyBudget().releaseParked(next.bytes());
+    return next;
   }
 
   @Override
@@ -141,8 +156,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     stopWatching();
-    pipelined.forEach(parked -> ReferenceCountUtil.release(parked.part));
-    pipelined.clear();
+    while (!pipelined.isEmpty()) {
+      ReferenceCountUtil.release(unpark().part());
+    }
     Call last = call;
     if (last != null) {
       call = null;
@@ -405,9 +421,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void resume() {
     while (!pipelined.isEmpty() && (call == null || !call.received)) {
-      Parked next = pipelined.remove();
-      pipelinedRequests -= next.part instanceof HttpRequest ? 1 : 0;
-      accept(next.part, System.nanoTime() - next.arrivedNanos);
+      ParkedPart next = unpark();
+      if (!next.fits() && call != null && call.body != null) {
+        refuse(call, 503, BodyBuffer.NO_ROOM);
+      }
+      accept(next.part(), System.nanoTime() - next.arrivedNanos());
     }
     resuming = false;
     if (pipelined.isEmpty() && !overflowed) {

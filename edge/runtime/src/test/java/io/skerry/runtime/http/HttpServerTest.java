@@ -271,6 +271,40 @@ class HttpServerTest {
     }
   }
 
+  @Test
+  void pipelinedBodiesCountAgainstTheBudgetAndGet503PastIt() throws Exception {
+    String upload = post("/echo", 200_000) + "\r\n" + "x".repeat(200_000);
+    String second = post("/echo", 20_000) + CLOSE + "y".repeat(20_000);
+    List<Socket> sockets = new ArrayList<>();
+    List<HttpExchange> first = new ArrayList<>();
+    for (int i = 0; i < 80; i++) {
+      // A large body makes the reads large, so that one of them has both requests.
+      Socket socket = send(server, upload);
+      sockets.add(socket);
+      readUntil(socket, "\r\n\r\n");
+      socket.getInputStream().skipNBytes(200_000);
+    }
+    for (Socket socket : sockets) {
+      socket.getOutputStream().write((post("/upload", 0) + "\r\n" + second).getBytes(UTF_8));
+      first.add(uploads.take());
+    }
+    await(() -> server.bodyBytes() > 500_000);
+    assertThat(server.bodyBytes()).isLessThan(1 << 20);
+    List<String> endings = new ArrayList<>();
+    for (int i = 0; i < sockets.size(); i++) {
+      first.get(i).respond(204);
+      try (Socket socket = sockets.get(i)) {
+        String answers = new String(socket.getInputStream().readAllBytes(), UTF_8);
+        endings.add(
+            answers.endsWith("y".repeat(20_000))
+                ? "whole"
+                : answers.contains(" 503 ") ? "503" : answers);
+      }
+    }
+    assertThat(endings).containsOnly("whole", "503");
+    await(() -> server.bodyBytes() == 0);
+  }
+
   private static void readUntil(Socket socket, String text) throws IOException {
     var read = new StringBuilder();
     while (read.indexOf(text) < 0) {
