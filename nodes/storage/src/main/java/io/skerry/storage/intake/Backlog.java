@@ -30,6 +30,10 @@ final class Backlog {
     return addedBytes;
   }
 
+  void forgetAdded() {
+    addedBytes = 0;
+  }
+
   void add(long sequence, Slice entry, boolean awaitsLog) {
     // A copy, since the slice keeps its whole frame alive.
     newest.add(new Entry(sequence, Slice.of(entry.toArray())));

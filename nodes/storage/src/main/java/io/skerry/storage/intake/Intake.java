@@ -148,6 +148,13 @@ public final class Intake {
     return backlog == null ? 0 : backlog.addedBytes();
   }
 
+  /** What is in the backlog now will not be applied soon, so no memory is to be kept for it. */
+  public void forgetDeferred() {
+    if (backlog != null) {
+      backlog.forgetAdded();
+    }
+  }
+
   public long numberingBytes() {
     return numbers.heapBytes();
   }

@@ -64,6 +64,9 @@ public final class Governor {
     for (Region region : regions.all()) {
       Leader leader = region.openLeader();
       if (leader != null) {
+        if (region.held()) {
+          leader.intake().forgetDeferred();
+        }
         deferredBytes += leader.intake().deferredBytes();
         led.add(region);
         leaders.add(leader);
