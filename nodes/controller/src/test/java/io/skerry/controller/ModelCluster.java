@@ -40,6 +40,9 @@ final class ModelCluster {
   /** Regions that kill any node that replays them. */
   final Set<Integer> poisoned = new TreeSet<>();
 
+  /** Regions that kill a node 40 s after it has replayed them. */
+  final Set<Integer> killingLate = new TreeSet<>();
+
   final List<String> crashed = new ArrayList<>();
 
   /** By formatted region: the size of its files, and the key that most of its writes have. */

@@ -3,6 +3,7 @@ package io.skerry.controller;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.env.Loop;
 import io.skerry.control.StorageLink;
 import io.skerry.control.StoreMonitor;
 import io.skerry.control.wire.RegionOrder;
@@ -25,6 +26,7 @@ final class ModelStorage implements StorageLink.Listener {
     final int id;
     Log.@Nullable RegionWriter writer;
     Log.Call pending = () -> {};
+    Loop.Timer lateDeath = () -> {};
     Checkpoint checkpoint = Checkpoint.NONE;
     long committed;
     boolean publishing;
@@ -61,10 +63,16 @@ final class ModelStorage implements StorageLink.Listener {
       if (poisoned && !held) {
         context.loop().after(Duration.ofMillis(300), () -> cluster.crash(context.self().id()));
       }
+      if (cluster.killingLate.contains(id) && !held) {
+        lateDeath.cancel();
+        lateDeath =
+            context.loop().after(Duration.ofSeconds(40), () -> cluster.crash(context.self().id()));
+      }
     }
 
     void close() {
       pending.cancel();
+      lateDeath.cancel();
       publishing = false;
       if (writer != null) {
         writer.close();

@@ -59,6 +59,34 @@ class QuarantineTest {
     cluster.awaitServed(0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 0", "4, 1", "30, 0"})
+  void aRegionThatKillsLongAfterItsReplayIsHeldTooUntilItStops(int nodes, int followers) {
+    var settings = ControllerSettings.defaults().withFollowers(followers);
+    var cluster = ModelCluster.running(nodes, 8 * nodes, nodes, settings);
+    cluster.killingLate.add(0);
+    cluster.crash(cluster.leader(0));
+    supervise(cluster, 900);
+    assertThat(held(cluster)).extracting(RegionView::id).containsExactly(0);
+    assertThat(cluster.crashed).hasSizeLessThanOrEqualTo(10);
+    cluster.killingLate.clear();
+    supervise(cluster, 1_200);
+    assertThat(held(cluster)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "1, 8", "3, 24"})
+  void oneMachineThatDiesOverAndOverHasNothingHeld(int nodes, int regions) {
+    var cluster = ModelCluster.running(1, regions, nodes, ControllerSettings.defaults());
+    for (int kills = 0; kills < 20; kills++) {
+      cluster.crash("s1");
+      for (int second = 0; second < 60; second += 2) {
+        supervise(cluster, 2);
+        assertThat(held(cluster)).isEmpty();
+      }
+    }
+  }
+
   @Test
   void aHoldOutlivesItsControllerAndAnOperatorCanLiftIt() {
     var cluster = poisoned(3, 0);

@@ -22,6 +22,9 @@ public final class CrashRecord {
   /** How many regions with a case its last leader had, itself included. */
   public int company;
 
+  /** For a region that kills late, how long a leader must live to clear it. */
+  public long lateTicks;
+
   public @Nullable Member trialNode;
   public long retryTicks;
   public long retryAt;

@@ -54,6 +54,7 @@ public final class Quarantine {
   private final Moves moves;
   private final Set<Region> suspects = new LinkedHashSet<>();
   private final Map<Region, Long> replayedAt = new LinkedHashMap<>();
+  private final LateDeaths lateDeaths = new LateDeaths();
 
   public Quarantine(Surroundings around, Roster roster, RegionMap regions, Moves moves) {
     this.around = around;
@@ -76,11 +77,12 @@ public final class Quarantine {
       }
     }
     int company = (int) open.stream().filter(region -> region.crashes != null).count();
+    List<Region> unsuspected = open.stream().filter(region -> !suspects.contains(region)).toList();
     for (Region region : open) {
       CrashRecord known = region.crashes == null ? new CrashRecord() : region.crashes;
       region.crashes = known;
       known.deaths.removeIf(death -> !death.real() || death.process().equals(process));
-      if (known.deaths.size() == REMEMBERED_DEATHS) {
+      while (known.deaths.size() >= REMEMBERED_DEATHS) {
         known.deaths.removeFirst();
       }
       known.deaths.add(
@@ -93,6 +95,18 @@ public final class Quarantine {
       }
       known.trialNode = null;
     }
+    lateDeaths
+        .onDeath(new Death(node, process, around.ticks().now(), false), unsuspected)
+        .ifPresent(Quarantine::accuse);
+  }
+
+  /** Its trials must last longer than it takes to kill. */
+  private static void accuse(LateDeaths.Streak streak) {
+    CrashRecord known = new CrashRecord();
+    known.deaths.addAll(streak.deaths());
+    known.company = 1;
+    known.lateTicks = 2 * streak.longestTicks();
+    streak.region().crashes = known;
   }
 
   /** Takes over the holds that a node has from an earlier controller. */
@@ -122,6 +136,7 @@ public final class Quarantine {
       suspects.remove(region);
     } else if (suspects.add(region)) {
       LOG.warn("region {} is held: {}", region.id, cause(region));
+      lateDeaths.forget(region);
     }
     if (known != null && !region.held && region.replayed()) {
       replayedAt.putIfAbsent(region, around.ticks().now());
@@ -135,16 +150,12 @@ public final class Quarantine {
     region.crashes = null;
     suspects.remove(region);
     replayedAt.remove(region);
+    lateDeaths.forget(region);
   }
 
   /** Clears the regions that have proved harmless, and starts the trials that are due. */
   public void everySecond() {
-    while (!replayedAt.isEmpty()) {
-      Map.Entry<Region, Long> oldest = replayedAt.entrySet().iterator().next();
-      if (around.ticks().since(oldest.getValue()) < PROOF_TICKS) {
-        break;
-      }
-      Region region = oldest.getKey();
+    for (Region region : replayedAt.keySet().stream().filter(this::hasProvedHarmless).toList()) {
       replayedAt.remove(region);
       region.crashes = null;
       if (suspects.remove(region)) {
@@ -155,6 +166,12 @@ public final class Quarantine {
     if (!suspects.isEmpty()) {
       startTrials();
     }
+  }
+
+  private boolean hasProvedHarmless(Region region) {
+    long lateTicks = region.crashes == null ? 0 : region.crashes.lateTicks;
+    long livedTicks = around.ticks().since(Objects.requireNonNull(replayedAt.get(region)));
+    return livedTicks >= Math.max(PROOF_TICKS, lateTicks);
   }
 
   /** What has killed a leader would kill a new follower too. One death alone is little evidence. */

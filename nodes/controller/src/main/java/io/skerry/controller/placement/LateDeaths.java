@@ -1,0 +1,75 @@
+package io.skerry.controller.placement;
+
+import io.skerry.controller.cluster.CrashRecord.Death;
+import io.skerry.controller.cluster.Region;
+import io.skerry.controller.process.Ticks;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds a region that kills its leaders some time after its replay, as a flush or a merge might.
+ * Machines also die for reasons of their own, so it takes more deaths than for a quick killer, and
+ * one region that alone was there for all of them.
+ */
+final class LateDeaths {
+  /** A region, and the deaths of its last leaders. */
+  record Streak(Region region, List<Death> deaths) {
+    /** No leader outlived this. */
+    long longestTicks() {
+      long longest = 0;
+      for (int index = 1; index < deaths.size(); index++) {
+        longest = Math.max(longest, deaths.get(index).at() - deaths.get(index - 1).at());
+      }
+      return longest;
+    }
+  }
+
+  private static final int DEATHS_UNTIL_SUSPECT = 4;
+  private static final long APART_TICKS_MAX = 600 * Ticks.PER_SECOND;
+
+  /** A node that is killed over and over keeps its regions' streaks going for good. */
+  private static final int REMEMBERED_DEATHS = 16;
+
+  private final Map<Region, List<Death>> streaks = new HashMap<>();
+
+  /** Counts a death against the regions that its node led, and returns the one to blame. */
+  Optional<Streak> onDeath(Death death, List<Region> led) {
+    List<Streak> longest = new ArrayList<>();
+    int most = DEATHS_UNTIL_SUSPECT;
+    for (Region region : led) {
+      List<Death> deaths = extend(region, death);
+      if (deaths.size() > most) {
+        most = deaths.size();
+        longest.clear();
+      }
+      if (deaths.size() == most) {
+        longest.add(new Streak(region, deaths));
+      }
+    }
+    if (longest.size() != 1
+        || longest.getFirst().deaths.stream().allMatch(each -> each.node().equals(death.node()))) {
+      return Optional.empty();
+    }
+    forget(longest.getFirst().region);
+    return Optional.of(longest.getFirst());
+  }
+
+  void forget(Region region) {
+    streaks.remove(region);
+  }
+
+  private List<Death> extend(Region region, Death death) {
+    List<Death> deaths = streaks.computeIfAbsent(region, _ -> new ArrayList<>());
+    deaths.removeIf(earlier -> !earlier.real() || earlier.process().equals(death.process()));
+    if (!deaths.isEmpty() && death.at() - deaths.getLast().at() > APART_TICKS_MAX) {
+      deaths.clear();
+    } else if (deaths.size() == REMEMBERED_DEATHS) {
+      deaths.removeFirst();
+    }
+    deaths.add(death);
+    return deaths;
+  }
+}
