@@ -18,8 +18,8 @@ class HeldRegionTest {
     rig.awaitLeader("s2", 0);
     rig.write(0, 1, 0);
     int[] refusals = {0};
-    rig.keepWriting(10, () -> refusals[0] += rig.sender.offer(0, 3_000) ? 0 : 1);
-    rig.runMillis(10_000);
+    rig.keepWriting(250, () -> refusals[0] += rig.sender.offer(0, 3_000) ? 0 : 1);
+    rig.runMillis(250_000);
     rig.stopWriting();
     assertThat(refusals[0]).isZero();
     assertThat(rig.metric("s2", "entries_deferred_total")).isGreaterThan(2.0 * BUDGET / 3_000);

@@ -30,8 +30,8 @@ final class Backlog {
     return addedBytes;
   }
 
-  void forgetAdded() {
-    addedBytes = 0;
+  void capAdded(long bytes) {
+    addedBytes = Math.min(addedBytes, bytes);
   }
 
   void add(long sequence, Slice entry, boolean awaitsLog) {

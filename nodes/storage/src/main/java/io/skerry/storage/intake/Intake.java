@@ -148,10 +148,10 @@ public final class Intake {
     return backlog == null ? 0 : backlog.addedBytes();
   }
 
-  /** What is in the backlog now will not be applied soon, so no memory is to be kept for it. */
-  public void forgetDeferred() {
+  /** Counts no more than this of what is in the backlog now. */
+  public void capDeferred(long bytes) {
     if (backlog != null) {
-      backlog.forgetAdded();
+      backlog.capAdded(bytes);
     }
   }
 

@@ -65,9 +65,11 @@ public final class Governor {
       Leader leader = region.openLeader();
       if (leader != null) {
         if (region.held()) {
-          leader.intake().forgetDeferred();
+          // Its writes need no memory. What is still counted keeps a flood off the log's disks.
+          leader.intake().capDeferred(memory.chunkBytes());
+        } else {
+          deferredBytes += leader.intake().deferredBytes();
         }
-        deferredBytes += leader.intake().deferredBytes();
         led.add(region);
         leaders.add(leader);
       } else {
