@@ -29,7 +29,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} storage nodes cannot use the object store, or only slowly"
+          summary: "{{ $value }} storage nodes cannot use the object store, or only slowly, or gateways cannot reach storage nodes"
 
       - alert: SkerryNodeSlow
         expr: max by (node) (skerry_controller_node_slow) == 1

@@ -10,6 +10,7 @@ import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.ControlMessage.Heartbeat;
 import io.skerry.control.wire.Feed;
 import io.skerry.control.wire.NodeStatus;
+import io.skerry.control.wire.RollCallMessage;
 import io.skerry.control.wire.TopicStatus;
 import io.skerry.controller.admin.Admin;
 import io.skerry.controller.admin.Views;
@@ -22,6 +23,7 @@ import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Surveys;
 import io.skerry.controller.cluster.Topics;
+import io.skerry.controller.health.LogLinks;
 import io.skerry.controller.health.RollCall;
 import io.skerry.controller.health.SlowNodes;
 import io.skerry.controller.health.StoreChecks;
@@ -59,6 +61,7 @@ final class ActiveController implements ControllerNode.Duty {
   private final StateWriter writer;
   private final Roster roster;
   private final RollCall rollCall;
+  private final LogLinks logLinks;
   private final Dispatcher dispatcher;
   private final RegionMap regions;
   private final Moves moves;
@@ -93,7 +96,6 @@ final class ActiveController implements ControllerNode.Duty {
     Feed routes = new Feed();
     writer = new StateWriter(around.context(), state, claim, around.settings().snapshotEvery());
     roster = new Roster(around, state, writer, routes, this::onChange);
-    rollCall = new RollCall(around, roster);
     dispatcher = new Dispatcher(around, roster, routes);
     regions =
         new RegionMap(
@@ -109,6 +111,8 @@ final class ActiveController implements ControllerNode.Duty {
     WaitBoard waits = new WaitBoard(around.loop());
     slowNodes =
         new SlowNodes(around, roster, waits, regionKeeper.recovery()::burdens, this::onChange);
+    rollCall = new RollCall(around, roster, slowNodes);
+    logLinks = new LogLinks(around, roster, slowNodes);
     quarantine = new Quarantine(around, roster, regions, moves);
     drainer = new Drainer(around.ticks(), roster, regions, moves);
     surveys = new Surveys(around, regions);
@@ -150,8 +154,9 @@ final class ActiveController implements ControllerNode.Duty {
     return settings.superseded();
   }
 
-  RollCall rollCall() {
-    return rollCall;
+  void onRollCall(Address from, RollCallMessage message) {
+    rollCall.onMessage(from, message);
+    logLinks.onMessage(from, message);
   }
 
   void onTiming(Address from, TimingMessage message) {
@@ -221,6 +226,7 @@ final class ActiveController implements ControllerNode.Duty {
       settings.chooseWitnesses(topics);
       roster.reviewLogContact(topics.allLed());
       rollCall.everySecond();
+      logLinks.everySecond(topics);
       storeChecks.everySecond();
       slowNodes.everySecond(topics);
       quarantine.everySecond();

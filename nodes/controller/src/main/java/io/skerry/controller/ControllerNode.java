@@ -172,7 +172,7 @@ public final class ControllerNode implements Node {
     @Override
     public void onRollCall(Address from, RollCallMessage message) {
       if (duty instanceof ActiveController controller) {
-        controller.rollCall().onMessage(from, message);
+        controller.onRollCall(from, message);
       }
     }
 

@@ -50,13 +50,26 @@ class RollCallTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 7})
-  void gatewaysThatEachMissAnotherNodeMoveNothing(int gateways) {
+  void gatewaysThatEachMissAnotherNodeMoveOnlyItsRegionsAndOnlyOnce(int gateways) {
     addGateways(gateways);
     long epochs = cluster.epochs();
     cut("g1", "s1");
     cut("g2", "s2");
     cluster.run(60_000);
-    assertThat(cluster.epochs()).isEqualTo(epochs);
+    assertThat(cluster.counts()).containsExactly(0, 0, 12, 12);
+    assertThat(cluster.epochs()).isEqualTo(epochs + 12);
+  }
+
+  @Test
+  void gatewaysThatBetweenThemMissEveryNodeLeaveMostWhereTheyAre() {
+    addGateways(4);
+    long epochs = cluster.epochs();
+    for (int i = 1; i <= 4; i++) {
+      cut("g" + i, "s" + i);
+    }
+    cluster.run(60_000);
+    assertThat(cluster.counts()).containsExactlyInAnyOrder(0, 0, 12, 12);
+    assertThat(cluster.epochs()).isEqualTo(epochs + 12);
   }
 
   @Test

@@ -109,7 +109,8 @@ final class ReadWorld {
         new SimWorld(
             seed, new ClusterSpec("test", REGIONS, List.of("site"), List.of(List.of("l1"))));
     gateway = world.addHost(Role.GATEWAY, "g1");
-    reader = gateway.start(context -> new ClusterReader(context, routes, ReadSettings.tiny()));
+    reader =
+        gateway.start(context -> new ClusterReader(context, routes, ReadSettings.tiny(), () -> {}));
     for (int i = 1; i <= 4; i++) {
       nodes.add(world.addHost(Role.STORAGE, "s" + i));
       start(nodes.getLast());

@@ -174,7 +174,7 @@ public final class GatewayNode implements Node {
 
   @Override
   public boolean ready() {
-    return serves() && link.lease().held() && !pauses.justEnded();
+    return serves() && link.lease().held() && !pauses.justEnded() && !link.cutOff();
   }
 
   private boolean serves() {

@@ -261,6 +261,11 @@ public final class StorageNode implements Node {
     }
 
     @Override
+    public boolean missesLogLeader() {
+      return services.log().missesLeader();
+    }
+
+    @Override
     public StorageLink.Usage usage() {
       return new StorageLink.Usage(services.memory().used(), services.memory().limit());
     }

@@ -89,7 +89,12 @@ public final class GatewayLink extends ControlLink {
     calls.call(request, requester, onReply);
   }
 
-  /** Says that writes wait for a storage node that is silent. Repeat it while that lasts. */
+  /** Whether the controller holds that clients would be better off with another gateway. */
+  public boolean cutOff() {
+    return rollCaller.cutOff();
+  }
+
+  /** Says that requests wait for a storage node that is silent. Repeat it while that lasts. */
   public void complainOfSilence() {
     complaining = true;
   }

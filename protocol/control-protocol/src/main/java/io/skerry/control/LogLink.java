@@ -3,9 +3,11 @@ package io.skerry.control;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
 import io.skerry.control.timing.Responder;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.NodeStatus;
+import io.skerry.control.wire.RollCallMessage;
 import io.skerry.control.wire.TopicStatus;
 import java.util.List;
 
@@ -14,6 +16,7 @@ public final class LogLink extends ControlLink {
   private static final long RATE_WINDOW_MILLIS = 5_000;
 
   private final Listener listener;
+  private final Network.Channel<RollCallMessage> rollCall;
   private boolean sendScheduled;
   private long windowNanos;
   private long windowBytes;
@@ -58,6 +61,13 @@ public final class LogLink extends ControlLink {
     this.listener = listener;
     windowNanos = context.loop().nowNanos();
     Responder.start(context, listener::diskNanos);
+    rollCall = context.network().open(RollCallMessage.PROTOCOL, this::answerRollCall);
+  }
+
+  private void answerRollCall(Address from, RollCallMessage message) {
+    if (message instanceof RollCallMessage.Ping) {
+      rollCall.send(from, new RollCallMessage.Counted(context.network().packetsTo(from)));
+    }
   }
 
   /** Sends the status soon, as after an election or a change of members. */

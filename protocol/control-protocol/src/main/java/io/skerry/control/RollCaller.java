@@ -13,7 +13,10 @@ import java.util.Set;
 /** A gateway's part in a roll call. */
 final class RollCaller {
   /** Short of the second between calls, so that the answer is in before the next. */
-  private static final Duration TIME_TO_ANSWER = Duration.ofMillis(700);
+  static final Duration TIME_TO_ANSWER = Duration.ofMillis(700);
+
+  /** The controller repeats its verdict once a second, for as long as it stands. */
+  private static final Duration VERDICT_LIFE = Duration.ofMillis(2_500);
 
   private final Loop loop;
   private final Network network;
@@ -21,6 +24,8 @@ final class RollCaller {
 
   /** An answer that is late for its own round counts for the next: slow is not absent. */
   private final Set<Address> present = new HashSet<>();
+
+  private int freshVerdicts;
 
   RollCaller(NodeContext context) {
     loop = context.loop();
@@ -32,12 +37,19 @@ final class RollCaller {
     channel.send(controller, new RollCallMessage.Complaint());
   }
 
+  boolean cutOff() {
+    return freshVerdicts > 0;
+  }
+
   private void receive(Address from, RollCallMessage message) {
     if (message instanceof RollCallMessage.Call call) {
       call.nodes().forEach(node -> channel.send(node, new RollCallMessage.Ping()));
       loop.after(TIME_TO_ANSWER, () -> answer(from, call));
     } else if (message instanceof RollCallMessage.Present) {
       present.add(from);
+    } else if (message instanceof RollCallMessage.CutOff) {
+      freshVerdicts++;
+      loop.after(VERDICT_LIFE, () -> freshVerdicts--);
     }
   }
 

@@ -2,7 +2,6 @@ package io.skerry.control;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
-import io.skerry.base.env.Network;
 import io.skerry.control.timing.Responder;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.Delta;
@@ -12,7 +11,6 @@ import io.skerry.control.wire.FeedCursor;
 import io.skerry.control.wire.NodeStatus;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.control.wire.RegionReport;
-import io.skerry.control.wire.RollCallMessage;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -27,7 +25,7 @@ public final class StorageLink extends ControlLink {
   private final LoadMeter meter;
   private final StoreMonitor store;
   private final Responder responder;
-  private final Network.Channel<RollCallMessage> rollCall;
+  private final LogCaller logCaller;
   private FeedCursor cursor = new FeedCursor(reports);
   private @Nullable Supplier<ControlMessage.DeleteProgress> deleter;
   private @Nullable Function<ControlMessage.SweepLate, ControlMessage.LateSwept> lateSweeper;
@@ -61,6 +59,11 @@ public final class StorageLink extends ControlLink {
     default boolean logSilent() {
       return false;
     }
+
+    /** Whether work waits for a topic of which no leader answers. */
+    default boolean missesLogLeader() {
+      return false;
+    }
   }
 
   /** A node's memory. */
@@ -82,7 +85,7 @@ public final class StorageLink extends ControlLink {
     this.store = store;
     meter = new LoadMeter(listener::usage);
     this.listener = listener;
-    rollCall = context.network().open(RollCallMessage.PROTOCOL, this::answerRollCall);
+    logCaller = new LogCaller(context);
     responder = Responder.start(context, () -> 0);
   }
 
@@ -192,15 +195,13 @@ public final class StorageLink extends ControlLink {
       meter.sample(context.loop().nowNanos());
       responder.reportLosses(active());
     }
+    Address controller = active();
+    if (controller != null && listener.missesLogLeader()) {
+      logCaller.complain(controller);
+    }
     store.beat(listener.waitsForStore());
     cursor.beat();
     sendReports();
-  }
-
-  private void answerRollCall(Address from, RollCallMessage message) {
-    if (message instanceof RollCallMessage.Ping) {
-      rollCall.send(from, new RollCallMessage.Present());
-    }
   }
 
   private void sendReports() {

@@ -16,6 +16,9 @@ final class LeaderSearch {
   /** After this many rounds the replicas may all have changed, so every log node is asked. */
   private static final int ROUNDS_BEFORE_ALL = 10;
 
+  /** These take about a third of a second. */
+  private static final int ROUNDS_UNTIL_IN_VAIN = 4;
+
   private final int topic;
   private final LogNodes nodes;
   private final Set<Address> askedThisRound = new LinkedHashSet<>();
@@ -55,6 +58,10 @@ final class LeaderSearch {
     if (!named.isEmpty()) {
       replicas = named;
     }
+  }
+
+  boolean inVain() {
+    return rounds > ROUNDS_UNTIL_IN_VAIN;
   }
 
   boolean isProbe(long requestId) {

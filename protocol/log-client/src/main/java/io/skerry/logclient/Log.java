@@ -62,6 +62,9 @@ public interface Log {
   /** Whether no log node at all has answered for a few seconds, so this process may be cut off. */
   boolean silent();
 
+  /** Whether work waits for a topic whose leader has been sought in vain. */
+  boolean missesLeader();
+
   /** A call that has not been answered yet. */
   interface Call {
     /** After this the callback does not run. */

@@ -224,6 +224,12 @@ public final class LogClient implements Log {
     return unansweredTicks >= TICKS_UNTIL_SILENT;
   }
 
+  @Override
+  public boolean missesLeader() {
+    return ticking
+        && links.values().stream().anyMatch(link -> link.busy() && link.search().inVain());
+  }
+
   private TopicLink linkOf(int region) {
     return link(context.cluster().topicOf(region));
   }

@@ -10,6 +10,7 @@ import io.skerry.sim.cluster.Remover;
 import io.skerry.sim.cluster.Shape;
 import io.skerry.sim.cluster.SimCluster;
 import io.skerry.sim.faults.Ailments;
+import io.skerry.sim.faults.BadLinks;
 import io.skerry.sim.faults.Chaos;
 import io.skerry.sim.faults.CrossedChores;
 import io.skerry.sim.faults.DeepLog;
@@ -82,7 +83,7 @@ public final class Run {
     if (scenario.slows()) {
       shape = shape.withSeveralMachines(new SplittableRandom(seed));
     }
-    if (scenario == Scenario.CROSSED_CHORES) {
+    if (scenario == Scenario.CROSSED_CHORES || scenario == Scenario.CUT_LINK) {
       shape = shape.withGateways(2);
     }
     if (scenario.splits(seed)) {
@@ -143,6 +144,7 @@ public final class Run {
         case SLOW_STORAGE_MACHINE -> promises.add(slowdowns().slowAStorageMachine());
         case NOBODY_IS_SLOW -> slowdowns().slowNobodyInParticular();
         case DEEP_LOG -> deepLog();
+        case CUT_LINK -> cutLink();
         case LATENT_DAMAGE -> latentDamage();
         case RESTART_BESIDE_DEAD_LOG_NODE -> loseLogNodes(LogLosses::restartBesideTheDead);
         case TWO_LOG_NODES_LOST -> loseLogNodes(LogLosses::loseBoth);
@@ -358,6 +360,12 @@ public final class Run {
     }
     world.runFor(Duration.ofSeconds(25));
     world.network().heal();
+  }
+
+  private void cutLink() {
+    warmUp();
+    promises.add(
+        new BadLinks(cluster, clients, operator, verdicts).cutOne(Scenario.kindOfCut(seed)));
   }
 
   private void lateFrames() {

@@ -1,6 +1,7 @@
 package io.skerry.sim;
 
 import io.skerry.log.LogSettings;
+import io.skerry.sim.faults.BadLinks;
 import io.skerry.sim.faults.CrossedChores;
 import io.skerry.sim.faults.DeepLog;
 import io.skerry.sim.faults.Slowdowns;
@@ -65,7 +66,9 @@ public enum Scenario {
   /** The log is started on old disks, and then on the latest but for one: nothing is lost. */
   UNDONE_ROLLBACK,
   /** Many regions fail over at once with a deep log on slow disks: no refusal, and 3 s at most. */
-  DEEP_LOG;
+  DEEP_LOG,
+  /** One link between any two roles is cut, one way or both: clients go on within 10 s. */
+  CUT_LINK;
 
   /** Whether regions are split too, as in a third of the seeds of each scenario with many moves. */
   boolean splits(long seed) {
@@ -123,6 +126,11 @@ public enum Scenario {
       return values()[Math.floorMod(seed / 2, values().length)];
     }
     return Math.floorMod(seed, 8) == 7 ? CROSSED_CHORES : CHAOS;
+  }
+
+  /** The seeds that cut a link take the kinds in turn. */
+  static int kindOfCut(long seed) {
+    return Math.floorMod(seed / (2L * values().length), BadLinks.KINDS);
   }
 
   /** The seeds that cross chores take the pairs in turn. */

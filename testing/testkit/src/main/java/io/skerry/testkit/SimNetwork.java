@@ -83,8 +83,8 @@ public final class SimNetwork {
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
   private final Set<Link> cut = new HashSet<>();
   private final Map<String, Drag> drags = new HashMap<>();
-  private final Map<Link, Duration> slowLinks = new HashMap<>();
   private final Map<Link, Long> bandwidths = new HashMap<>();
+  private final Map<Link, Drag> slowLinks = new HashMap<>();
   private final List<Filter> filters = new ArrayList<>();
   private Faults faults = Faults.NONE;
   private long messages;
@@ -133,8 +133,13 @@ public final class SimNetwork {
 
   /** Delays what one host sends to one other, until the next {@link #heal}. */
   public void slowLink(String from, String to, Duration delay) {
-    LOG.info("SLOW {} -> {}", from, to);
-    slowLinks.put(new Link(from, to), delay);
+    slowLink(from, to, new Drag(delay, 0, false));
+  }
+
+  /** Slows what one host sends to one other, until the next {@link #heal}. */
+  public void slowLink(String from, String to, Drag drag) {
+    LOG.info("SLOW {} -> {}: {}", from, to, drag);
+    slowLinks.put(new Link(from, to), drag);
   }
 
   /** Limits what each host can send to each other, until the next {@link #heal}. */
@@ -225,13 +230,14 @@ public final class SimNetwork {
 
   private long delayNanos(String from, String to) {
     Drag drag = dragOf(from, to);
-    return slowLinks.getOrDefault(new Link(from, to), Duration.ZERO).toNanos()
-        + (drag == null ? 0 : drag.delay.toNanos());
+    return drag == null ? 0 : drag.delay.toNanos();
   }
 
   private @Nullable Drag dragOf(String from, String to) {
     Drag inward = drags.get(to);
-    return drags.getOrDefault(from, inward != null && inward.bothWays ? inward : null);
+    return slowLinks.getOrDefault(
+        new Link(from, to),
+        drags.getOrDefault(from, inward != null && inward.bothWays ? inward : null));
   }
 
   private final class Endpoint implements Network {

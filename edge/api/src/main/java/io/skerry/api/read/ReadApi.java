@@ -102,7 +102,7 @@ public final class ReadApi {
   public ReadApi(NodeContext context, GatewayLink link, ReadSettings settings) {
     this.context = context;
     this.link = link;
-    reader = new ClusterReader(context, link.routes(), settings);
+    reader = new ClusterReader(context, link.routes(), settings, link::complainOfSilence);
     running = new RunningQueries(context);
     inspections = durations(context, "removal");
     lookbackMillis = link.settings().get(Lookback.SETTING);

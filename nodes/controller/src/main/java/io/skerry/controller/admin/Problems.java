@@ -48,6 +48,7 @@ public final class Problems {
     List<Problem> found = new ArrayList<>(ofBlockedTopics());
     addRegions(regions, found);
     addSickNodes(found);
+    addSickGateways(found);
     addSlowNodes(found);
     addFullBuffers(regions, found);
     addThinTopics(found);
@@ -136,7 +137,7 @@ public final class Problems {
   }
 
   private void addSickNodes(List<Problem> found) {
-    List<NodeView> sick = select(nodes.values(), node -> node.state().equals("sick"), node -> node);
+    List<NodeView> sick = sick("storage");
     if (!sick.isEmpty()) {
       found.add(
           new Problem(
@@ -149,6 +150,28 @@ public final class Problems {
               "Mend the store, or the nodes' network or credentials. Regions move by themselves to"
                   + " any node that is well."));
     }
+  }
+
+  private void addSickGateways(List<Problem> found) {
+    List<NodeView> sick = sick("gateway");
+    if (!sick.isEmpty()) {
+      found.add(
+          new Problem(
+              true,
+              "Writes and reads through "
+                  + named("gateway", sick.stream().map(NodeView::id).toList())
+                  + " fail for some regions.",
+              "%s is sick: %s.".formatted(sick.getFirst().id(), sick.getFirst().reason()),
+              "Mend the network between them. Meanwhile a sick gateway is not ready, if another is"
+                  + " well."));
+    }
+  }
+
+  private List<NodeView> sick(String role) {
+    return select(
+        nodes.values(),
+        node -> node.role().equals(role) && node.state().equals("sick"),
+        node -> node);
   }
 
   private void addSlowNodes(List<Problem> found) {

@@ -297,6 +297,9 @@ public final class Views {
   }
 
   private static String reasonOf(Member node) {
+    if (node.role() == Role.GATEWAY) {
+      return node.cutOffCause;
+    }
     return node.health.sick() ? node.health.cause() : node.pace.evidence();
   }
 
@@ -327,7 +330,7 @@ public final class Views {
       return "down";
     } else if (node.evacuating()) {
       return empty(node, topics) ? "drained" : "draining";
-    } else if (node.health.sick()) {
+    } else if (node.health.sick() || !node.cutOffCause.isEmpty()) {
       return "sick";
     } else if (node.pace.slow()) {
       return "slow";

@@ -118,6 +118,9 @@ public final class Member {
   /** How many rounds running have said otherwise than {@link #unreachable}. */
   public int roundsToTheContrary;
 
+  /** Why a gateway cannot serve every region, by the {@code RollCall}; empty if it can. */
+  public String cutOffCause = "";
+
   Member(NodeRecord record) {
     this.record = record;
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds storage nodes that are cut off from the gateways.
@@ -20,30 +21,36 @@ import java.util.stream.IntStream;
  * second, in which a few gateways ping every storage node. A gateway that misses most of them is
  * not believed. A node is unreachable once most of the others have missed it in several rounds
  * running. The rounds go on until it is back, so its return rests on answers, not on the silence of
- * gateways that no longer write to it.
+ * gateways that no longer write to it. Those who complain are called too, without a vote, and what
+ * only some gateways miss is left to {@link GatewayLinks}.
  */
 public final class RollCall {
   private static final int GATEWAYS_PER_ROUND = 3;
   private static final int ROUNDS_UNTIL_UNREACHABLE = 3;
   private static final int ROUNDS_UNTIL_BACK = 10;
   private static final int ROUNDS_PER_COMPLAINT = 3;
+  private static final int COMPLAINERS_PER_ROUND = 8;
 
   private final Surroundings around;
   private final Roster roster;
   private final Map<Address, Set<Address>> absentByGateway = new HashMap<>();
+  private final GatewayLinks links;
+  private final Set<Address> complaining = new HashSet<>();
   private List<Member> called = List.of();
   private List<Address> callers = List.of();
   private long round;
   private int roundsOwed;
 
-  public RollCall(Surroundings around, Roster roster) {
+  public RollCall(Surroundings around, Roster roster, SlowNodes slowNodes) {
     this.around = around;
     this.roster = roster;
+    links = new GatewayLinks(around, roster, slowNodes);
   }
 
   public void onMessage(Address from, RollCallMessage message) {
     if (message instanceof RollCallMessage.Complaint) {
       roundsOwed = ROUNDS_PER_COMPLAINT;
+      complaining.add(from);
     } else if (message instanceof RollCallMessage.Absent absent && absent.round() == round) {
       absentByGateway.put(from, new HashSet<>(absent.nodes()));
     }
@@ -51,12 +58,15 @@ public final class RollCall {
 
   public void everySecond() {
     judge();
+    judgeLinks();
     absentByGateway.clear();
     called =
         roster.withRole(Role.STORAGE).stream()
             .filter(node -> around.liveness().alive(node.id()))
             .toList();
-    if (roundsOwed > 0 || called.stream().anyMatch(node -> node.unreachable)) {
+    if (roundsOwed > 0
+        || !links.watched().isEmpty()
+        || called.stream().anyMatch(node -> node.unreachable)) {
       roundsOwed = Math.max(0, roundsOwed - 1);
       call();
     } else {
@@ -74,7 +84,32 @@ public final class RollCall {
             .mapToObj(turn -> gateways.get(turn).address())
             .toList();
     var call = new RollCallMessage.Call(round, called.stream().map(Member::address).toList());
-    callers.forEach(gateway -> around.link().sendRollCall(gateway, call));
+    Stream.of(
+            callers.stream(),
+            links.watched().stream().map(Member::address),
+            gateways.stream()
+                .filter(gateway -> !links.watched().contains(gateway))
+                .map(Member::address)
+                .filter(complaining::contains)
+                .limit(COMPLAINERS_PER_ROUND))
+        .flatMap(addresses -> addresses)
+        .distinct()
+        .forEach(gateway -> around.link().sendRollCall(gateway, call));
+    complaining.clear();
+  }
+
+  private void judgeLinks() {
+    for (Member gateway : roster.usable(Role.GATEWAY)) {
+      Set<Address> absent = absentByGateway.get(gateway.address());
+      if (absent != null) {
+        links.onAnswer(
+            gateway,
+            called.stream()
+                .filter(node -> node.up() && !node.unreachable && absent.contains(node.address()))
+                .toList());
+      }
+    }
+    links.endRound();
   }
 
   /** A gateway that has not answered is a vote for leaving each node as it is. */

@@ -146,11 +146,17 @@ public final class SlowNodes {
     }
   }
 
-  private void setAside(Member node, String evidence, boolean inNetwork) {
+  /** Whether a node's waits or lost packets have stood out lately. */
+  boolean suspected(Member node) {
+    return suspects.all().contains(node) || suspects.losing(node);
+  }
+
+  /** Sets a node aside or keeps it there, and says whether it could. */
+  boolean setAside(Member node, String evidence, boolean inNetwork) {
     boolean wasSlow = node.pace.slow();
     if (!node.up() || (!wasSlow && (excused(node, inNetwork) || !makeRoom(node.role())))) {
       suspects.add(node);
-      return;
+      return false;
     }
     node.pace.onSlow(evidence, around.ticks().now());
     if (!wasSlow) {
@@ -158,6 +164,7 @@ public final class SlowNodes {
       onChange.accept(node);
       judgeMachineOf(node);
     }
+    return true;
   }
 
   private boolean excused(Member node, boolean inNetwork) {
@@ -206,12 +213,19 @@ public final class SlowNodes {
     return outside.isEmpty() ? up : outside;
   }
 
+  private List<Member> present(Role role) {
+    return roster.withRole(role).stream().filter(node -> node.up() && !node.evacuating()).toList();
+  }
+
+  int mostAside(Role role) {
+    int present = present(role).size();
+    return Math.min(present - 1, Math.ceilDiv(present, ONE_IN));
+  }
+
   /** Says whether one more node may be set aside. One that only rests gives up its place. */
   private boolean makeRoom(Role role) {
-    List<Member> present =
-        roster.withRole(role).stream().filter(node -> node.up() && !node.evacuating()).toList();
-    List<Member> aside = present.stream().filter(node -> node.pace.slow()).toList();
-    int most = Math.min(present.size() - 1, Math.ceilDiv(present.size(), ONE_IN));
+    List<Member> aside = present(role).stream().filter(node -> node.pace.slow()).toList();
+    int most = mostAside(role);
     if (aside.size() < most) {
       return true;
     }

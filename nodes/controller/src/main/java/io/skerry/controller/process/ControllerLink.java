@@ -39,8 +39,8 @@ public final class ControllerLink extends ControlLink {
     timing = context.network().open(TimingMessage.PROTOCOL, listener::onTiming);
   }
 
-  public void sendRollCall(Address gateway, RollCallMessage.Call call) {
-    rollCall.send(gateway, call);
+  public void sendRollCall(Address node, RollCallMessage message) {
+    rollCall.send(node, message);
   }
 
   public void sendTiming(Address gateway, TimingMessage.Watch watch) {

@@ -30,6 +30,7 @@ public final class ClusterReader {
   final RouteTable routes;
   final ReadSettings settings;
   final Metrics.Counter retries;
+  final Runnable onSilence;
   private final Network.Channel<ReadMessage> channel;
   private final Map<Long, NodeScan> scans = new LinkedHashMap<>();
   private boolean ticking;
@@ -37,7 +38,10 @@ public final class ClusterReader {
   /** How many streaming reads are under way. */
   int streams;
 
-  public ClusterReader(NodeContext context, RouteTable routes, ReadSettings settings) {
+  /** Calls {@code onSilence} again and again while a read cannot reach a storage node. */
+  public ClusterReader(
+      NodeContext context, RouteTable routes, ReadSettings settings, Runnable onSilence) {
+    this.onSilence = onSilence;
     loop = context.loop();
     this.routes = routes;
     this.settings = settings;

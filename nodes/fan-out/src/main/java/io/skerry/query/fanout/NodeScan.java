@@ -23,6 +23,7 @@ final class NodeScan {
   /** Silence is counted in ticks, so that a gateway which itself stalled blames no node. */
   private static final int SILENT_TICKS_IF_MOVED = 3;
 
+  private static final int SILENT_TICKS_UNTIL_COMPLAINT = 4;
   private static final int SILENT_TICKS_MAX = 12;
   private static final int SILENT_TICKS_IF_FATAL = 40;
 
@@ -116,6 +117,9 @@ final class NodeScan {
             : silentTicks > 0 && routedElsewhere()
                 ? SILENT_TICKS_IF_MOVED
                 : SILENT_TICKS_MAX + sendingTicks;
+    if (silentTicks >= SILENT_TICKS_UNTIL_COMPLAINT + sendingTicks) {
+      read.reader.onSilence.run();
+    }
     if (++silentTicks > patience) {
       abandon("it does not answer", 0);
     } else if (ticksSincePage++ > 0) {
@@ -129,6 +133,7 @@ final class NodeScan {
 
   void onDisconnect(Address peer) {
     if (peer.equals(node) && halfDelivered.isEmpty()) {
+      read.reader.onSilence.run();
       abandon("the connection broke", 0);
     }
   }

@@ -106,8 +106,12 @@ public final class Clients {
   }
 
   public void readEveryRegion(Duration limit) {
-    untilSuccess(
-        world, "a read of every region", limit, done -> readers.read(everyRegion(), true, done));
+    untilSuccess(world, "a read of every region", limit, this::readEveryRegion);
+  }
+
+  /** Tries once, through any gateway, and says whether that succeeded. */
+  public void readEveryRegion(Consumer<Boolean> onEnd) {
+    readers.read(everyRegion(), true, onEnd);
   }
 
   /** Waits for the writes whose gateways still owe an answer. */

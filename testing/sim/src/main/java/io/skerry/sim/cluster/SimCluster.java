@@ -142,7 +142,13 @@ public final class SimCluster {
         gateways.put(
             host.id(),
             new Gateway(
-                host, node, new ClusterReader(context, node.routes(), ReadSettings.tiny())));
+                host,
+                node,
+                new ClusterReader(
+                    context,
+                    node.routes(),
+                    ReadSettings.tiny(),
+                    node.controlLink()::complainOfSilence)));
         yield node;
       }
     };

@@ -103,7 +103,47 @@ final class NodeScenarios {
             OUTAGE,
             network,
             node -> network.isolate(List.of(node, victim("log"), victim("gateway")))));
+    for (int one = 0; one < ROLES.size(); one++) {
+      for (String other : ROLES.subList(one, ROLES.size())) {
+        all.addAll(cuttingOneLink(ROLES.get(one), other, network));
+      }
+    }
     return all;
+  }
+
+  /** Named as in {@code link-log-to-storage} for one way, and with {@code and} for both. */
+  private List<Scenario> cuttingOneLink(String one, String other, Partitions network) {
+    if (one.equals("gateway")) {
+      return List.of();
+    }
+    List<Scenario> all = new ArrayList<>();
+    all.add(cuttingOneLink(one, other, true, network));
+    all.add(cuttingOneLink(one, other, false, network));
+    if (!one.equals(other)) {
+      all.add(cuttingOneLink(other, one, false, network));
+    }
+    return all;
+  }
+
+  private Scenario cuttingOneLink(String from, String to, boolean bothWays, Partitions network) {
+    return cutting(
+        "link-" + from + (bothWays ? "-and" : "-to"),
+        to,
+        RESUMES_IN_10_S,
+        network,
+        receiver -> {
+          List<NodeProcess> senders =
+              from.equals(to)
+                  ? cluster.nodes(from).stream().filter(n -> !n.equals(receiver)).limit(1).toList()
+                  : List.of(victim(from));
+          network.cut(senders, List.of(receiver));
+          if (bothWays) {
+            network.cut(List.of(receiver), senders);
+          }
+          // A writer may succeed over other links, so only a cut that outlasts the limit shows one
+          // that is stuck.
+          Thread.sleep(Duration.ofSeconds(9));
+        });
   }
 
   private Scenario harming(String verb, String role, Expectation expectation, Harm harm) {
