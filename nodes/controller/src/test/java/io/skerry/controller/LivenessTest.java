@@ -39,6 +39,18 @@ final class LivenessTest {
         .containsExactly("s0", "s1", "s2");
   }
 
+  @Test
+  void aStandbyThatTakesOverAmidSilenceGivesEveryNodeTimeToBeHeard() {
+    run(10, "m0", "m1", "m2");
+    run(3 * Ticks.PER_SECOND);
+    liveness.doubtMassDeath();
+    run(2, "m1", "m2");
+    assertThat(nodes).allMatch(node -> liveness.alive(node.id()));
+
+    run(5 * Ticks.PER_SECOND, "m1", "m2");
+    assertThat(liveness.alive("s0")).isFalse();
+  }
+
   private void run(int count, String... heardMachines) {
     for (int i = 0; i < count; i++) {
       ticks.advance();

@@ -89,10 +89,14 @@ public final class Liveness {
   /**
    * Call on taking over. A standby that has lost most nodes was probably cut off itself, and its
    * claim got through with the first packets after that. So they get time to be heard again. One
-   * that is dead and refuses connections is still found at once.
+   * that is dead and refuses connections is still found at once. The overdue count as lost: only
+   * the silence of the others spares them, and that ends as the first of those are heard.
    */
   public void doubtMassDeath() {
-    List<Pulse> lost = pulses.values().stream().filter(pulse -> !pulse.alive).toList();
+    List<Pulse> lost =
+        pulses.values().stream()
+            .filter(pulse -> !pulse.alive || ticks.since(pulse.heardAt) > patience())
+            .toList();
     if (2 * lost.size() > pulses.size()) {
       for (Pulse pulse : lost) {
         pulse.excusedUntil = ticks.now() + MASS_SILENCE_FACTOR * timeoutTicks;
