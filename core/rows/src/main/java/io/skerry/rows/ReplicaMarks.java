@@ -17,6 +17,9 @@ public final class ReplicaMarks {
   /** No UTF-8 text has this byte, so one look clears an unmarked key. */
   private static final byte LAST = (byte) 0xFF;
 
+  /** A claim's mark ends in this instead, which is rare, and which the last release can print. */
+  private static final byte LAST_OF_CLAIM = 0;
+
   /** A longer name is hashed, so that a mark is never longer than the label that it replaces. */
   private static final int NAME_BYTES_MAX = 126;
 
@@ -32,10 +35,26 @@ public final class ReplicaMarks {
     return at + 3 + name.length();
   }
 
+  /**
+   * Writes the mark of a replica's <em>claims</em>, and returns where it ends. While the last
+   * release may read them, a pair's samples are stored with no mark. Each has an empty text at its
+   * time under this mark, which says whose it is, and which that release's PromQL passes over.
+   */
+  public static int putClaim(Slice replica, byte[] out, int at) {
+    int end = put(replica, out, at);
+    out[end - 1] = LAST_OF_CLAIM;
+    return end;
+  }
+
+  /** Whether a mark, which may be empty, is that of claims. */
+  public static boolean isClaim(Slice mark) {
+    return mark.length() > 0 && mark.array()[mark.end() - 1] == LAST_OF_CLAIM;
+  }
+
   /** The length of a key without its mark, if it has one. That much names the series. */
   public static int seriesLength(byte[] key, int offset, int length) {
     int end = offset + length;
-    if (length == 0 || key[end - 1] != LAST) {
+    if (length == 0 || (key[end - 1] != LAST && key[end - 1] != LAST_OF_CLAIM)) {
       return length;
     }
     int label = offset;

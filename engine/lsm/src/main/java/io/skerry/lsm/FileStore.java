@@ -8,7 +8,6 @@ import io.skerry.lsm.cache.DiskCache;
 import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.scan.ErasingSource;
-import io.skerry.lsm.scan.Twins;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Schema;
 import io.skerry.series.ScanGuard;
@@ -76,8 +75,8 @@ public final class FileStore {
   }
 
   /**
-   * Writes a file of voids over the {@link Twins} that deletes would uncover, if there are any. It
-   * must follow the region's other files. Blocks.
+   * Writes a file of voids over the {@link io.skerry.lsm.scan.Twins} that deletes would uncover, if
+   * there are any. It must follow the region's other files. Blocks.
    *
    * @param erasures as they are before the deletes
    */
@@ -87,15 +86,16 @@ public final class FileStore {
     RegionView view =
         new RegionView(files, regionFiles, List.of(), Long.MIN_VALUE, erasures, () -> {});
     WriteBuffer voids = new WriteBuffer();
-    Double value = Double.longBitsToDouble(Twins.VOID_BITS);
     try {
       for (Deletion deletion : deletions) {
         for (Selection selection : deletion.compile()) {
           view.twinsOutside(
               selection,
-              (metric, key, nanos) ->
+              (metric, key, nanos, bits) ->
                   voids.append(
-                      new BatchBuilder().row(Schema.of(metric), key, nanos, value).build()));
+                      new BatchBuilder()
+                          .row(Schema.of(metric), key, nanos, Double.longBitsToDouble(bits))
+                          .build()));
         }
       }
     } catch (UncheckedIOException e) {

@@ -33,12 +33,16 @@ final class PairModel {
   private final Random random;
   private final Writer writer;
 
-  /** Writes both replicas' samples. */
-  PairModel(Random random, Writer writer) {
+  /** Writes both replicas' samples. With claims, two of the same time share one place. */
+  PairModel(Random random, boolean withClaims, Writer writer) {
     this.random = random;
     this.writer = writer;
     scrape("a", first, 0);
-    scrape("b", second, List.of(0, 0, 3, -3, 7, -7).get(random.nextInt(6)) * SECOND);
+    long offset = List.of(0, 0, 3, -3, 7, -7).get(random.nextInt(6)) * SECOND;
+    scrape("b", second, offset);
+    if (withClaims && offset == 0) {
+      first.replaceAll(second::getOrDefault);
+    }
   }
 
   private void scrape(String replica, Map<Integer, Point> copy, long offset) {

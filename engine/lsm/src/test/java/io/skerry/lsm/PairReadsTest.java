@@ -34,12 +34,16 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An HA pair's copies are read as one series, with each scrape once. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class PairReadsTest {
   private static final long SECOND = 1_000_000_000L;
   private static final double STALE = Double.longBitsToDouble(Points.STALE_BITS);
@@ -61,6 +65,9 @@ final class PairReadsTest {
           return 500;
         }
       };
+
+  /** Whether samples are stored as they are before an upgrade is finalized. */
+  @Parameter boolean withClaims;
 
   private final FileStore store = new Fixtures().start(LsmSettings.defaults());
   private final List<FileInfo> files = new ArrayList<>();
@@ -204,6 +211,7 @@ final class PairReadsTest {
   void aReplicasVoidInALaterFileReplacesNothing() throws IOException {
     write("", 0, 2);
     flush();
+    withClaims = false;
     write("a", 0, Double.longBitsToDouble(Twins.VOID_BITS));
     flush();
     assertThat(shown()).isEqualTo(Map.of(0L, 2.0));
@@ -220,7 +228,8 @@ final class PairReadsTest {
   void aGaugeWithBlipsCorrectionsAndDeletesAgreesWithAPlainModel(long seed) throws IOException {
     Random random = new Random(seed);
     PairModel model =
-        new PairModel(random, (replica, nanos, value) -> writeAt(METER, replica, nanos, value));
+        new PairModel(
+            random, withClaims, (replica, nanos, value) -> writeAt(METER, replica, nanos, value));
     flush();
     for (int step = 0; step < 12; step++) {
       NavigableMap<Long, Double> before = shown();
@@ -291,10 +300,10 @@ final class PairReadsTest {
     for (int scrape = 0; scrape < 11; scrape++) {
       String text = Integer.toString(scrape % 10).repeat(70_000);
       if (scrape != 5) {
-        batch.row(Schema.of("kw"), keyOf(METER, "a"), 15 * SECOND * scrape, text);
+        writeAt(METER, "a", 15 * SECOND * scrape, text);
       }
       if (scrape != 4 && scrape != 6) {
-        batch.row(Schema.of("kw"), keyOf(METER, "b"), (15L * scrape + 1) * SECOND, text);
+        writeAt(METER, "b", (15L * scrape + 1) * SECOND, text);
       }
     }
     var range = new Selection(List.of(), 70 * SECOND, 80 * SECOND, Selection.Need.ALL_POINTS);
@@ -392,9 +401,83 @@ final class PairReadsTest {
       } else {
         write("a", 15 * scrape, scrape);
       }
-      write("b", 15 * scrape + 3, scrape);
+      if (scrape >= 5 || !withClaims) {
+        write("b", 15 * scrape + 3, scrape);
+      }
     }
     assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5})
+  void scrapesThroughOldGatewaysHideNoneThroughANewOne(int gateways) {
+    withClaims = true;
+    for (int scrape = 0; scrape < 40; scrape++) {
+      write(scrape % gateways == 0 ? "a" : "", 15 * scrape, scrape);
+    }
+    assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(40));
+  }
+
+  /** The replicas' gateways learn of it apart, and each replica sends its last scrapes again. */
+  @ParameterizedTest
+  @CsvSource({"20, 22, 3", "22, 20, 3", "20, 22, 0", "22, 20, -3"})
+  void eachScrapeShowsOnceAcrossTheEndOfAnUpgrade(int aFrom, int bFrom, int offset)
+      throws IOException {
+    for (int scrape = 0; scrape < 40; scrape++) {
+      for (String replica : List.of("a", "b")) {
+        int from = replica.equals("a") ? aFrom : bFrom;
+        withClaims = scrape < from;
+        for (int sent = scrape == from ? scrape - 2 : scrape; sent <= scrape; sent++) {
+          if (replica.equals("b") || sent % 13 != 5) {
+            write(replica, 15 * sent + (replica.equals("b") ? offset : 0), sent);
+          }
+        }
+      }
+      if (scrape % 7 == 0) {
+        flush();
+      }
+    }
+    flush();
+    assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(40));
+    merge(0);
+    assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(40));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPurgeErasesATwinButNotALaterWriteInItsPlace(boolean writtenAgain) throws IOException {
+    for (int scrape = 0; scrape < 3; scrape++) {
+      write("a", 15 * scrape, scrape);
+      write("b", 15 * scrape + 3, scrape);
+    }
+    write(Map.of("device", "other"), "", -100, 0);
+    flush();
+    delete(0, 30 * SECOND);
+    if (writtenAgain) {
+      write("", 33, 7);
+      flush();
+    }
+    while (true) {
+      TwinPurge twins = new TwinPurge(List.copyOf(files), tombstones.list());
+      List<FileInfo> group = store.firstWith(twins);
+      if (group.isEmpty()) {
+        break;
+      }
+      merge(files.indexOf(group.getFirst()), files.indexOf(group.getLast()) + 1, twins);
+    }
+    merge(0);
+    Set<String> devices = new TreeSet<>();
+    view().labelValues("device", Selection.of(), ScanGuard.NONE, LabelSink.of(devices::add));
+    assertThat(devices.contains("m1")).isEqualTo(writtenAgain);
+    assertThat(read(view(), Selection.of(), SMALL).get(nameOf("m1")))
+        .isEqualTo(writtenAgain ? Map.of(33 * SECOND, 7.0) : null);
+  }
+
+  @Test
+  void claimsThatWerePartedFromTheirSamplesListNoSeries() {
+    withClaims = true;
+    batch.row(Schema.of("kw"), keyOf(METER, "a"), 0, "");
+    assertThat(read(view(), Selection.of().withNeed(Selection.Need.LABELS), SMALL)).isEmpty();
   }
 
   @Test
@@ -489,18 +572,27 @@ final class PairReadsTest {
     writeAt(labels, replica, second * SECOND, value);
   }
 
-  private void writeAt(Map<String, String> labels, String replica, long nanos, double value) {
-    batch.row(Schema.of("kw"), keyOf(labels, replica), nanos, value);
+  private void writeAt(Map<String, String> labels, String replica, long nanos, Object value) {
+    if (withClaims && !replica.isEmpty()) {
+      batch.row(Schema.of("kw"), keyOf(labels, ""), nanos, value);
+      batch.row(Schema.of("kw"), keyOf(labels, replica), nanos, "");
+    } else {
+      batch.row(Schema.of("kw"), keyOf(labels, replica), nanos, value);
+    }
   }
 
-  private static Slice keyOf(Map<String, String> labels, String replica) {
+  private Slice keyOf(Map<String, String> labels, String replica) {
     Slice key = Keys.encode(labels);
     if (replica.isEmpty()) {
       return key;
     }
     byte[] marked = Arrays.copyOf(key.toArray(), key.length() + 16);
-    return new Slice(
-        marked, 0, ReplicaMarks.put(Slice.of(replica.getBytes(UTF_8)), marked, key.length()));
+    Slice name = Slice.of(replica.getBytes(UTF_8));
+    int end =
+        withClaims
+            ? ReplicaMarks.putClaim(name, marked, key.length())
+            : ReplicaMarks.put(name, marked, key.length());
+    return new Slice(marked, 0, end);
   }
 
   private static Deletion deletionOf(long minNanos, long maxNanos) {

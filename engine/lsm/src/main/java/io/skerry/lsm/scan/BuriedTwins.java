@@ -77,12 +77,27 @@ public final class BuriedTwins {
         long nanos = points.timestamps()[at];
         // A void with an unmarked point at its time is a correction's.
         if (ReplicaChoice.isVoid(points, at) && copies.holding(Slice.EMPTY, nanos).isEmpty()) {
-          Copy key = new Copy(series.metric(), Copies.keyOf(series, mark));
-          for (Copies.Piece piece : copies.holding(mark, nanos)) {
-            ofFile.apply(piece).times.computeIfAbsent(key, _ -> new HashSet<>()).add(nanos);
-          }
+          bury(series, copies, mark, nanos, ofFile);
         }
       }
+    }
+    for (Map.Entry<Slice, long[]> claims : copies.withdrawnAround(edge).entrySet()) {
+      for (long nanos : claims.getValue()) {
+        bury(series, copies, Slice.EMPTY, nanos, ofFile);
+        bury(series, copies, claims.getKey(), nanos, ofFile);
+      }
+    }
+  }
+
+  private static void bury(
+      SeriesKey series,
+      Copies copies,
+      Slice mark,
+      long nanos,
+      Function<Copies.Piece, BuriedTwins> ofFile) {
+    Copy key = new Copy(series.metric(), Copies.keyOf(series, mark));
+    for (Copies.Piece piece : copies.holding(mark, nanos)) {
+      ofFile.apply(piece).times.computeIfAbsent(key, _ -> new HashSet<>()).add(nanos);
     }
   }
 

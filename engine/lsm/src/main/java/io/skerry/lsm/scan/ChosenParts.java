@@ -7,6 +7,7 @@ import io.skerry.series.ScanGuard;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * The {@linkplain ReplicaChoice choice} among a series' copies, within a range of time. Of copies
@@ -60,6 +61,7 @@ final class ChosenParts implements Parts {
   }
 
   private final List<Copy> copies;
+  private final Function<List<Points>, Points> choice;
   private final long minNanos;
   private final long maxNanos;
   private final ScanGuard guard;
@@ -72,9 +74,14 @@ final class ChosenParts implements Parts {
   private long throughNanos;
   private boolean begun;
 
-  /** The first copy is the unmarked one, and the rest are in the order of preference. */
-  ChosenParts(List<Parts> copies, long minNanos, long maxNanos, ScanGuard guard) {
+  ChosenParts(
+      List<Parts> copies,
+      Function<List<Points>, Points> choice,
+      long minNanos,
+      long maxNanos,
+      ScanGuard guard) {
     this.copies = copies.stream().map(Copy::new).toList();
+    this.choice = choice;
     this.minNanos = minNanos;
     this.maxNanos = maxNanos;
     this.guard = guard;
@@ -111,8 +118,7 @@ final class ChosenParts implements Parts {
       behind = furthestBehind();
     }
     throughNanos = behind.map(copy -> Math.min(maxNanos, copy.judgedNanos())).orElse(maxNanos);
-    List<Points> held = copies.stream().map(copy -> copy.held).toList();
-    chosen = ReplicaChoice.of(held.getFirst(), held.subList(1, held.size()));
+    chosen = choice.apply(copies.stream().map(copy -> copy.held).toList());
     nextChosen = 0;
     while (nextChosen < chosen.size() && chosen.timestamps()[nextChosen] < fromNanos) {
       nextChosen++;

@@ -2,12 +2,14 @@ package io.skerry.lsm.scan;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,16 @@ final class Copies {
     boolean isMarked() {
       return mark.length() > 0;
     }
+
+    boolean isClaim() {
+      return ReplicaMarks.isClaim(mark);
+    }
   }
+
+  /** The unmarked copy, the claimed ones, and the marked ones, each in the order of preference. */
+  private static final Comparator<Slice> ORDER =
+      Comparator.comparing((Slice mark) -> mark.length() > 0 && !ReplicaMarks.isClaim(mark))
+          .thenComparing(Slice::compare);
 
   private final List<Piece> pieces;
   private final boolean mixed;
@@ -39,8 +50,13 @@ final class Copies {
   private final Margins margins;
   private final Function<List<Stretch>, Parts> reader;
 
-  /** The unmarked one first, even if it is empty, and then in the order of preference. */
-  private final NavigableMap<Slice, List<Stretch>> byMark = new TreeMap<>(Slice::compare);
+  /** The unmarked one is there even if it is empty. */
+  private final NavigableMap<Slice, List<Stretch>> byMark = new TreeMap<>(ORDER);
+
+  /** The claims as they are stored. {@link #byMark} has the points that they claim. */
+  private final Map<Slice, List<Stretch>> storedClaims = new TreeMap<>(ORDER);
+
+  private final Claims claims;
 
   /** The pieces come oldest write first. */
   Copies(
@@ -49,10 +65,20 @@ final class Copies {
     this.guard = guard;
     this.margins = margins;
     this.reader = reader;
-    mixed = pieces.stream().map(Piece::isMarked).distinct().count() > 1;
-    byMark.put(Slice.EMPTY, new ArrayList<>());
+    mixed =
+        pieces.stream().filter(piece -> !piece.isClaim()).map(Piece::isMarked).distinct().count()
+            > 1;
+    List<Stretch> unmarked = new ArrayList<>();
+    byMark.put(Slice.EMPTY, unmarked);
     for (Piece piece : pieces) {
-      byMark.computeIfAbsent(piece.mark, _ -> new ArrayList<>()).addAll(surviving(piece));
+      (piece.isClaim() ? storedClaims : byMark)
+          .computeIfAbsent(piece.mark, _ -> new ArrayList<>())
+          .addAll(surviving(piece));
+    }
+    claims = new Claims(unmarked, storedClaims, guard);
+    if (!storedClaims.isEmpty()) {
+      byMark.put(Slice.EMPTY, claims.unclaimed());
+      storedClaims.keySet().forEach(mark -> byMark.put(mark, claims.claimedBy(mark)));
     }
   }
 
@@ -86,17 +112,42 @@ final class Copies {
       return reader.apply(Stretch.within(byMark.firstEntry().getValue(), minNanos, maxNanos));
     }
     // Among three, or beside corrections, a point's shown neighbours may be many samples away.
-    long whole =
-        mixed || byMark.values().stream().filter(copy -> !copy.isEmpty()).count() > 2
-            ? ReplicaChoice.REACH_NANOS
-            : 0;
+    long replicas =
+        byMark.tailMap(Slice.EMPTY, false).values().stream()
+            .filter(copy -> !copy.isEmpty())
+            .count();
+    long whole = mixed || replicas > 2 ? ReplicaChoice.REACH_NANOS : 0;
     long from = ReplicaChoice.before(minNanos, whole);
     long to = ReplicaChoice.after(maxNanos, whole);
-    List<Parts> copies =
-        byMark.values().stream()
-            .map(copy -> reader.apply(margins.narrow(copy, from, to, reachNanos - whole)))
-            .toList();
-    return new ChosenParts(copies, minNanos, maxNanos, guard);
+    List<Parts> copies = new ArrayList<>();
+    byMark.forEach(
+        (mark, copy) ->
+            // Unclaimed points bear only on marked ones.
+            copies.add(
+                reader.apply(
+                    mark.length() == 0 && !mixed
+                        ? Stretch.within(copy, from, to)
+                        : margins.narrow(copy, from, to, reachNanos - whole))));
+    return new ChosenParts(copies, this::choose, minNanos, maxNanos, guard);
+  }
+
+  /** What shows of each copy's points, which come in the order of {@link #around}. */
+  Points choose(List<Points> held) {
+    int marked = 1 + storedClaims.size();
+    return ReplicaChoice.of(
+        held.getFirst(), held.subList(1, marked), held.subList(marked, held.size()));
+  }
+
+  /** The times beside another at which a delete has withdrawn a sample, by the claim's mark. */
+  Map<Slice, long[]> withdrawnAround(long nanos) {
+    Map<Slice, long[]> found = new LinkedHashMap<>();
+    storedClaims.forEach(
+        (mark, stored) ->
+            found.put(
+                mark,
+                claims.withdrawn(
+                    margins.narrow(stored, nanos, nanos, ReplicaChoice.SLOW_REACH_NANOS))));
+    return found;
   }
 
   /** Whether a replica has a sample in the range with no other of its own within reach. */
@@ -193,11 +244,11 @@ final class Copies {
 
   /** The pieces that may replace some of this one's points, though they have another key. */
   List<Piece> rivalsOf(Piece piece) {
-    if (!mixed) {
+    if (!mixed || piece.isClaim()) {
       return List.of();
     }
     return pieces.stream()
-        .filter(other -> other.isMarked() != piece.isMarked())
+        .filter(other -> !other.isClaim() && other.isMarked() != piece.isMarked())
         .filter(
             other ->
                 other.source > piece.source

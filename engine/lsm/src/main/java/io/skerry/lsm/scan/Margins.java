@@ -4,6 +4,7 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.rows.Values;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
 
@@ -14,6 +15,9 @@ import java.util.function.LongBinaryOperator;
 final class Margins {
   /** A margin is looked through in slices that weigh no more than this. */
   private static final int WEIGHT_MAX = 1 << 13;
+
+  /** A buffer finds all of a slice's rows before it weighs them, so slices start small. */
+  private static final long FIRST_STEP_NANOS = Duration.ofMinutes(2).toNanos();
 
   private static final long TOO_HEAVY = -1;
 
@@ -36,7 +40,7 @@ final class Margins {
   /** Widens a margin until it has enough samples. A slice that proves too heavy is halved. */
   private static long width(long widest, LongBinaryOperator samplesAtDistances) {
     long width = 0;
-    long step = widest;
+    long step = FIRST_STEP_NANOS;
     for (long samples = 0; width < widest && samples < ReplicaChoice.REACH_SAMPLES; ) {
       step = Math.min(step, widest - width);
       long found = samplesAtDistances.applyAsLong(width + 1, width + step);

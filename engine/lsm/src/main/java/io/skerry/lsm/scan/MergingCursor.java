@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Values;
 import io.skerry.series.Points;
 import io.skerry.series.Reservation;
@@ -272,10 +273,20 @@ public final class MergingCursor implements SeriesCursor {
       case ALL_POINTS -> loadAll(series, guard.partPoints());
       case LATEST_NUMBER -> loadLatest(series);
       case LABELS -> {
-        return true;
+        return amongCopies == null || !hasOnlyClaims(series);
       }
     }
     return points.size() > 0;
+  }
+
+  /** The last release may have split its samples off into another region, which lists it. */
+  private boolean hasOnlyClaims(int series) {
+    for (int piece = pieces.newest(series); piece != Pieces.NONE; piece = pieces.earlier(piece)) {
+      if (!ReplicaMarks.isClaim(batches.mark(pieceMarks.get(piece - 1)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void listChain(int series) {

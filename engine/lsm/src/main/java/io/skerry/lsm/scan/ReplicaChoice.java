@@ -36,12 +36,17 @@ final class ReplicaChoice {
   private ReplicaChoice() {}
 
   /**
-   * Chooses among copies.
+   * Chooses among copies, which come in the order of preference.
    *
-   * @param withVoids what was written with no replica, all of which is shown
-   * @param copies the replicas' points, in the order of preference
+   * @param unclaimed what was written with no replica, all of which is shown
+   * @param claimed the replicas' points that were stored with {@link Claims}. The unclaimed hide
+   *     none of them, since they may be the same replica's other scrapes, through an old gateway.
    */
-  static Points of(Points withVoids, List<Points> copies) {
+  static Points of(Points unclaimed, List<Points> claimed, List<Points> marked) {
+    return of(union(unclaimed, of(new Points(), claimed)), marked);
+  }
+
+  private static Points of(Points withVoids, List<Points> copies) {
     Points unmarked = corrected(withVoids, copies);
     List<Points> sent = copies.stream().map(copy -> corrected(copy, List.of(unmarked))).toList();
     Points shown = samplesOf(unmarked);

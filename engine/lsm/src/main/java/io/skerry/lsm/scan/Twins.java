@@ -3,9 +3,11 @@ package io.skerry.lsm.scan;
 import static io.skerry.lsm.scan.ReplicaChoice.firstFrom;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +22,10 @@ public final class Twins {
   /** A NaN that no arithmetic gives. It is a void only in a series that has copies. */
   public static final long VOID_BITS = 0x7ff0_0000_766f_6964L;
 
-  /** Receives twins. */
+  /** Receives the points to write over twins. */
   @FunctionalInterface
   public interface Sink {
-    void accept(String metric, Slice markedKey, long nanos);
+    void accept(String metric, Slice storedKey, long nanos, long floatBits);
   }
 
   private Twins() {}
@@ -44,9 +46,7 @@ public final class Twins {
           false,
           (key, copies) -> {
             Map<Slice, Points> held = copies.around(edge);
-            List<Points> all = List.copyOf(held.values());
-            Points shown = ReplicaChoice.of(all.getFirst(), all.subList(1, all.size()));
-            shown = ReplicaChoice.samplesOf(shown);
+            Points shown = ReplicaChoice.samplesOf(copies.choose(List.copyOf(held.values())));
             int outermost = atStart ? firstFrom(shown, edge) : lastUpTo(shown, edge);
             if (outermost < 0 || outermost == shown.size() || !has(deleted, shown, outermost)) {
               return;
@@ -57,11 +57,19 @@ public final class Twins {
               if (twin >= 0
                   && !has(deleted, samples, twin)
                   && nearest(shown, samples.timestamps()[twin], true) == outermost) {
-                sink.accept(
-                    key.metric(), Copies.keyOf(key, copy.getKey()), samples.timestamps()[twin]);
+                cover(key, copy.getKey(), samples.timestamps()[twin], sink);
               }
             }
           });
+    }
+  }
+
+  private static void cover(SeriesKey series, Slice mark, long nanos, Sink sink) {
+    if (ReplicaMarks.isClaim(mark)) {
+      sink.accept(series.metric(), Copies.keyOf(series, Slice.EMPTY), nanos, Points.STALE_BITS);
+      sink.accept(series.metric(), Copies.keyOf(series, mark), nanos, Points.STALE_BITS);
+    } else {
+      sink.accept(series.metric(), Copies.keyOf(series, mark), nanos, VOID_BITS);
     }
   }
 

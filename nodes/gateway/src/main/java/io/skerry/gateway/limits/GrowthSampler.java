@@ -132,7 +132,7 @@ final class GrowthSampler {
         Slice.of(Growth.keyOf(rows, row).toArray()),
         Rows.timestamp(rows.bodies(), body),
         values.next() == Values.STRING,
-        names.size(),
+        rows.isClaim(row) ? 0 : names.size(),
         host);
   }
 

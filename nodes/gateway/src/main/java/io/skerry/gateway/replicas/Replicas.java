@@ -10,6 +10,7 @@ import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
+import io.skerry.rows.Values;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -51,7 +52,8 @@ public final class Replicas {
 
   /**
    * The same rows, with a mark in place of the label. Until the format level allows marks, the
-   * label is only taken off, so both replicas' samples go into the one series.
+   * label is only taken off, and each row is followed by its {@linkplain ReplicaMarks#putClaim
+   * claim}.
    */
   public static RoutedRows mark(
       RoutedRows rows, String label, int formatLevel, Partitioner partitioner) {
@@ -64,31 +66,53 @@ public final class Replicas {
     RoutedRows.Builder marked = new RoutedRows.Builder(partitioner);
     int[] values = Arrays.stream(rows.schemas()).mapToInt(Schema::size).toArray();
     for (int row = 0; row < rows.count(); row++) {
+      Schema schema = rows.schema(row);
+      int count = values[rows.schemaIndexes()[row]];
       int body = rows.offsets()[row];
       int found = find(rows, row, name);
       byte[] out = marked.reserve(rows.bytes(row));
       if (found == NONE) {
         copy(bodies, body, rows.offsets()[row + 1], out, marked.end());
-      } else {
-        int value = Keys.textEnd(bodies, found);
-        int valueStart = Keys.textStart(bodies, value);
-        int valueEnd = Keys.textEnd(bodies, value);
-        int keyEnd = Rows.valuesOffset(bodies, body);
-        int at = copy(bodies, valueEnd, keyEnd, out, copy(bodies, body, found, out, marked.end()));
-        if (formatLevel >= MARK_LEVEL) {
-          at = ReplicaMarks.put(new Slice(bodies, valueStart, valueEnd - valueStart), out, at);
-        }
-        copy(bodies, keyEnd, rows.offsets()[row + 1], out, at);
-        Rows.putHeader(
-            out,
-            marked.end(),
-            at - Rows.keyOffset(marked.end()),
-            Rows.valuesLength(bodies, body),
-            Rows.timestamp(bodies, body));
+        marked.add(schema, count, 0);
+        continue;
       }
-      marked.add(rows.schema(row), values[rows.schemaIndexes()[row]], 0);
+      int at = copyWithoutLabel(bodies, body, found, out, marked.end());
+      if (formatLevel >= MARK_LEVEL) {
+        at = ReplicaMarks.put(valueOf(bodies, found), out, at);
+      }
+      int end = copy(bodies, Rows.valuesOffset(bodies, body), rows.offsets()[row + 1], out, at);
+      putHeader(out, marked.end(), at, end, Rows.timestamp(bodies, body));
+      marked.add(schema, count, 0);
+      if (formatLevel < MARK_LEVEL) {
+        out = marked.reserve(rows.bytes(row) + Values.MAX_NUMBER_BYTES);
+        at = copyWithoutLabel(bodies, body, found, out, marked.end());
+        at = ReplicaMarks.putClaim(valueOf(bodies, found), out, at);
+        end = at;
+        for (int value = 0; value < count; value++) {
+          end = Values.putStringHead(out, end, 0);
+        }
+        putHeader(out, marked.end(), at, end, Rows.timestamp(bodies, body));
+        marked.add(schema, 0, 0);
+      }
     }
     return marked.build();
+  }
+
+  /** Copies a body up to the end of its key, but for one label, and returns where that ends. */
+  private static int copyWithoutLabel(byte[] bodies, int body, int label, byte[] out, int at) {
+    int labelEnd = valueOf(bodies, label).end();
+    int keyEnd = Rows.valuesOffset(bodies, body);
+    return copy(bodies, labelEnd, keyEnd, out, copy(bodies, body, label, out, at));
+  }
+
+  private static Slice valueOf(byte[] bodies, int label) {
+    int value = Keys.textEnd(bodies, label);
+    int start = Keys.textStart(bodies, value);
+    return new Slice(bodies, start, Keys.textEnd(bodies, value) - start);
+  }
+
+  private static void putHeader(byte[] out, int body, int keyEnd, int end, long nanos) {
+    Rows.putHeader(out, body, keyEnd - Rows.keyOffset(body), end - keyEnd, nanos);
   }
 
   /** Where a row's label of this name starts. */

@@ -10,6 +10,7 @@ import io.skerry.rows.Partitioner;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
+import io.skerry.rows.Values;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -45,11 +46,27 @@ final class ReplicasTest {
   }
 
   @Test
-  void whileTheLastReleaseMayReadThemAllRowsGoIntoTheOneSeries() {
+  void whileTheLastReleaseMayReadThemAllSamplesGoIntoTheOneSeriesEachWithAClaim() {
     Partitioner partitioner = new Partitioner(16, List.of());
-    assertThat(keys(Replicas.mark(rows(partitioner), "r", 2, partitioner)))
-        .hasSize(REPLICAS.size())
-        .containsOnly(Keys.encode(SERIES));
+    RoutedRows sent = rows(partitioner);
+    RoutedRows stored = Replicas.mark(sent, "r", 2, partitioner);
+
+    assertThat(stored.points()).isEqualTo(REPLICAS.size());
+    assertThat(stored.partitions()).containsOnly(partitioner.partitionOf(Keys.encode(SERIES)));
+    List<Slice> keys = keys(stored);
+    assertThat(keys).map(ReplicaMarks::seriesOf).containsOnly(Keys.encode(SERIES));
+    assertThat(keys.stream().distinct()).hasSize(REPLICAS.size());
+    int next = 0;
+    for (int row = 0; row < sent.count(); row++) {
+      assertThat(keys.get(next)).isEqualTo(Keys.encode(SERIES));
+      assertThat(values(stored, next++)).isEqualTo(values(sent, row));
+      if (!REPLICAS.get(row).isEmpty()) {
+        assertThat(stored.isClaim(next)).isTrue();
+        assertThat(Rows.timestamp(stored.bodies(), stored.offsets()[next])).isEqualTo(row);
+        assertThat(values(stored, next++)).containsExactly(Values.STRING << 3);
+      }
+    }
+    assertThat(stored.count()).isEqualTo(next);
   }
 
   @ParameterizedTest

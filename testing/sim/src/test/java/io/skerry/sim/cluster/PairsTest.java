@@ -37,14 +37,22 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each scrape that either replica had acknowledged shows once, through crashes and a split. */
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 final class PairsTest {
   private static final Duration PATIENCE = ofSeconds(60);
   private static final int DEVICES = 16;
   private static final int SCRAPES = 60;
+
+  /** The one at which the gateways write. */
+  @Parameter int formatLevel;
 
   private final Set<Integer> acknowledged = new TreeSet<>();
   private SimCluster cluster;
@@ -153,6 +161,58 @@ final class PairsTest {
     assertThat(labels()).noneMatch(label -> label.startsWith("m"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesGoOnWhileGatewaysAreCutFromEachOtherOrTheControllerIsIsolated(boolean controller) {
+    startSplit();
+    if (controller) {
+      world.network().isolate(world.hosts(Role.CONTROLLER).getFirst().id());
+    } else {
+      world.network().cut(gateway(0).id(), gateway(1).id());
+      world.network().cut(gateway(1).id(), gateway(0).id());
+    }
+    for (int scrape = 0; scrape < 20; scrape++) {
+      // The replicas change gateways at each scrape.
+      assertThatItIsStoredAtOnce(gateway(scrape % 2), 0, scrape);
+      assertThatItIsStoredAtOnce(gateway(1 - scrape % 2), 1, scrape);
+      world.runFor(ofSeconds(15));
+    }
+    assertThat(read().values()).hasSize(DEVICES).containsOnly(upTo(20));
+  }
+
+  @Test
+  void aDeadGatewayCostsNoWait() {
+    startSplit();
+    assertThatItIsStoredAtOnce(gateway(0), 0, 0);
+    gateway(0).kill();
+    for (int scrape = 0; scrape < 12; scrape++) {
+      assertThatItIsStoredAtOnce(gateway(1), 1, scrape);
+      world.runFor(ofSeconds(1));
+    }
+    assertThat(read().values()).hasSize(DEVICES).containsOnly(upTo(12));
+  }
+
+  private void assertThatItIsStoredAtOnce(SimHost gateway, int replica, int scrape) {
+    List<WriteResult> results = new ArrayList<>();
+    send(gateway, "m", replica, scrape, results::add);
+    world.runFor(Duration.ofMillis(50));
+    assertThat(results).as("scrape %d", scrape).containsExactly(new WriteResult.Stored());
+  }
+
+  private static List<Integer> upTo(int end) {
+    return IntStream.range(0, end).boxed().toList();
+  }
+
+  private SimHost gateway(int number) {
+    return world.hosts(Role.GATEWAY).get(number);
+  }
+
+  private void startSplit() {
+    start(1);
+    call(new AdminRequest.Split(0));
+    world.runFor(ofSeconds(15));
+  }
+
   private void start(long seed) {
     cluster =
         new SimCluster(seed, new Shape(3, 2, 2, 1, 2, 1, 0, 4 << 20, 0), LogSettings.defaults());
@@ -166,24 +226,29 @@ final class PairsTest {
   }
 
   private void send(String fleet, int replica, int scrape) {
+    send(
+        gateway(replica),
+        fleet,
+        replica,
+        scrape,
+        result -> {
+          if (result instanceof WriteResult.Stored) {
+            acknowledged.add(scrape);
+          }
+        });
+  }
+
+  private void send(
+      SimHost host, String fleet, int replica, int scrape, Consumer<WriteResult> onResult) {
     BatchBuilder batch = new BatchBuilder();
     long nanos = ofSeconds(15L * scrape + 3L * replica).toNanos();
     for (int device = 0; device < DEVICES; device++) {
       batch.point("kwh", Map.of("d", fleet + device, "replica", "r" + replica), nanos, scrape);
     }
-    SimHost host = world.hosts(Role.GATEWAY).get(replica);
     GatewayNode gateway = (GatewayNode) cluster.node(host);
     RoutedRows sent = RoutedRows.of(batch.build(), gateway.partitioner());
-    RoutedRows rows = Replicas.mark(sent, "replica", 3, gateway.partitioner());
-    host.post(
-        () ->
-            gateway.write(
-                rows,
-                result -> {
-                  if (result instanceof WriteResult.Stored) {
-                    acknowledged.add(scrape);
-                  }
-                }));
+    RoutedRows rows = Replicas.mark(sent, "replica", formatLevel, gateway.partitioner());
+    host.post(() -> gateway.write(rows, onResult::accept));
   }
 
   private void call(AdminRequest request) {
