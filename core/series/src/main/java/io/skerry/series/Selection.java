@@ -8,8 +8,10 @@ import java.util.List;
  * @param matchers all must hold; may be empty, which selects everything
  * @param minNanos inclusive
  * @param maxNanos inclusive
+ * @param ofCounters whether the reader takes every fall of a value for a reset
  */
-public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Need need) {
+public record Selection(
+    List<Matcher> matchers, long minNanos, long maxNanos, Need need, boolean ofCounters) {
   /** How much of each series the reader needs. A store may always return more of the range. */
   public enum Need {
     /** Every point in the range. */
@@ -24,17 +26,29 @@ public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Ne
     matchers = List.copyOf(matchers);
   }
 
+  public Selection(List<Matcher> matchers, long minNanos, long maxNanos, Need need) {
+    this(matchers, minNanos, maxNanos, need, false);
+  }
+
   /** Every point ever written to the matching series. */
   public static Selection of(Matcher... matchers) {
     return new Selection(List.of(matchers), Long.MIN_VALUE, Long.MAX_VALUE, Need.ALL_POINTS);
   }
 
   public Selection withMatchers(List<Matcher> others) {
-    return new Selection(others, minNanos, maxNanos, need);
+    return new Selection(others, minNanos, maxNanos, need, ofCounters);
   }
 
   public Selection withNeed(Need newNeed) {
-    return new Selection(matchers, minNanos, maxNanos, newNeed);
+    return new Selection(matchers, minNanos, maxNanos, newNeed, ofCounters);
+  }
+
+  public Selection from(long newMinNanos) {
+    return new Selection(matchers, newMinNanos, maxNanos, need, ofCounters);
+  }
+
+  public Selection asCounters() {
+    return new Selection(matchers, minNanos, maxNanos, need, true);
   }
 
   /** Whether the matchers on {@code __name__} accept this metric name. */

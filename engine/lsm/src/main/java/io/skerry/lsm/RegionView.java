@@ -52,9 +52,7 @@ record RegionView(
   }
 
   private Selection retained(Selection asked) {
-    return asked.minNanos() >= retainFromNanos
-        ? asked
-        : new Selection(asked.matchers(), retainFromNanos, asked.maxNanos(), asked.need());
+    return asked.minNanos() >= retainFromNanos ? asked : asked.from(retainFromNanos);
   }
 
   @Override

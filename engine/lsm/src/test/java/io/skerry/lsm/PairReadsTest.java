@@ -86,7 +86,10 @@ final class PairReadsTest {
     "3600, -1500",
     "7200, 2400",
     "7200, -3000",
-    "86400, 36000"
+    "86400, 36000",
+    "172800, 80000",
+    "604800, -3600",
+    "2592000, 86400"
   })
   void eachScrapeThatEitherTookShowsOnce(int interval, int offset) {
     Set<Integer> missedByA = Set.of(3, 6, 7, 8, 15, 16, 17, 18, 19);
@@ -112,6 +115,45 @@ final class PairReadsTest {
       write("b", second + 2 + skew, 1000 + second + 2);
     }
     assertThat(List.copyOf(shown().values())).isSorted().hasSizeBetween(38, 42);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 5", "1, -5", "1, 100", "1, -100", "15, 110", "15, -110", "15, 900", "15, -900"})
+  void clocksThatAreManyIntervalsApartFakeNoReset(int interval, int skew) {
+    for (int scrape = 0; scrape < 1500; scrape++) {
+      if (scrape != 300 && (scrape < 600 || scrape > 900) && scrape < 1200) {
+        write("a", scrape * interval, 1_000_000 + scrape);
+      }
+      // With claims, two samples of the same time would share one place.
+      writeAt(METER, "b", (scrape * interval + skew) * SECOND + (withClaims ? 1 : 0), 1_000_000.0 + scrape);
+    }
+    SeriesSnapshot view = view();
+    var whole = read(view, Selection.of().asCounters(), SMALL).get(nameOf("m1"));
+    List<Double> values = List.copyOf(whole.values());
+    assertThat(values).isSorted().endsWith(1_001_499.0);
+    // At two changes of replica, the scrapes within the skew have no time left to show at.
+    assertThat(values.stream().distinct())
+        .hasSizeGreaterThanOrEqualTo(1499 - 2 * Math.abs(skew) / interval);
+    for (long from = 0; from < 1500 * SECOND * interval; from += 29 * SECOND * interval) {
+      long to = from + 10 * SECOND * interval;
+      var range = new Selection(List.of(), from, to, Selection.Need.ALL_POINTS).asCounters();
+      assertThat(read(view, range, ScanGuard.NONE).getOrDefault(nameOf("m1"), new TreeMap<>()))
+          .isEqualTo(whole.subMap(from, true, to, true));
+    }
+  }
+
+  /** The first replica misses the reset, and the counter then passes its old value. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 22, 40})
+  void aReaderOfCountersSeesARealResetInAGap(int resetAt) {
+    for (int scrape = 0; scrape < 100; scrape++) {
+      int value = scrape < resetAt ? scrape : scrape - resetAt;
+      if (scrape < 20 || scrape > 40) {
+        write("a", 15 * scrape, value);
+      }
+      write("b", 15 * scrape + 3, value);
+    }
+    assertThat(read(view(), Selection.of().asCounters(), SMALL).get(nameOf("m1"))).hasSize(100);
   }
 
   @ParameterizedTest
@@ -257,14 +299,15 @@ final class PairReadsTest {
     }
   }
 
-  @Test
-  void aSlowPairShowsTheSamePointsInEveryRange() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {7200, 259_200})
+  void aSlowPairShowsTheSamePointsInEveryRange(int interval) throws IOException {
     for (int poll = 0; poll < 40; poll++) {
       if (poll % 7 != 3) {
-        write("a", 7200 * poll, poll);
+        write("a", interval * poll, poll);
         write(Map.of("device", "fast"), "a", 15 * poll, poll);
       }
-      write("b", 7200 * poll + 2400, poll);
+      write("b", interval * poll + interval / 3, poll);
       if (poll % 9 == 0) {
         flush();
       }
@@ -272,7 +315,7 @@ final class PairReadsTest {
     SeriesSnapshot view = view();
     var whole = read(view, Selection.of(), SMALL).get(nameOf("m1"));
     assertThat(whole.values()).map(Double::intValue).isEqualTo(upTo(40));
-    for (long from = 0; from < 40 * SECOND * 7200; from += 1200 * SECOND) {
+    for (long from = 0; from < 40 * SECOND * interval; from += SECOND * interval / 6) {
       assertThatARangeAgrees(view, whole, from, from + 60 * SECOND);
     }
   }
@@ -343,7 +386,7 @@ final class PairReadsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"15, 3", "15, -3", "14, 7", "15, 0", "7200, 2400"})
+  @CsvSource({"15, 3", "15, -3", "14, 7", "15, 0", "7200, 2400", "604800, 3600", "604800, -86400"})
   void aDeleteTakesWhatShowedInItsRangeAndUncoversNothing(int interval, int offset)
       throws IOException {
     for (int scrape = 0; scrape < 60; scrape++) {

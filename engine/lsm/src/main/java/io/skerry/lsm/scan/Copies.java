@@ -5,6 +5,7 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /**
  * One series' pieces in a scan, by the replica that sent them.
@@ -107,7 +110,9 @@ final class Copies {
   }
 
   /** What a read of a range shows. The scan must have all that is within this reach of it. */
-  Parts shown(long minNanos, long maxNanos, long reachNanos) {
+  Parts shown(Selection asked, long reachNanos) {
+    long minNanos = asked.minNanos();
+    long maxNanos = asked.maxNanos();
     if (byMark.size() == 1) {
       return reader.apply(Stretch.within(byMark.firstEntry().getValue(), minNanos, maxNanos));
     }
@@ -128,14 +133,15 @@ final class Copies {
                     mark.length() == 0 && !mixed
                         ? Stretch.within(copy, from, to)
                         : margins.narrow(copy, from, to, reachNanos - whole))));
-    return new ChosenParts(copies, this::choose, minNanos, maxNanos, guard);
+    return new ChosenParts(
+        copies, held -> choose(held, asked.ofCounters()), minNanos, maxNanos, guard);
   }
 
   /** What shows of each copy's points, which come in the order of {@link #around}. */
-  Points choose(List<Points> held) {
+  Points choose(List<Points> held, boolean counter) {
     int marked = 1 + storedClaims.size();
     return ReplicaChoice.of(
-        held.getFirst(), held.subList(1, marked), held.subList(marked, held.size()));
+        held.getFirst(), held.subList(1, marked), held.subList(marked, held.size()), counter);
   }
 
   /** The times beside another at which a delete has withdrawn a sample, by the claim's mark. */
@@ -150,40 +156,77 @@ final class Copies {
     return found;
   }
 
-  /** Whether a replica has a sample in the range with no other of its own within reach. */
-  boolean hasLoneSample(long minNanos, long maxNanos) {
-    return byMark.entrySet().stream()
+  /**
+   * Whether a sample in the range can be judged only by what lies beyond a reach. It has no other
+   * of its own replica within it. Beyond the slow reach, it must also have what may be its twin.
+   */
+  boolean needsMoreThan(long reachNanos, long minNanos, long maxNanos) {
+    return byMark.tailMap(Slice.EMPTY, false).entrySet().stream()
         .anyMatch(
-            copy -> copy.getKey().length() > 0 && hasLone(copy.getValue(), minNanos, maxNanos));
+            copy -> {
+              LongPredicate counts =
+                  nanos ->
+                      minNanos <= nanos
+                          && nanos <= maxNanos
+                          && (reachNanos == ReplicaChoice.REACH_NANOS
+                              || mayHaveSlowTwin(copy.getKey(), nanos));
+              // Most samples have a neighbour within the range, and need no look beyond it.
+              return hasLone(
+                      Stretch.within(copy.getValue(), minNanos, maxNanos), reachNanos, counts)
+                  && hasLone(
+                      margins.narrow(copy.getValue(), minNanos, maxNanos, reachNanos),
+                      reachNanos,
+                      counts);
+            });
   }
 
-  private boolean hasLone(List<Stretch> copy, long minNanos, long maxNanos) {
-    // Most samples have a neighbour within the range, and need no look beyond it.
-    return hasLoneAmong(Stretch.within(copy, minNanos, maxNanos), minNanos, maxNanos)
-        && hasLoneAmong(
-            margins.narrow(copy, minNanos, maxNanos, ReplicaChoice.REACH_NANOS),
-            minNanos,
-            maxNanos);
+  private boolean mayHaveSlowTwin(Slice mark, long nanos) {
+    return byMark.headMap(mark).values().stream()
+        .anyMatch(
+            earlier ->
+                !hasSample(earlier, nanos, ReplicaChoice.REACH_NANOS)
+                    && hasSample(earlier, nanos, ReplicaChoice.SLOW_REACH_NANOS));
   }
 
-  private boolean hasLoneAmong(List<Stretch> stretches, long minNanos, long maxNanos) {
+  private boolean hasSample(List<Stretch> copy, long nanos, long reachNanos) {
+    Windows windows =
+        new Windows(
+            Stretch.within(
+                copy,
+                ReplicaChoice.before(nanos, reachNanos),
+                ReplicaChoice.after(nanos, reachNanos)),
+            WINDOW_POINTS,
+            guard);
+    Column column = new Column();
+    while (windows.next(column)) {
+      if (IntStream.range(0, column.size()).anyMatch(at -> Margins.isSample(column, at))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a sample at a time that counts has no other within a reach. */
+  private boolean hasLone(List<Stretch> stretches, long reachNanos, LongPredicate counts) {
     Windows windows = new Windows(stretches, WINDOW_POINTS, guard);
     Column column = new Column();
+    long last = Long.MIN_VALUE;
     long reached = Long.MIN_VALUE;
     boolean lone = false;
     while (windows.next(column)) {
       for (int at = 0; at < column.size(); at++) {
         if (Margins.isSample(column, at)) {
           long nanos = column.times()[at];
-          if (lone && nanos > reached) {
+          if (lone && nanos > reached && counts.test(last)) {
             return true;
           }
-          lone = nanos > reached && minNanos <= nanos && nanos <= maxNanos;
-          reached = ReplicaChoice.after(nanos, ReplicaChoice.REACH_NANOS);
+          lone = nanos > reached;
+          last = nanos;
+          reached = ReplicaChoice.after(nanos, reachNanos);
         }
       }
     }
-    return lone;
+    return lone && counts.test(last);
   }
 
   /** Each copy's points that bear on those beside a time, the unmarked one's first. */
@@ -195,7 +238,7 @@ final class Copies {
                 copy ->
                     byMark.getOrDefault(copy.getKey(), List.of()).isEmpty()
                         || copy.getValue().size() >= ReplicaChoice.REACH_SAMPLES);
-    return isFast ? held : around(nanos, ReplicaChoice.SLOW_REACH_NANOS);
+    return isFast ? held : around(nanos, ReplicaChoice.RARE_REACH_NANOS);
   }
 
   private Map<Slice, Points> around(long nanos, long reachNanos) {

@@ -22,10 +22,12 @@ final class Margins {
   private static final long TOO_HEAVY = -1;
 
   private final ScanGuard guard;
+  private final int samplesWanted;
   private final Column column = new Column();
 
-  Margins(ScanGuard guard) {
+  Margins(ScanGuard guard, boolean ofCounters) {
     this.guard = guard;
+    samplesWanted = ReplicaChoice.REACH_SAMPLES + (ofCounters ? Skew.SAMPLES : 0);
   }
 
   List<Stretch> narrow(List<Stretch> copy, long minNanos, long maxNanos, long reachNanos) {
@@ -38,10 +40,10 @@ final class Margins {
   }
 
   /** Widens a margin until it has enough samples. A slice that proves too heavy is halved. */
-  private static long width(long widest, LongBinaryOperator samplesAtDistances) {
+  private long width(long widest, LongBinaryOperator samplesAtDistances) {
     long width = 0;
     long step = FIRST_STEP_NANOS;
-    for (long samples = 0; width < widest && samples < ReplicaChoice.REACH_SAMPLES; ) {
+    for (long samples = 0; width < widest && samples < samplesWanted; ) {
       step = Math.min(step, widest - width);
       long found = samplesAtDistances.applyAsLong(width + 1, width + step);
       if (found == TOO_HEAVY) {

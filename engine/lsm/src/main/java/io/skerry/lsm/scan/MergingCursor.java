@@ -49,6 +49,12 @@ public final class MergingCursor implements SeriesCursor {
 
   private static final int STRETCH_POINTS_MAX = 1 << 24;
 
+  private static final List<Long> REACHES =
+      List.of(
+          ReplicaChoice.REACH_NANOS,
+          ReplicaChoice.SLOW_REACH_NANOS,
+          ReplicaChoice.RARE_REACH_NANOS);
+
   private final List<SourceScan> scans;
 
   private final Selection.Need need;
@@ -85,8 +91,10 @@ public final class MergingCursor implements SeriesCursor {
   /** Null unless the series with a lone sample are left to a scan that reaches further. */
   private @Nullable SlowPairs putOff;
 
-  /** Null unless this is that scan. */
+  /** Null unless this is such a scan. */
   private @Nullable SlowPairs takenUp;
+
+  private long reachNanos = ReplicaChoice.REACH_NANOS;
 
   /** Opens a scan over sources given oldest first: a later source's point replaces an earlier's. */
   public static SeriesCursor open(List<Source> sources, Selection selection, ScanGuard guard) {
@@ -121,17 +129,21 @@ public final class MergingCursor implements SeriesCursor {
           return new MergingCursor(
               scansOf(sources.apply(wider), wider, guard), selection, true, guard);
         };
-    MergingCursor near = reaching.apply(ReplicaChoice.REACH_NANOS);
-    near.putOff =
-        new SlowPairs(
-            near,
-            slow -> {
-              MergingCursor far = reaching.apply(ReplicaChoice.SLOW_REACH_NANOS);
-              far.takenUp = slow;
-              return far;
-            },
-            guard);
-    return near.putOff;
+    return inRounds(reaching, REACHES, null);
+  }
+
+  /** A round for each reach, of the series for which the one before was too short. */
+  private static SeriesCursor inRounds(
+      LongFunction<MergingCursor> reaching, List<Long> reaches, @Nullable SlowPairs takenUp) {
+    MergingCursor round = reaching.apply(reaches.getFirst());
+    round.reachNanos = reaches.getFirst();
+    round.takenUp = takenUp;
+    if (reaches.size() == 1) {
+      return round;
+    }
+    List<Long> further = reaches.subList(1, reaches.size());
+    round.putOff = new SlowPairs(round, slow -> inRounds(reaching, further, slow), round.guard);
+    return round.putOff;
   }
 
   /**
@@ -195,7 +207,7 @@ public final class MergingCursor implements SeriesCursor {
     amongCopies = hasCopies ? selection : null;
     markMemory = new Reservation(guard);
     column = new Column(guard.wantsText());
-    margins = new Margins(guard);
+    margins = new Margins(guard, selection.ofCounters());
     this.guard = guard;
     batches = new KeyBatches(scans, hasCopies, guard);
     nextMetrics = new Slice[scans.size()];
@@ -267,7 +279,7 @@ public final class MergingCursor implements SeriesCursor {
     points.clear();
     parts = null;
     if (amongCopies != null && need != Selection.Need.LABELS) {
-      return loadCopies(series, amongCopies.minNanos(), amongCopies.maxNanos());
+      return loadCopies(series, amongCopies);
     }
     switch (need) {
       case ALL_POINTS -> loadAll(series, guard.partPoints());
@@ -297,18 +309,17 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   /** A series of a scan that has copies, though this one may have none. */
-  private boolean loadCopies(int series, long minNanos, long maxNanos) {
+  private boolean loadCopies(int series, Selection asked) {
     batches.key(series, metric, key);
     if (takenUp != null && !takenUp.has(key)) {
       return false;
     }
     Copies copies = copiesOf(series);
-    if (putOff != null && copies.hasLoneSample(minNanos, maxNanos)) {
+    if (putOff != null && copies.needsMoreThan(reachNanos, asked.minNanos(), asked.maxNanos())) {
       putOff.add(key);
       return false;
     }
-    long reachNanos = takenUp != null ? ReplicaChoice.SLOW_REACH_NANOS : ReplicaChoice.REACH_NANOS;
-    parts = copies.shown(minNanos, maxNanos, reachNanos);
+    parts = copies.shown(asked, reachNanos);
     return nextPart();
   }
 

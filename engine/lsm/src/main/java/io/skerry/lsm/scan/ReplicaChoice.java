@@ -18,8 +18,11 @@ final class ReplicaChoice {
   /** The reach for a sample with nothing within the other: a daily poll and a half. */
   static final long SLOW_REACH_NANOS = Duration.ofHours(38).toNanos();
 
+  /** The reach for one whose own replica has nothing within that: a yearly poll and a half. */
+  static final long RARE_REACH_NANOS = Duration.ofDays(550).toNanos();
+
   /** The distance to a point that is missing or out of reach. */
-  private static final long FAR = 8 * SLOW_REACH_NANOS;
+  private static final long FAR = 8 * RARE_REACH_NANOS;
 
   /** How many of its neighbours on each side tell a point's interval and trend. */
   private static final int NEIGHBOURS = 2;
@@ -41,18 +44,20 @@ final class ReplicaChoice {
    * @param unclaimed what was written with no replica, all of which is shown
    * @param claimed the replicas' points that were stored with {@link Claims}. The unclaimed hide
    *     none of them, since they may be the same replica's other scrapes, through an old gateway.
+   * @param counter whether to pass over what {@link Skew} finds too
    */
-  static Points of(Points unclaimed, List<Points> claimed, List<Points> marked) {
-    return of(union(unclaimed, of(new Points(), claimed)), marked);
+  static Points of(Points unclaimed, List<Points> claimed, List<Points> marked, boolean counter) {
+    return of(union(unclaimed, of(new Points(), claimed, counter)), marked, counter);
   }
 
-  private static Points of(Points withVoids, List<Points> copies) {
+  private static Points of(Points withVoids, List<Points> copies, boolean counter) {
     Points unmarked = corrected(withVoids, copies);
     List<Points> sent = copies.stream().map(copy -> corrected(copy, List.of(unmarked))).toList();
     Points shown = samplesOf(unmarked);
     Points ends = new Points();
     for (Points copy : sent) {
-      shown = union(shown, inGaps(samplesOf(copy), withoutCorrections(shown, unmarked, copy)));
+      shown =
+          union(shown, inGaps(samplesOf(copy), withoutCorrections(shown, unmarked, copy), counter));
       ends =
           union(
               ends,
@@ -122,7 +127,7 @@ final class ReplicaChoice {
     return kept;
   }
 
-  private static Points inGaps(Points copy, Points shown) {
+  private static Points inGaps(Points copy, Points shown, boolean counter) {
     if (shown.size() == 0) {
       return copy;
     }
@@ -131,7 +136,10 @@ final class ReplicaChoice {
       while (next < shown.size() && shown.timestamps()[next] < copy.timestamps()[at]) {
         next++;
       }
-      if (fillsGap(copy, at, shown, next)) {
+      if (fillsGap(copy, at, shown, next)
+          && !(counter
+              && (Skew.fakesReset(copy, at, shown, next - 1, 1)
+                  || Skew.fakesReset(copy, at, shown, next, -1)))) {
         filling.addFrom(copy, at);
       }
     }
@@ -163,21 +171,34 @@ final class ReplicaChoice {
   /** Judges a point with no shown one within reach. Both replicas must be seen to poll slowly. */
   private static boolean isSlowTwin(Points copy, int at, Points shown, int next) {
     long nanos = copy.timestamps()[at];
-    long before = distance(shown, next - 1, nanos, SLOW_REACH_NANOS);
-    long after = distance(shown, next, nanos, SLOW_REACH_NANOS);
-    long own = shortestStep(copy, at, nanos);
-    long others = shortestStep(shown, before < after ? next - 1 : next, nanos);
+    if (nearest(shown, next, nanos, SLOW_REACH_NANOS) == FAR) {
+      return false;
+    }
+    long reach =
+        shortestStep(copy, at, nanos, SLOW_REACH_NANOS) == FAR
+            ? RARE_REACH_NANOS
+            : SLOW_REACH_NANOS;
+    long before = distance(shown, next - 1, nanos, reach);
+    long after = distance(shown, next, nanos, reach);
+    long own = shortestStep(copy, at, nanos, reach);
+    long others = shortestStep(shown, before < after ? next - 1 : next, nanos, reach);
     return own > REACH_NANOS
         && Math.max(own, others) != FAR
         && isSameScrape(before, after, Math.min(own, others));
   }
 
-  /** From a point to either neighbour, among those within the slow reach of a time. */
-  private static long shortestStep(Points points, int at, long nanos) {
+  /** From a time to the points {@code next - 1} and {@code next}, whichever is nearer. */
+  private static long nearest(Points points, int next, long nanos, long reachNanos) {
+    return Math.min(
+        distance(points, next - 1, nanos, reachNanos), distance(points, next, nanos, reachNanos));
+  }
+
+  /** From a point to either neighbour, among those within a reach of a time. */
+  private static long shortestStep(Points points, int at, long nanos, long reachNanos) {
     long step = FAR;
     for (int each = at - 1; each <= at; each++) {
-      if (distance(points, each, nanos, SLOW_REACH_NANOS) != FAR
-          && distance(points, each + 1, nanos, SLOW_REACH_NANOS) != FAR) {
+      if (distance(points, each, nanos, reachNanos) != FAR
+          && distance(points, each + 1, nanos, reachNanos) != FAR) {
         step = Math.min(step, points.timestamps()[each + 1] - points.timestamps()[each]);
       }
     }
@@ -259,6 +280,10 @@ final class ReplicaChoice {
     }
     Arrays.sort(steps, 0, count);
     return count == 0 ? FAR : steps[(count - 1) / 2];
+  }
+
+  static boolean isWithinReach(Points points, int at, long nanos) {
+    return distance(points, at, nanos) != FAR;
   }
 
   private static long distance(Points points, int at, long nanos) {

@@ -11,9 +11,9 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * A scan of pairs in two rounds. The first looks only a little beyond the range, and puts off the
- * series whose samples are too far apart for that. So only a read that meets one opens over a day's
- * files on either side.
+ * A scan of pairs in two rounds. The first looks only so far beyond the range, and puts off the
+ * series whose samples are too far apart for that. So only a read that meets one opens the files
+ * that lie further out.
  */
 final class SlowPairs implements SeriesCursor {
   private static final int HEAP_PER_SERIES = 128;

@@ -1,16 +1,22 @@
 package io.skerry.lsm.scan;
 
+import static io.skerry.lsm.scan.ReplicaChoice.RARE_REACH_NANOS;
+import static io.skerry.lsm.scan.ReplicaChoice.SLOW_REACH_NANOS;
 import static io.skerry.lsm.scan.ReplicaChoice.firstFrom;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.series.Labels;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
@@ -40,27 +46,58 @@ public final class Twins {
     for (boolean atStart : List.of(true, false)) {
       long edge = atStart ? deleted.minNanos() : deleted.maxNanos();
       Selection around = around(deleted, edge);
-      MergingCursor.forEachPair(
-          MergingCursor.scansOf(sources.apply(around), around, ScanGuard.NONE),
+      Set<Labels> rare = new HashSet<>();
+      forEachPair(
+          sources,
           around,
-          false,
           (key, copies) -> {
-            Map<Slice, Points> held = copies.around(edge);
-            Points shown = ReplicaChoice.samplesOf(copies.choose(List.copyOf(held.values())));
-            int outermost = atStart ? firstFrom(shown, edge) : lastUpTo(shown, edge);
-            if (outermost < 0 || outermost == shown.size() || !has(deleted, shown, outermost)) {
-              return;
-            }
-            for (Map.Entry<Slice, Points> copy : held.entrySet()) {
-              Points samples = ReplicaChoice.samplesOf(copy.getValue());
-              int twin = nearest(samples, shown.timestamps()[outermost], false);
-              if (twin >= 0
-                  && !has(deleted, samples, twin)
-                  && nearest(shown, samples.timestamps()[twin], true) == outermost) {
-                cover(key, copy.getKey(), samples.timestamps()[twin], sink);
-              }
+            if (copies.needsMoreThan(SLOW_REACH_NANOS, around.minNanos(), around.maxNanos())) {
+              rare.add(key.toLabels());
+            } else {
+              coverAtEnd(deleted, atStart, key, copies, sink);
             }
           });
+      if (!rare.isEmpty()) {
+        forEachPair(
+            sources,
+            around(deleted, edge, SLOW_REACH_NANOS + RARE_REACH_NANOS),
+            (key, copies) -> {
+              if (rare.contains(key.toLabels())) {
+                coverAtEnd(deleted, atStart, key, copies, sink);
+              }
+            });
+      }
+    }
+  }
+
+  private static void forEachPair(
+      Function<Selection, List<Source>> sources,
+      Selection selection,
+      BiConsumer<SeriesKey, Copies> action) {
+    MergingCursor.forEachPair(
+        MergingCursor.scansOf(sources.apply(selection), selection, ScanGuard.NONE),
+        selection,
+        false,
+        action);
+  }
+
+  private static void coverAtEnd(
+      Selection deleted, boolean atStart, SeriesKey key, Copies copies, Sink sink) {
+    long edge = atStart ? deleted.minNanos() : deleted.maxNanos();
+    Map<Slice, Points> held = copies.around(edge);
+    Points shown = ReplicaChoice.samplesOf(copies.choose(List.copyOf(held.values()), false));
+    int outermost = atStart ? firstFrom(shown, edge) : lastUpTo(shown, edge);
+    if (outermost < 0 || outermost == shown.size() || !has(deleted, shown, outermost)) {
+      return;
+    }
+    for (Map.Entry<Slice, Points> copy : held.entrySet()) {
+      Points samples = ReplicaChoice.samplesOf(copy.getValue());
+      int twin = nearest(samples, shown.timestamps()[outermost], false);
+      if (twin >= 0
+          && !has(deleted, samples, twin)
+          && nearest(shown, samples.timestamps()[twin], true) == outermost) {
+        cover(key, copy.getKey(), samples.timestamps()[twin], sink);
+      }
     }
   }
 
@@ -73,12 +110,16 @@ public final class Twins {
     }
   }
 
-  /** All that may hold or bear on the twins at one end of a delete. */
+  /** All that may hold the twins at one end of a delete, or bear on any but a rare poll's. */
   static Selection around(Selection deleted, long edge) {
+    return around(deleted, edge, SLOW_REACH_NANOS);
+  }
+
+  private static Selection around(Selection deleted, long edge, long reachNanos) {
     return new Selection(
         deleted.matchers(),
-        ReplicaChoice.before(edge, ReplicaChoice.SLOW_REACH_NANOS),
-        ReplicaChoice.after(edge, ReplicaChoice.SLOW_REACH_NANOS),
+        ReplicaChoice.before(edge, reachNanos),
+        ReplicaChoice.after(edge, reachNanos),
         Selection.Need.ALL_POINTS);
   }
 

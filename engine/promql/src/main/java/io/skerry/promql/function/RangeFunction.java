@@ -53,6 +53,11 @@ public enum RangeFunction {
     return this == LATEST || this == LATEST_TIMESTAMP;
   }
 
+  /** Whether it takes every fall of a value for a reset. */
+  public boolean readsCounters() {
+    return this == RATE || this == INCREASE || this == IRATE || this == RESETS;
+  }
+
   public boolean dropsName() {
     return this != LATEST && this != FIRST_OVER_TIME && this != LAST_OVER_TIME;
   }

@@ -158,7 +158,7 @@ final class ScanJob {
   private synchronized Decoded decode() {
     if (decoded == null) {
       ReadTask task = ReadTask.CODEC.decode(codedTask);
-      decoded = new Decoded(task, task.filters().stream().map(ReadTask.Filter::compile).toList());
+      decoded = new Decoded(task, task.selections());
     }
     return decoded;
   }

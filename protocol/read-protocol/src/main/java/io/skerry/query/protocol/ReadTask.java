@@ -9,6 +9,7 @@ import io.skerry.series.Condition;
 import io.skerry.series.Selection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What a storage node is to do with each of its regions. {@link Chunks} decodes the answers. */
@@ -31,6 +32,11 @@ public sealed interface ReadTask {
   /** Each region is scanned once for each of these. */
   List<Filter> filters();
 
+  /** The filters, compiled. */
+  default List<Selection> selections() {
+    return filters().stream().map(Filter::compile).toList();
+  }
+
   /** Runs each pipeline on the series that pass the filter at the same index. */
   @Tag(1)
   record Evaluate(List<Filter> filters, List<Pipeline> pipelines) implements ReadTask {
@@ -38,6 +44,19 @@ public sealed interface ReadTask {
       return new Evaluate(
           fragments.stream().map(fragment -> Filter.of(fragment.selection())).toList(),
           fragments.stream().map(Fragment::pipeline).toList());
+    }
+
+    @Override
+    public List<Selection> selections() {
+      return IntStream.range(0, filters.size())
+          .mapToObj(
+              index -> {
+                Selection selection = filters.get(index).compile();
+                return pipelines.get(index).source().function().readsCounters()
+                    ? selection.asCounters()
+                    : selection;
+              })
+          .toList();
     }
   }
 
