@@ -125,7 +125,11 @@ final class PairReadsTest {
         write("a", scrape * interval, 1_000_000 + scrape);
       }
       // With claims, two samples of the same time would share one place.
-      writeAt(METER, "b", (scrape * interval + skew) * SECOND + (withClaims ? 1 : 0), 1_000_000.0 + scrape);
+      writeAt(
+          METER,
+          "b",
+          (scrape * interval + skew) * SECOND + (withClaims ? 1 : 0),
+          1_000_000.0 + scrape);
     }
     SeriesSnapshot view = view();
     var whole = read(view, Selection.of().asCounters(), SMALL).get(nameOf("m1"));

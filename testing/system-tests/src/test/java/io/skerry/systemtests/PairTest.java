@@ -18,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -31,13 +30,16 @@ class PairTest {
   void oneReplicaIsShownAtATimeAndTheOtherTakesOverWhenItIsKilled() throws Exception {
     Installed.require("prometheus");
     // The target gives each replica other values, so that the data shows which one is read.
+    // It stamps them by the second, so that a scrape's time does not depend on the machine's load.
     HttpServer target =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     target.createContext(
         "/",
         exchange -> {
-          String value = exchange.getRequestURI().getPath().equals("/a") ? "1" : "10";
-          byte[] body = "kw{m=\"1\"} ?\nkw{m=\"2\"} ?\n".replace("?", value).getBytes(UTF_8);
+          boolean isFirst = exchange.getRequestURI().getPath().equals("/a");
+          long millis = Instant.now().getEpochSecond() * 1000 + (isFirst ? 0 : 300);
+          String sample = (isFirst ? "1 " : "10 ") + millis;
+          byte[] body = "kw{m=\"1\"} ?\nkw{m=\"2\"} ?\n".replace("?", sample).getBytes(UTF_8);
           exchange.sendResponseHeaders(200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
@@ -68,10 +70,8 @@ class PairTest {
         assertThat(points.get(next).get(0).asDouble() - points.get(next - 1).get(0).asDouble())
             .isLessThan(30);
       }
-      assertThatTheSecondOnlyFillsGaps(points);
-      if (missesNoScrape(recordOfTheFirst(first))) {
-        assertThat(points).map(point -> point.get(1).asInt()).isSorted();
-      }
+      assertThatTheSecondOnlyFillsGaps(
+          points, recordOfTheFirst(first, series.get(0).at("/metric/m").asString()));
       String url = "--url=" + cluster.url();
       assertThat(Programs.run(Programs.skerry(), "replica-label", "none", url))
           .contains("no replica label");
@@ -95,20 +95,18 @@ class PairTest {
           "all of the first's scrapes show",
           () -> timesOf(pointsOf(cluster.client(), selector, last), 1).equals(scraped));
       List<JsonNode> shown = pointsOf(cluster.client(), selector, last);
-      assertThatTheSecondOnlyFillsGaps(shown);
-      if (missesNoScrape(scraped)) {
-        assertThat(shown).hasSameSizeAs(scraped);
-      }
+      assertThatTheSecondOnlyFillsGaps(shown, scraped);
     }
   }
 
   /** All that the dead replica had scraped. It is started again on its data, with nothing to do. */
-  private List<Double> recordOfTheFirst(int port) throws IOException, InterruptedException {
+  private List<Double> recordOfTheFirst(int port, String meter)
+      throws IOException, InterruptedException {
     StoreClient own = new StoreClient(List.of(URI.create("http://127.0.0.1:" + port)), null);
     String time = Instant.now().toString();
     try (Programs.Running _ = prometheus("a", "global: {}", port)) {
       Await.until("the first has read its disk", () -> !pointsOf(own, "kw[5m]", time).isEmpty());
-      return timesOf(pointsOf(own, "kw[5m]", time), 1);
+      return timesOf(pointsOf(own, "kw{m=\"" + meter + "\"}[5m]", time), 1);
     }
   }
 
@@ -118,24 +116,16 @@ class PairTest {
     return from.get(path).at("/data/result/0/values").valueStream().toList();
   }
 
-  private static boolean missesNoScrape(List<Double> times) {
-    return IntStream.range(1, times.size())
-        .allMatch(at -> times.get(at) - times.get(at - 1) <= 1.2);
-  }
-
-  /** On a busy machine the first may miss a scrape, so its points need not all come first. */
-  private static void assertThatTheSecondOnlyFillsGaps(List<JsonNode> points) {
+  /**
+   * Each second shows once. Up to the first replica's last that shows, its every scrape does, and
+   * the other shows only in a second that it missed, as it may on a busy machine.
+   */
+  private static void assertThatTheSecondOnlyFillsGaps(
+      List<JsonNode> points, List<Double> scraped) {
+    assertThat(points).map(point -> Math.floor(point.get(0).asDouble())).doesNotHaveDuplicates();
     List<Double> first = timesOf(points, 1);
-    for (double second : timesOf(points, 10)) {
-      assertThat(first)
-          .as("the first's scrapes beside the second's at %s", second)
-          .noneMatch(time -> Math.abs(time - second) < 0.4);
-      for (int next = 1; next < first.size(); next++) {
-        if (first.get(next - 1) < second && second < first.get(next)) {
-          assertThat(first.get(next) - first.get(next - 1)).isGreaterThan(1.2);
-        }
-      }
-    }
+    assertThat(scraped).startsWith(first.toArray(Double[]::new));
+    assertThat(points.getFirst().get(0).asDouble()).isEqualTo(scraped.getFirst());
   }
 
   private static List<Double> timesOf(List<JsonNode> points, int value) {
