@@ -51,10 +51,12 @@ public final class Twins {
           sources,
           around,
           (key, copies) -> {
-            if (copies.needsMoreThan(SLOW_REACH_NANOS, around.minNanos(), around.maxNanos())) {
+            Map<Slice, Points> held = copies.around(edge);
+            if (held.values().stream().anyMatch(Twins::isSparse)
+                && copies.needsMoreThan(SLOW_REACH_NANOS, around.minNanos(), around.maxNanos())) {
               rare.add(key.toLabels());
             } else {
-              coverAtEnd(deleted, atStart, key, copies, sink);
+              coverAtEnd(deleted, atStart, key, copies, held, sink);
             }
           });
       if (!rare.isEmpty()) {
@@ -63,11 +65,16 @@ public final class Twins {
             around(deleted, edge, SLOW_REACH_NANOS + RARE_REACH_NANOS),
             (key, copies) -> {
               if (rare.contains(key.toLabels())) {
-                coverAtEnd(deleted, atStart, key, copies, sink);
+                coverAtEnd(deleted, atStart, key, copies, copies.around(edge), sink);
               }
             });
       }
     }
+  }
+
+  /** Only such a copy is worth reading whole, to look for a rare poll. */
+  private static boolean isSparse(Points copy) {
+    return copy.size() > 0 && ReplicaChoice.samplesOf(copy).size() < ReplicaChoice.REACH_SAMPLES;
   }
 
   private static void forEachPair(
@@ -82,9 +89,13 @@ public final class Twins {
   }
 
   private static void coverAtEnd(
-      Selection deleted, boolean atStart, SeriesKey key, Copies copies, Sink sink) {
+      Selection deleted,
+      boolean atStart,
+      SeriesKey key,
+      Copies copies,
+      Map<Slice, Points> held,
+      Sink sink) {
     long edge = atStart ? deleted.minNanos() : deleted.maxNanos();
-    Map<Slice, Points> held = copies.around(edge);
     Points shown = ReplicaChoice.samplesOf(copies.choose(List.copyOf(held.values()), false));
     int outermost = atStart ? firstFrom(shown, edge) : lastUpTo(shown, edge);
     if (outermost < 0 || outermost == shown.size() || !has(deleted, shown, outermost)) {
