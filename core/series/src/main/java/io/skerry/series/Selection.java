@@ -8,10 +8,8 @@ import java.util.List;
  * @param matchers all must hold; may be empty, which selects everything
  * @param minNanos inclusive
  * @param maxNanos inclusive
- * @param ofCounters whether the reader takes every fall of a value for a reset
  */
-public record Selection(
-    List<Matcher> matchers, long minNanos, long maxNanos, Need need, boolean ofCounters) {
+public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Need need, Use use) {
   /** How much of each series the reader needs. A store may always return more of the range. */
   public enum Need {
     /** Every point in the range. */
@@ -22,12 +20,22 @@ public record Selection(
     LABELS
   }
 
+  /** What the reader makes of the points, which bears on how an HA pair's copies are joined. */
+  public enum Use {
+    /** It may show them as they are. */
+    POINTS,
+    /** It takes every fall of a value for a reset. */
+    COUNTERS,
+    /** It wants the value in force at some times, and a stale marker only ends that. */
+    INSTANTS
+  }
+
   public Selection {
     matchers = List.copyOf(matchers);
   }
 
   public Selection(List<Matcher> matchers, long minNanos, long maxNanos, Need need) {
-    this(matchers, minNanos, maxNanos, need, false);
+    this(matchers, minNanos, maxNanos, need, Use.POINTS);
   }
 
   /** Every point ever written to the matching series. */
@@ -36,19 +44,19 @@ public record Selection(
   }
 
   public Selection withMatchers(List<Matcher> others) {
-    return new Selection(others, minNanos, maxNanos, need, ofCounters);
+    return new Selection(others, minNanos, maxNanos, need, use);
   }
 
   public Selection withNeed(Need newNeed) {
-    return new Selection(matchers, minNanos, maxNanos, newNeed, ofCounters);
+    return new Selection(matchers, minNanos, maxNanos, newNeed, use);
   }
 
   public Selection from(long newMinNanos) {
-    return new Selection(matchers, newMinNanos, maxNanos, need, ofCounters);
+    return new Selection(matchers, newMinNanos, maxNanos, need, use);
   }
 
-  public Selection asCounters() {
-    return new Selection(matchers, minNanos, maxNanos, need, true);
+  public Selection withUse(Use newUse) {
+    return new Selection(matchers, minNanos, maxNanos, need, newUse);
   }
 
   /** Whether the matchers on {@code __name__} accept this metric name. */

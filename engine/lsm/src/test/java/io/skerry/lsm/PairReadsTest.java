@@ -132,7 +132,7 @@ final class PairReadsTest {
           1_000_000.0 + scrape);
     }
     SeriesSnapshot view = view();
-    var whole = read(view, Selection.of().asCounters(), SMALL).get(nameOf("m1"));
+    var whole = read(view, Selection.of().withUse(Selection.Use.COUNTERS), SMALL).get(nameOf("m1"));
     List<Double> values = List.copyOf(whole.values());
     assertThat(values).isSorted().endsWith(1_001_499.0);
     // At two changes of replica, the scrapes within the skew have no time left to show at.
@@ -140,7 +140,9 @@ final class PairReadsTest {
         .hasSizeGreaterThanOrEqualTo(1499 - 2 * Math.abs(skew) / interval);
     for (long from = 0; from < 1500 * SECOND * interval; from += 29 * SECOND * interval) {
       long to = from + 10 * SECOND * interval;
-      var range = new Selection(List.of(), from, to, Selection.Need.ALL_POINTS).asCounters();
+      var range =
+          new Selection(List.of(), from, to, Selection.Need.ALL_POINTS)
+              .withUse(Selection.Use.COUNTERS);
       assertThat(read(view, range, ScanGuard.NONE).getOrDefault(nameOf("m1"), new TreeMap<>()))
           .isEqualTo(whole.subMap(from, true, to, true));
     }
@@ -157,7 +159,9 @@ final class PairReadsTest {
       }
       write("b", 15 * scrape + 3, value);
     }
-    assertThat(read(view(), Selection.of().asCounters(), SMALL).get(nameOf("m1"))).hasSize(100);
+    assertThat(
+            read(view(), Selection.of().withUse(Selection.Use.COUNTERS), SMALL).get(nameOf("m1")))
+        .hasSize(100);
   }
 
   @ParameterizedTest
@@ -437,6 +441,66 @@ final class PairReadsTest {
       write("b", 15 * scrape + 2, scrape == 8 ? STALE : scrape);
     }
     assertThat(shown().values()).containsExactly(0.0, 1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0, STALE);
+  }
+
+  /** The first replica dies, or has yet to send its next sample. */
+  @ParameterizedTest
+  @CsvSource({"15, 3, 158", "15, 14, 158", "15, 40, 175", "60, 1890, 2430"})
+  void aSeriesEndsOnceTheOtherReplicaIsOverdue(int interval, int silence, int endsBefore) {
+    int marked = 9 * interval + silence;
+    for (int scrape = 0; scrape < 10; scrape++) {
+      write("a", scrape * interval, 1);
+    }
+    for (int second = silence % interval; second <= marked; second += interval) {
+      write("b", second, second == marked ? STALE : 1);
+    }
+    SeriesSnapshot view = view();
+    var points = read(view, Selection.of(), SMALL).get(nameOf("m1"));
+    assertThat(points.lastEntry()).isEqualTo(Map.entry(marked * SECOND, STALE));
+    var instants =
+        read(view, Selection.of().withUse(Selection.Use.INSTANTS), SMALL).get(nameOf("m1"));
+    assertThat(instants.lastEntry().getValue()).isNaN();
+    assertThat(instants.lastKey()).isBetween((endsBefore - 1) * SECOND, endsBefore * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-28, -12, 0, 12, 28})
+  void aRealResetBesideAChangeOfReplicaCountsOnce(int skew) {
+    for (int resetAt = 241; resetAt < 680; resetAt += 5) {
+      for (int second = 0; second < 900; second += 15) {
+        Map<String, String> labels = Map.of("reset", "" + resetAt);
+        if (second <= 300 || second >= 600) {
+          write(labels, "a", second, second < resetAt ? 1_000_000 + second : second - resetAt);
+        }
+        int taken = second + 3;
+        write(labels, "b", taken + skew, taken < resetAt ? 1_000_000 + taken : taken - resetAt);
+      }
+    }
+    assertThat(read(view(), Selection.of().withUse(Selection.Use.COUNTERS), SMALL))
+        .hasSize(88)
+        .allSatisfy(
+            (series, points) -> {
+              List<Double> values = List.copyOf(points.values());
+              assertThat(
+                      IntStream.range(1, values.size())
+                          .filter(at -> values.get(at) < values.get(at - 1)))
+                  .as("the falls of %s in %s", series, points)
+                  .hasSize(1);
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 7})
+  void aTargetThatKeepsRestartingLosesNoResetAtAChangeOfReplica(int every) {
+    for (int scrape = 0; scrape < 100; scrape++) {
+      if (scrape % 23 < 12) {
+        write("a", 15 * scrape, scrape % every);
+      }
+      write("b", 15 * scrape + 3, scrape % every);
+    }
+    assertThat(
+            read(view(), Selection.of().withUse(Selection.Use.COUNTERS), SMALL).get(nameOf("m1")))
+        .hasSize(100);
   }
 
   @Test

@@ -133,15 +133,14 @@ final class Copies {
                     mark.length() == 0 && !mixed
                         ? Stretch.within(copy, from, to)
                         : margins.narrow(copy, from, to, reachNanos - whole))));
-    return new ChosenParts(
-        copies, held -> choose(held, asked.ofCounters()), minNanos, maxNanos, guard);
+    return new ChosenParts(copies, held -> choose(held, asked.use()), minNanos, maxNanos, guard);
   }
 
   /** What shows of each copy's points, which come in the order of {@link #around}. */
-  Points choose(List<Points> held, boolean counter) {
+  Points choose(List<Points> held, Selection.Use use) {
     int marked = 1 + storedClaims.size();
     return ReplicaChoice.of(
-        held.getFirst(), held.subList(1, marked), held.subList(marked, held.size()), counter);
+        held.getFirst(), held.subList(1, marked), held.subList(marked, held.size()), use);
   }
 
   /** The times beside another at which a delete has withdrawn a sample, by the claim's mark. */

@@ -4,6 +4,7 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.rows.Values;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
@@ -25,9 +26,10 @@ final class Margins {
   private final int samplesWanted;
   private final Column column = new Column();
 
-  Margins(ScanGuard guard, boolean ofCounters) {
+  Margins(ScanGuard guard, Selection.Use use) {
     this.guard = guard;
-    samplesWanted = ReplicaChoice.REACH_SAMPLES + (ofCounters ? Skew.SAMPLES : 0);
+    samplesWanted =
+        ReplicaChoice.REACH_SAMPLES + (use == Selection.Use.COUNTERS ? Skew.SAMPLES : 0);
   }
 
   List<Stretch> narrow(List<Stretch> copy, long minNanos, long maxNanos, long reachNanos) {

@@ -207,7 +207,7 @@ public final class MergingCursor implements SeriesCursor {
     amongCopies = hasCopies ? selection : null;
     markMemory = new Reservation(guard);
     column = new Column(guard.wantsText());
-    margins = new Margins(guard, selection.ofCounters());
+    margins = new Margins(guard, selection.use());
     this.guard = guard;
     batches = new KeyBatches(scans, hasCopies, guard);
     nextMetrics = new Slice[scans.size()];

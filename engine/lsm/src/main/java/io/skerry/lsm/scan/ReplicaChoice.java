@@ -1,6 +1,7 @@
 package io.skerry.lsm.scan;
 
 import io.skerry.series.Points;
+import io.skerry.series.Selection;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +23,7 @@ final class ReplicaChoice {
   static final long RARE_REACH_NANOS = Duration.ofDays(550).toNanos();
 
   /** The distance to a point that is missing or out of reach. */
-  private static final long FAR = 8 * RARE_REACH_NANOS;
+  static final long FAR = 8 * RARE_REACH_NANOS;
 
   /** How many of its neighbours on each side tell a point's interval and trend. */
   private static final int NEIGHBOURS = 2;
@@ -44,28 +45,19 @@ final class ReplicaChoice {
    * @param unclaimed what was written with no replica, all of which is shown
    * @param claimed the replicas' points that were stored with {@link Claims}. The unclaimed hide
    *     none of them, since they may be the same replica's other scrapes, through an old gateway.
-   * @param counter whether to pass over what {@link Skew} finds too
    */
-  static Points of(Points unclaimed, List<Points> claimed, List<Points> marked, boolean counter) {
-    return of(union(unclaimed, of(new Points(), claimed, counter)), marked, counter);
+  static Points of(Points unclaimed, List<Points> claimed, List<Points> marked, Selection.Use use) {
+    return of(union(unclaimed, of(new Points(), claimed, use)), marked, use);
   }
 
-  private static Points of(Points withVoids, List<Points> copies, boolean counter) {
+  private static Points of(Points withVoids, List<Points> copies, Selection.Use use) {
     Points unmarked = corrected(withVoids, copies);
     List<Points> sent = copies.stream().map(copy -> corrected(copy, List.of(unmarked))).toList();
     Points shown = samplesOf(unmarked);
     Points ends = new Points();
     for (Points copy : sent) {
-      shown =
-          union(shown, inGaps(samplesOf(copy), withoutCorrections(shown, unmarked, copy), counter));
-      ends =
-          union(
-              ends,
-              only(
-                  copy,
-                  at ->
-                      copy.isStaleMarker(at)
-                          && !anotherGoesOn(unmarked, sent, copy, copy.timestamps()[at])));
+      shown = union(shown, inGaps(samplesOf(copy), withoutCorrections(shown, unmarked, copy), use));
+      ends = union(ends, Ends.of(copy, unmarked, sent, use));
     }
     return union(unmarked, union(shown, ends));
   }
@@ -127,7 +119,7 @@ final class ReplicaChoice {
     return kept;
   }
 
-  private static Points inGaps(Points copy, Points shown, boolean counter) {
+  private static Points inGaps(Points copy, Points shown, Selection.Use use) {
     if (shown.size() == 0) {
       return copy;
     }
@@ -137,9 +129,7 @@ final class ReplicaChoice {
         next++;
       }
       if (fillsGap(copy, at, shown, next)
-          && !(counter
-              && (Skew.fakesReset(copy, at, shown, next - 1, 1)
-                  || Skew.fakesReset(copy, at, shown, next, -1)))) {
+          && !(use == Selection.Use.COUNTERS && Skew.fakesReset(copy, at, shown, next))) {
         filling.addFrom(copy, at);
       }
     }
@@ -241,36 +231,14 @@ final class ReplicaChoice {
     return trend;
   }
 
-  /** Whether a replica besides the one that wrote a stale marker was still sending then. */
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean anotherGoesOn(
-      Points unmarked, List<Points> copies, Points ended, long nanos) {
-    // An import of an export has the samples that the other replica went on with.
-    return isNearSample(unmarked, firstFrom(unmarked, nanos), nanos)
-        || copies.stream().anyMatch(copy -> copy != ended && goesOn(copy, nanos));
-  }
-
-  private static boolean goesOn(Points copy, long nanos) {
-    int next = firstFrom(copy, nanos);
-    int nearest = distance(copy, next, nanos) == FAR ? next - 1 : next;
-    return isNearSample(copy, nearest, nanos);
-  }
-
   /** The place of the first point that is not before a time. */
   static int firstFrom(Points points, long nanos) {
     int found = find(points, nanos);
     return found >= 0 ? found : -found - 1;
   }
 
-  private static boolean isNearSample(Points copy, int at, long nanos) {
-    long distance = distance(copy, at, nanos);
-    return distance != FAR
-        && !copy.isStaleMarker(at)
-        && 2 * distance <= 3 * interval(copy, at, nanos);
-  }
-
   /** The median step around a point, among those within reach of a time, or else {@link #FAR}. */
-  private static long interval(Points points, int at, long nanos) {
+  static long interval(Points points, int at, long nanos) {
     long[] steps = new long[2 * NEIGHBOURS];
     int count = 0;
     for (int each = at - NEIGHBOURS; each < at + NEIGHBOURS; each++) {

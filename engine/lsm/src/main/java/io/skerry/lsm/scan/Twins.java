@@ -96,7 +96,8 @@ public final class Twins {
       Map<Slice, Points> held,
       Sink sink) {
     long edge = atStart ? deleted.minNanos() : deleted.maxNanos();
-    Points shown = ReplicaChoice.samplesOf(copies.choose(List.copyOf(held.values()), false));
+    Points shown =
+        ReplicaChoice.samplesOf(copies.choose(List.copyOf(held.values()), Selection.Use.POINTS));
     int outermost = atStart ? firstFrom(shown, edge) : lastUpTo(shown, edge);
     if (outermost < 0 || outermost == shown.size() || !has(deleted, shown, outermost)) {
       return;

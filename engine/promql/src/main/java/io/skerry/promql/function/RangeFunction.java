@@ -1,6 +1,7 @@
 package io.skerry.promql.function;
 
 import io.skerry.promql.model.Row;
+import io.skerry.series.Selection;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -53,9 +54,12 @@ public enum RangeFunction {
     return this == LATEST || this == LATEST_TIMESTAMP;
   }
 
-  /** Whether it takes every fall of a value for a reset. */
-  public boolean readsCounters() {
-    return this == RATE || this == INCREASE || this == IRATE || this == RESETS;
+  public Selection.Use use() {
+    return switch (this) {
+      case LATEST, LATEST_TIMESTAMP -> Selection.Use.INSTANTS;
+      case RATE, INCREASE, IRATE, RESETS -> Selection.Use.COUNTERS;
+      default -> Selection.Use.POINTS;
+    };
   }
 
   public boolean dropsName() {

@@ -50,12 +50,11 @@ public sealed interface ReadTask {
     public List<Selection> selections() {
       return IntStream.range(0, filters.size())
           .mapToObj(
-              index -> {
-                Selection selection = filters.get(index).compile();
-                return pipelines.get(index).source().function().readsCounters()
-                    ? selection.asCounters()
-                    : selection;
-              })
+              index ->
+                  filters
+                      .get(index)
+                      .compile()
+                      .withUse(pipelines.get(index).source().function().use()))
           .toList();
     }
   }
