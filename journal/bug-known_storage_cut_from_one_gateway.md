@@ -1,15 +1,17 @@
-# Open: `known_storage_cut_from_one_gateway`
+# One cut link to a storage node stopped a gateway, which stayed ready
 
-No fix has been tried. [Its script](../testing/known-bugs/scripts/known_storage_cut_from_one_gateway.py) shows it, and the finder's note follows.
+Admitted in the manual, and shown on real processes by an independent test. **Fixed in 2e060d96.**
 
-- Kind: hang, one ordinary fault
-- Promise: P8, W5, M4
-- Trigger: one link, a storage node to one of two gateways, drops all packets for 60 s.
-- Expected: writes through that gateway resume, or it calls itself unready.
-- Got: 0 of about 118 writes are taken and reads get 503. /ready stays 200 and /admin/problems is empty.
-- Runs: showed in 2 of 2; the control held in 1 of 1. Commit 835166c9.
-- Cause: RollCall.judge (line 81): `2 * missed > voters` is never true for one gateway of two.
-- A fix would have to: move the regions when some other storage node is reached by all gateways, or relay, or make the gateway unready; list it as a problem.
-- Same mistake elsewhere: Roster line 160 for log nodes.
+**How it showed.** A storage node was cut from one of two gateways for 60 s. That gateway took none of about 118 writes and failed its reads, while `/ready` answered 200 and no problem was listed.
 
-Admitted in the journal or the manual, and shown on real processes by an independent test. Run again apart from its finder, at 835166c9: it showed in 1 of 1, and its control held in 1 of 1. It takes about 87 s.
+**Cause.** The roll call acted only on what most gateways missed. Reads never complained, so a gateway that only read started no roll call at all.
+
+**Fix.** Gateways that complain are called in every round, without a vote (`GatewayLinks`). If one misses up to a third of the storage nodes for three rounds, those are set aside until it reaches them again.
+If it misses more, or nodes whose regions cannot go, nothing moves: it is `sick`, is listed as a problem, and is told to be unready. The controller decides that, and only while another gateway is well. Left to themselves,
+all gateways would leave a load balancer together when a storage node died with no controller running. Reads now complain as writes do.
+
+**Tests.** `BlameForLinksTest` and `BadLinksTest` failed on the code before the fix; see [the log's case](bug-known_storage_cut_from_log_leader.md). The script took 113 of 113 writes.
+`RollCallTest.gatewaysThatEachMissAnotherNodeMoveNothing` asserted the bug. Its successor demands that exactly the two missed nodes' regions move, once, and a new case that no more move when every node is missed by some gateway.
+
+**Cost.** One new kind of message. A gateway with one bad link costs the cluster a storage node's capacity, and all such links together at most a third. A gateway of 0.5.0 has the node set aside too, but never becomes unready.
+A link to one gateway of several that is only slow or lossy still moves nothing.
