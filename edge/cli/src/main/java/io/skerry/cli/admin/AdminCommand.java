@@ -44,7 +44,8 @@ abstract class AdminCommand implements Callable<Integer> {
 
   /** The gateway's URL, with no slash at its end. */
   String gateway() {
-    String gateway = (url.contains("://") ? url : "http://" + url).replaceAll("/+$", "");
+    String scheme = authority == null ? "http://" : "https://";
+    String gateway = (url.contains("://") ? url : scheme + url).replaceAll("/+$", "");
     if (!gateway.matches("https?://.+")) {
       throw new StartupException("--url must start with http:// or https://");
     }
