@@ -58,6 +58,20 @@ final class FormatLevelTest {
   }
 
   @Test
+  void aRaiseFencesAProcessThatAnEarlierReleaseHasForgotten() throws Exception {
+    for (boolean forgotten : new boolean[] {true, false}) {
+      ObjectStore store = emptyStore();
+      LevelStore levels = new LevelStore(store);
+      Incarnation process = start(store, Role.STORAGE, forgotten ? OLD : NEW);
+      if (forgotten) {
+        store.delete(levels.recordsOf("n").getFirst());
+      }
+      levels.raise(2);
+      assertThat(isFenced(store, process)).isEqualTo(forgotten);
+    }
+  }
+
+  @Test
   void aNodeThatStartsAsItIsForgottenStillCounts() throws Exception {
     ObjectStore store = emptyStore();
     LevelStore levels = new LevelStore(store);

@@ -5,14 +5,17 @@ import static java.util.stream.Collectors.joining;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.Role;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
@@ -140,6 +143,7 @@ public final class LevelStore {
   public void raise(int target) throws IOException, LevelException {
     for (Step last = last(); last.level < target; last = last()) {
       refuseNodesBelow(target);
+      fenceUncounted();
       Step proposal = last.next(last.level, target);
       if (append(proposal)) {
         refuseNodesBelow(target);
@@ -147,6 +151,20 @@ public final class LevelStore {
       }
     }
     var _ = settledLevel();
+  }
+
+  /** A gateway of an earlier release forgets a node without fencing it, so it may run on. */
+  private void fenceUncounted() throws IOException {
+    List<Incarnation> starts = new ArrayList<>();
+    for (Role role : Role.values()) {
+      starts.addAll(NodeDirectory.newest(store, role, List.of()));
+    }
+    Set<String> counted = nodes().keySet();
+    for (Incarnation start : starts) {
+      if (!counted.contains(start.node().id())) {
+        NodeDirectory.fence(store, start);
+      }
+    }
   }
 
   private void refuseNodesBelow(int target) throws IOException, LevelException {
