@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Protocol;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * How a gateway asks regions' leaders which series are new. No stored point depends on these
@@ -18,9 +19,13 @@ public sealed interface SeriesMessage {
   /** The longest that a leader keeps a {@link Count} waiting while it reads a region's series. */
   Duration PATIENCE = Duration.ofSeconds(1);
 
-  /** Asks how many of the series in some {@link SeriesHashes} are new. It changes nothing. */
+  /**
+   * Asks how many of the series in some {@link SeriesHashes} are new. It changes nothing.
+   *
+   * @param oldestMillis the time of the write's oldest row; empty from earlier releases
+   */
   @Tag(1)
-  record Count(long id, Slice rows) implements SeriesMessage {}
+  record Count(long id, Slice rows, Optional<Long> oldestMillis) implements SeriesMessage {}
 
   /**
    * The answer to a {@link Count}.

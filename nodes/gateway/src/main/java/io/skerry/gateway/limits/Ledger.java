@@ -10,6 +10,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
 import io.skerry.control.ControlLink;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +36,10 @@ final class Ledger {
   private final Set<Account> untold = new LinkedHashSet<>();
   private final Set<Address> gateways = new LinkedHashSet<>();
   private final StoredUsage stored;
+
+  /** The gateways that have answered a {@link UsageMessage.Hello}. */
+  private final Set<Address> answered = new HashSet<>();
+
   private Loop.@Nullable Timer report;
   private long reportNanos;
   private boolean greeted;
@@ -103,6 +108,7 @@ final class Ledger {
         channel.send(from, levels(now));
       }
       case UsageMessage.Levels(List<UsageMessage.Level> levels) -> {
+        answered.add(from);
         for (UsageMessage.Level level : levels) {
           account(level.token()).points.raiseTo(level.points(), now);
           account(level.token()).newSeries.raiseTo(level.newSeries(), now);
@@ -137,10 +143,10 @@ final class Ledger {
   private void onFound(List<NodeInfo> found) {
     found.forEach(gateway -> gateways.add(gateway.address()));
     gateways.remove(context.self().address());
-    if (!greeted) {
-      greeted = true;
-      gateways.forEach(gateway -> channel.send(gateway, new UsageMessage.Hello()));
-    }
+    greeted = true;
+    gateways.stream()
+        .filter(gateway -> !answered.contains(gateway))
+        .forEach(gateway -> channel.send(gateway, new UsageMessage.Hello()));
     loop.after(SEARCH_PERIOD, this::search);
   }
 }

@@ -10,6 +10,7 @@ import io.skerry.control.RouteTable;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
+import io.skerry.rows.Rows;
 import io.skerry.write.SeriesHashes;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +108,9 @@ final class SeriesChecks {
       RouteTable routes = gateway.routes();
       long[][] names =
           Arrays.stream(rows.schemas()).map(SeriesHashes::ofNames).toArray(long[][]::new);
+      long oldestNanos = Long.MAX_VALUE;
       for (int row = 0; row < rows.count(); row++) {
+        oldestNanos = Math.min(oldestNanos, Rows.timestamp(rows.bodies(), rows.offsets()[row]));
         int region = routes.tree().regionOf(rows.partitions()[row]);
         Address leader = routes.leader(region);
         if (leader == null) {
@@ -124,9 +128,10 @@ final class SeriesChecks {
         question.hashes.add(row, region, routes.epoch(region), keyHash, schema, names[schema]);
         question.rows++;
       }
+      Optional<Long> oldest = Optional.of(Math.floorDiv(oldestNanos, 1_000_000));
       unanswered.forEach(
           (leader, asked) ->
-              channel.send(leader, new SeriesMessage.Count(id, asked.hashes.rows())));
+              channel.send(leader, new SeriesMessage.Count(id, asked.hashes.rows(), oldest)));
     }
 
     private void onCounted(Address from, SeriesMessage.Counted counted) {

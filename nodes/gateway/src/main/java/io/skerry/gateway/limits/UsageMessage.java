@@ -8,7 +8,7 @@ import java.util.List;
 public sealed interface UsageMessage {
   Protocol<UsageMessage> PROTOCOL = Protocol.of(13, UsageMessage.class);
 
-  /** From a gateway that has just started. */
+  /** From a gateway that has started, until it is answered. */
   @Tag(1)
   record Hello() implements UsageMessage {}
 

@@ -31,6 +31,9 @@ final class KnownSeries {
   /** Growing or halving a table holds up the loop, for some milliseconds at this size. */
   private static final int TABLE_HASHES_MAX = 1 << 19;
 
+  /** The earliest time whose nanoseconds fit a long. */
+  private static final long EARLIEST_MILLIS = Long.MIN_VALUE / 1_000_000;
+
   /** What a region had beyond a table's extent, and how far it reached. */
   private record Added(HashFilter hashes, SeriesSnapshot.Extent extent) {}
 
@@ -43,6 +46,13 @@ final class KnownSeries {
     private Loop.Timer timer = loop.after(SeriesMessage.PATIENCE, this::stopWaiting);
 
     private SeriesSnapshot.Extent extent = SeriesSnapshot.Extent.NOTHING;
+
+    /**
+     * It has the files' series with a point since the first, and is to have those since the second.
+     */
+    private long sinceMillis = Long.MAX_VALUE;
+
+    private long wantedSinceMillis = loop.wallMillis() - SeriesMessage.WINDOW.toMillis();
 
     // Moments, by the count in KnownSeries.now: when the last read to end was begun, when the last
     // to succeed was, and the latest question that waits for one.
@@ -68,7 +78,19 @@ final class KnownSeries {
 
     /** Whether it has every series that was stored before a moment. */
     boolean isCurrent(long moment) {
-      return readAt > moment;
+      return readAt > moment && sinceMillis == wantedSinceMillis;
+    }
+
+    /**
+     * Has the next read go back to well before a write, be it a backlog or this node's clock wrong.
+     * Each such read covers twice the time at least, so a backfill that goes backwards needs few.
+     */
+    private void reachBack(long oldestMillis) {
+      long window = SeriesMessage.WINDOW.toMillis();
+      if (oldestMillis - window / 2 < wantedSinceMillis) {
+        long doubled = 2 * wantedSinceMillis - Math.max(loop.wallMillis(), wantedSinceMillis);
+        wantedSinceMillis = Math.max(EARLIEST_MILLIS, Math.min(oldestMillis - window, doubled));
+      }
     }
 
     /** Whether waiting for {@link #catchUp} from a moment is over, with or without success. */
@@ -105,15 +127,15 @@ final class KnownSeries {
     private void read() {
       reading = true;
       long begunAt = now();
-      long sinceNanos = loop.wallMillis() * 1_000_000 - SeriesMessage.WINDOW.toNanos();
-      SeriesSnapshot.Extent earlier = extent;
+      long since = wantedSinceMillis;
+      SeriesSnapshot.Extent earlier = since == sinceMillis ? extent : SeriesSnapshot.Extent.NOTHING;
       scans.run(
           region,
-          snapshot -> readBeyond(snapshot, earlier, sinceNanos),
-          added -> onRead(added, begunAt));
+          snapshot -> readBeyond(snapshot, earlier, since * 1_000_000),
+          added -> onRead(added, begunAt, since));
     }
 
-    private void onRead(Optional<Added> added, long begunAt) {
+    private void onRead(Optional<Added> added, long begunAt, long since) {
       reading = false;
       triedAt = begunAt;
       if (isDropped()) {
@@ -122,6 +144,7 @@ final class KnownSeries {
       }
       if (added.isPresent()) {
         readAt = begunAt;
+        sinceMillis = since;
         extent = added.get().extent;
         takeIn(added.get().hashes);
         catchUp(wantedAt);
@@ -188,16 +211,22 @@ final class KnownSeries {
     return ++moments;
   }
 
-  /** Begins to read the table if there is none, or if the region has since had another leader. */
-  Table of(int region, long epoch) {
+  /**
+   * Begins to read the table if there is none, or if the region has since had another leader.
+   *
+   * @param oldestMillis of the write that it is to judge, if any
+   */
+  Table of(int region, long epoch, Optional<Long> oldestMillis) {
     Table table = tables.get(region);
     if (table != null && table.epoch >= epoch) {
+      oldestMillis.ifPresent(table::reachBack);
       return table;
     } else if (table != null) {
       table.drop();
     }
     Table next = new Table(region, epoch);
     tables.put(region, next);
+    oldestMillis.ifPresent(next::reachBack);
     next.read();
     return next;
   }

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.agrona.collections.LongHashSet;
 
@@ -112,7 +113,8 @@ public final class SeriesCensus {
     int unchecked = 0;
     boolean unsure = false;
     for (var rows = new SeriesHashes.Reader(question.count.rows()); rows.next(); ) {
-      KnownSeries.Table table = known.of(rows.region(), rows.epoch());
+      KnownSeries.Table table =
+          known.of(rows.region(), rows.epoch(), question.count.oldestMillis());
       HashFilter hashes = table.hashes();
       if (hashes == null) {
         question.awaited.add(table);
@@ -164,7 +166,7 @@ public final class SeriesCensus {
     int bit = 0;
     int unpaid = 0;
     for (var rows = new SeriesHashes.Reader(learn.rows()); rows.next(); ) {
-      KnownSeries.Table table = known.of(rows.region(), rows.epoch());
+      KnownSeries.Table table = known.of(rows.region(), rows.epoch(), Optional.empty());
       for (int field = 0; field < rows.fields(); field++) {
         table.add(rows.series(field));
         unpaid += newFields.get(bit++) && paid.pay(rows.series(field)) ? 1 : 0;

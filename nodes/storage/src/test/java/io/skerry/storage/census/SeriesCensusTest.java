@@ -130,7 +130,7 @@ class SeriesCensusTest {
   }
 
   private SeriesMessage.Counted counted(Slice rows) {
-    send(new SeriesMessage.Count(1, rows));
+    send(new SeriesMessage.Count(1, rows, Optional.empty()));
     var counted = (SeriesMessage.Counted) answers.removeLast();
     assertThat(counted.uncheckedRows()).isZero();
     assertThat(BitSet.valueOf(counted.newFields()).cardinality()).isEqualTo(counted.newSeries());

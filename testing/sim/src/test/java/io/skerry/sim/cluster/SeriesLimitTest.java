@@ -12,6 +12,7 @@ import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.limits.Limit;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.limits.Sender;
+import io.skerry.gateway.limits.UsageMessage;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.log.LogSettings;
 import io.skerry.rows.BatchBuilder;
@@ -19,6 +20,7 @@ import io.skerry.rows.RoutedRows;
 import io.skerry.storage.StorageNode;
 import io.skerry.storage.census.SeriesCensus;
 import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +44,9 @@ final class SeriesLimitTest {
   private SimCluster cluster;
   private SimWorld world;
   private Operator operator;
+
+  /** Of the points that are sent. */
+  private Duration age = Duration.ZERO;
 
   /** One write, as its sender sees it. */
   private static final class Sent implements Sender {
@@ -186,6 +191,46 @@ final class SeriesLimitTest {
     assertThat(write(TOKEN, 9000, 9050)).isEqualTo("Stored");
   }
 
+  @Test
+  void aGatewayAsksAgainForTheCountOfOneThatWasPausedAsItStarted() {
+    start(10);
+    limit(3600);
+    world.store().failPuts(key -> key.equals("cluster/usage"));
+    assertThat(write(TOKEN, 0, 3500)).isEqualTo("Stored");
+    world.runFor(ofSeconds(1));
+    SimHost restarted = world.hosts(Role.GATEWAY).getFirst();
+    SimNetwork.Filter cut = (_, _, message) -> !(message instanceof UsageMessage);
+    world.network().addFilter(cut);
+    restarted.kill();
+    cluster.start(restarted);
+    world.runFor(ofSeconds(12));
+    world.network().removeFilter(cut);
+    world.runFor(ofSeconds(55));
+    assertThat(write(TOKEN, 3500, 3800)).isEqualTo("300 left out");
+  }
+
+  /** A leader whose clock is days ahead sees every write so. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4000})
+  void theFlushedSeriesOfABacklogAreKnownAfterAMove(int backlogDays) {
+    start(11);
+    limit(150);
+    age = Duration.ofDays(backlogDays);
+    assertThat(write(TOKEN, 0, 100)).isEqualTo("Stored");
+    call(new AdminRequest.FlushAll());
+    for (int region = 0; region < REGIONS; region++) {
+      call(new AdminRequest.Move(region, "s1"));
+      call(new AdminRequest.Move(region, "s2"));
+    }
+    world.runFor(ofSeconds(2));
+    // A write of now has the tables read for the last two days first.
+    age = Duration.ZERO;
+    assertThat(write(TOKEN, 1000, 1020)).isEqualTo("Stored");
+    age = Duration.ofDays(backlogDays);
+    assertThat(write(TOKEN, 0, 100)).isEqualTo("Stored");
+    assertCharged(120);
+  }
+
   private void restartGatewaysAfter(Duration away) {
     world.runFor(ofSeconds(1));
     world.hosts(Role.GATEWAY).forEach(SimHost::kill);
@@ -254,7 +299,10 @@ final class SeriesLimitTest {
     BatchBuilder batch = new BatchBuilder();
     for (int id = from; id < to; id++) {
       batch.point(
-          "meter", Map.of("id", "m" + id, "replica", replica), loop.wallMillis() * 1_000_000, 1.5);
+          "meter",
+          Map.of("id", "m" + id, "replica", replica),
+          (loop.wallMillis() - age.toMillis()) * 1_000_000,
+          1.5);
     }
     var node = (GatewayNode) cluster.node(host);
     RoutedRows rows =
