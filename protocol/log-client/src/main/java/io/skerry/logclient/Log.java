@@ -59,6 +59,13 @@ public interface Log {
   /** Whether the topic is close to full or has stopped answering, so new writes should wait. */
   boolean congested(int topic);
 
+  /**
+   * How much this process may have admitted and not committed, so that it all fits on the log's
+   * disks; {@link Long#MAX_VALUE} while they are roomy. Congested topics admit nothing, and do not
+   * count.
+   */
+  long headroomBytes();
+
   /** Whether no log node at all has answered for a few seconds, so this process may be cut off. */
   boolean silent();
 

@@ -32,6 +32,7 @@ public final class LogClient implements Log {
   private final Loop loop;
   private final Owner self;
   private final Runnable onPressure;
+  private final Headrooms headrooms;
   private final LogNodes nodes;
   private final ReplayQueue replays;
   private final AppendSender sender;
@@ -54,12 +55,16 @@ public final class LogClient implements Log {
     this(context, () -> {});
   }
 
-  /** Calls {@code onPressure} whenever the log says that a topic is {@link #congested}. */
+  /**
+   * Calls {@code onPressure} whenever the log says that a topic is {@link #congested}, or has less
+   * {@link #headroomBytes}.
+   */
   public LogClient(NodeContext context, Runnable onPressure) {
     this.context = context;
     loop = context.loop();
     self = Owner.of(context);
     this.onPressure = onPressure;
+    headrooms = new Headrooms(context.loop());
 
     nodes = new LogNodes(context, context.network().open(LogMessage.PROTOCOL, new Inbox()));
     replays = new ReplayQueue(loop, nodes);
@@ -220,6 +225,11 @@ public final class LogClient implements Log {
   }
 
   @Override
+  public long headroomBytes() {
+    return headrooms.least(this::congested);
+  }
+
+  @Override
   public boolean silent() {
     return unansweredTicks >= TICKS_UNTIL_SILENT;
   }
@@ -306,6 +316,11 @@ public final class LogClient implements Log {
         case LogMessage.Pressure(int topic) -> {
           withLink(topic, TopicLink::onPressure);
           onPressure.run();
+        }
+        case LogMessage.Headroom(int topic, long bytes) -> {
+          if (headrooms.put(topic, bytes)) {
+            onPressure.run();
+          }
         }
         case LogMessage.FlushWanted(int _, int[] regions) -> {
           for (int region : regions) {

@@ -225,6 +225,13 @@ public sealed interface LogMessage {
   record Holding(int topic) implements LogMessage {}
 
   /**
+   * To owners, each second while the topic's disks are filling, and at once when it falls: admit no
+   * more than this at a time.
+   */
+  @Tag(25)
+  record Headroom(int topic, long bytes) implements LogMessage {}
+
+  /**
    * To a client or gateway, from a replica that has started since it last heard its {@link
    * Testimony}.
    */

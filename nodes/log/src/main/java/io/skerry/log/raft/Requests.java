@@ -49,6 +49,7 @@ final class Requests implements TopicLog.Listener {
   private final Host host;
   private final RegionReads reads;
   private final LargeAppends large;
+  private final Headroom headroom;
   private final BatchedAppends batched = new BatchedAppends();
   private final ArrayDeque<Promise> promises = new ArrayDeque<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
@@ -75,6 +76,7 @@ final class Requests implements TopicLog.Listener {
     host = replica.host();
     reads = new RegionReads(replica, leader);
     large = new LargeAppends(replica, this);
+    headroom = new Headroom(replica, leader);
   }
 
   /** Past a limit a request is dropped, and its client sends it again. */
@@ -249,6 +251,9 @@ final class Requests implements TopicLog.Listener {
     }
     promises.removeFirst();
     for (Asked asked : promise.askers) {
+      if (asked.request instanceof LogMessage.Claim) {
+        headroom.tell(asked.client);
+      }
       answer(asked.client, replyTo(asked, entry, point, verdict));
     }
     if (!overflowed.isEmpty() && uncommitted() == 0) {
@@ -308,6 +313,7 @@ final class Requests implements TopicLog.Listener {
 
   void onCommitted() {
     reads.answerWaiting();
+    headroom.review();
   }
 
   /** One round runs at a time, and serves all the requests that came before it began. */
@@ -355,6 +361,7 @@ final class Requests implements TopicLog.Listener {
   void tick() {
     reads.tick();
     large.tick();
+    headroom.tick();
     boolean behind =
         uncommitted() > host.settings().tailBytes() / 2 || host.store().overcommitted();
     ticksBehind = behind ? ticksBehind + 1 : 0;

@@ -37,6 +37,8 @@ public record DiskSpace(long reserveBytes, long freeBytes, long uncommittedBytes
   /** The open segment, its file of runs, the one before it and a spare. */
   private static final int SEGMENTS_TO_REGROUP = 4;
 
+  private static final int RESERVES_WITHOUT_LIMIT = 64;
+
   private static final int LEAST_SEGMENT_BYTES = 1 << 10;
 
   /**
@@ -67,6 +69,18 @@ public record DiskSpace(long reserveBytes, long freeBytes, long uncommittedBytes
   /** Whether new writes may be admitted. Those in flight when this ends must fit in one reserve. */
   public boolean plenty() {
     return freeBytes - reserveBytes >= Math.max(1, reserveBytes);
+  }
+
+  /**
+   * How much may be admitted and not yet logged: half a reserve at the point where admission stops.
+   * The news of that takes time, so only an eighth of the room above it is added.
+   *
+   * @return {@link Long#MAX_VALUE} while the disks are too far from full for a limit to matter
+   */
+  public long forWritesInFlight(long quorumSpareBytes) {
+    return quorumSpareBytes / RESERVES_WITHOUT_LIMIT >= reserveBytes
+        ? Long.MAX_VALUE
+        : reserveBytes / 2 + Math.max(0, quorumSpareBytes - reserveBytes) / 8;
   }
 
   /**

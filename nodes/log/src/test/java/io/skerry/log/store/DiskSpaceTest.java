@@ -38,6 +38,12 @@ class DiskSpaceTest {
     assertThat(room.forBlockingAppends()).isEqualTo(blockingAppends);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 800", "1600, 800", "9600, 1800", "102399, 13399", "102400, " + Long.MAX_VALUE})
+  void whatMayBeInFlightShrinksToHalfAReserve(long spare, long inFlight) {
+    assertThat(new DiskSpace(RESERVE, 0, 0).forWritesInFlight(spare)).isEqualTo(inFlight);
+  }
+
   @ParameterizedTest(name = "{0}")
   @CsvSource(
       textBlock =

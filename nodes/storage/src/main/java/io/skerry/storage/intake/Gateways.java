@@ -120,6 +120,10 @@ public final class Gateways {
   private List<Room.Limit> limits = List.of();
   private long roomVersion;
   private boolean creditOpen = true;
+
+  /** Each gateway's part of the log's headroom, as of the last {@link #update}. */
+  private long logCreditBytes = Long.MAX_VALUE;
+
   private int active;
   private int periods;
 
@@ -218,8 +222,13 @@ public final class Gateways {
         periods = Math.max(periods, session.periods);
       }
     }
+    long logCreditBefore = logCreditBytes;
+    long headroom = log.headroomBytes();
+    // An idle gateway keeps its credit, and may use it at any time.
+    logCreditBytes =
+        headroom == Long.MAX_VALUE ? headroom : 1 + headroom / Math.max(1, bySlot.size());
     boolean open = creditBytes() > 0;
-    if (open != creditOpen || !newLimits.equals(limits)) {
+    if (open != creditOpen || logCreditBytes < logCreditBefore || !newLimits.equals(limits)) {
       creditOpen = open;
       limits = newLimits;
       bySlot.values().forEach(Session::oweReply);
@@ -229,7 +238,7 @@ public final class Gateways {
   /** Half of an equal share of what is free, since new series take more memory than their rows. */
   private long creditBytes() {
     long free = memory.creditBytes();
-    return free <= 0 ? 0 : 1 + free / (2L * Math.max(1, active));
+    return free <= 0 ? 0 : Math.min(logCreditBytes, 1 + free / (2L * Math.max(1, active)));
   }
 
   private void reply() {

@@ -1,0 +1,56 @@
+package io.skerry.log.raft;
+
+import io.skerry.base.env.Address;
+import io.skerry.logclient.LogMessage;
+import java.util.List;
+
+/**
+ * Tells a topic's owners how much they may have in flight while its disks are far from empty. An
+ * admitted write can no longer be refused, so all of them must fit when admission stops.
+ */
+final class Headroom {
+  private static final int TICKS_PER_NOTICE = 10;
+
+  private final Replica replica;
+  private final Leader leader;
+
+  /** What the owners were last given between them, rounded down to a power of two. */
+  private long toldBytes = Long.MAX_VALUE;
+
+  private long shareBytes;
+  private int ticks;
+
+  Headroom(Replica replica, Leader leader) {
+    this.replica = replica;
+    this.leader = leader;
+  }
+
+  void tick() {
+    if (++ticks % TICKS_PER_NOTICE == 0) {
+      toldBytes = Long.MAX_VALUE;
+    }
+    review();
+  }
+
+  /** Tells the owners at once if there is less than they know of. */
+  void review() {
+    Host host = replica.host();
+    long bytes = host.store().room().forWritesInFlight(leader.spareBytesOnQuorum());
+    if (bytes < toldBytes) {
+      toldBytes = Long.highestOneBit(bytes);
+      List<Address> owners = replica.log().state().ownerAddresses();
+      // Those that append to the node's other topics fill the same disk.
+      shareBytes = toldBytes / Math.max(1, Math.max(owners.size(), host.clients().appenders()));
+      owners.forEach(this::tell);
+    }
+  }
+
+  void tell(Address owner) {
+    if (toldBytes < Long.MAX_VALUE) {
+      replica
+          .host()
+          .clients()
+          .send(owner, new LogMessage.Headroom(replica.log().topic(), shareBytes));
+    }
+  }
+}
