@@ -1,6 +1,4 @@
-# An export waits too long for a silent store
-
-**Open, and narrowed** from 181 s to 30 s. The promise is 15 s, and [the script](../testing/known-bugs/scripts/export_waits_on_silent_store.py) now checks the time too.
+# An export waited too long for a silent store
 
 Found by an independent test of the write path and storage nodes.
 
@@ -8,10 +6,12 @@ Found by an independent test of the write path and storage nodes.
 
 **Cause.** So as to excuse slow clients, a failed attempt used at most a quarter of a read's patience, and the first none. Each waited out the store's 30 s, and it took six.
 
-**Fix** (2737602d). The gateway counts the ticks in which a node was free to send a page and sent none. If the node then fails a streaming scan, they count in full. The export now gets 503 after 30 s.
+**First** (2737602d), the gateway counted in full the time in which a node was free to send a page and sent none. That left the store's 30 s. The manual was changed to say so, and changed back, since a weaker promise is no fix.
 
-**Test.** `SilentStoreTest.anExportFailsWithTheFirstCallThatRunsOutOfTime`, seen to fail without the fix. `anExportOutlastsAShortOutage` guards the other side.
+**Fix** (51e5485e). The storage node fails an export once one fetch has waited 15 s. A call leaves a silent connection after 12 s in place of 15, so that one dead connection still fails no export.
 
-**Cost.** The bound is the store's deadline, 30 s. The manual was changed to say so, and changed back, since a weaker promise is no fix. An export that finds nothing for 15 s and then meets a failure is not tried again.
+**Not chosen.** Timing the slice, or the gap between pages: a hundred slow fetches, or a scan that finds nothing, would have failed too.
 
-**Considered and dropped.** Giving up at 15 s. That is when a call first leaves a dead connection for another, so one dead connection would fail an export that now succeeds.
+**Test.** `SilentStoreTest.anExportFailsAfterFifteenSeconds`, seen to fail without the fix. It replaces the test of the 30 s. `anExportOutlastsAShortOutage` guards the other side.
+
+**Cost.** An export fails if one fetch, mostly of up to 1 MiB, takes over 15 s. A store that is silent for 12 to 15 s before each answer is now taken for a dead one.

@@ -12,3 +12,7 @@ A value may still replace a stale marker. A sender may change its spelling for l
 **What it left,** and why, is [as for line protocol](bug-known_measurement_and_field_clash.md): another gateway, a restart or a
 table that has turned over. Keeping the spelling in the labels would end nearly every stored series, since nearly every attribute has a dot.
 The manual used to say that resources which differ never share a series, and now names this exception.
+
+**Within one request** (08c1789d), a point that a later one replaces with another value is now counted in `partialSuccess`. That is where an SDK's `req` and `req.total` meet. Nothing that is stored changes, so no sound point is lost,
+and spellings are not compared at all. Equal numbers and replaced stale markers are not counted. It sees only points within the same 4 MiB of parsed rows, and costs one look-up for each row.
+Two cases of `OtlpTest` failed without it. Across requests the bug stands.

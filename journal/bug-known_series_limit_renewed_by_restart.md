@@ -1,14 +1,14 @@
-# Open: `known_series_limit_renewed_by_restart`
+# A restart of all gateways renewed the limit on new series
 
-No fix has been tried. [Its script](../testing/known-bugs/scripts/known_series_limit_renewed_by_restart.py) shows it, and the finder's note follows.
+Admitted in the manual, and shown on real processes by an independent test: 270 series were stored under a limit of 100 an hour.
 
-- Kind: a limit fails open (mild)
-- Trigger: limit of 100 new series an hour; the only gateway restarts twice.
-- Expected: at most about 100.
-- Got: 270 stored.
-- Runs: showed in 2 of 2; the control held in 1 of 1. Commit 835166c9.
-- Cause: Limiter keeps the count in memory only.
-- A fix would have to: store the count, or start with an empty allowance.
-- Same mistake elsewhere: not looked for.
+**Cause.** The count lived only in the gateways' memory.
 
-Admitted in the journal or the manual, and shown on real processes by an independent test. Run again apart from its finder, at 835166c9: it showed in 1 of 1, and its control held in 1 of 1. It takes about 17 s.
+**Fix** (a42b0776). A gateway writes the counts to `cluster/usage` whenever it has charged a token a hundredth of its limit, and reads them as it starts. The wall clock says how much has lapsed since.
+
+**Not chosen.** Starting with no allowance would give 400 to sound senders after each restart. A timer would miss an hour's worth that came in one write. Raising the count as soon as it is read
+would leave it standing for good if the limit had been lifted, and owed for days if it had been lowered, so it waits until a limit is known, and is cut to it.
+
+**Test.** Two cases of `SeriesLimitTest`, seen to fail without the fix.
+
+**Cost.** A new format, and about a hundred puts an hour for a token that uses its whole limit. Each restart can still forget a hundredth, and the count is not applied until the store has answered.

@@ -1,14 +1,9 @@
-# Open: `known_split_unreadable_in_store_outage`
+# A split in a store outage leaves its range unreadable
 
-No fix has been tried. [Its script](../testing/known-bugs/scripts/known_split_unreadable_in_store_outage.py) shows it, and the finder's note follows.
+**Open.** Admitted in the manual, and shown on real processes by an independent test: [its script](../testing/known-bugs/scripts/known_split_unreadable_in_store_outage.py). If the store fails just after a split's seal,
+writes go on, and reads of the range get 503 until the store is back. Nothing is lost, and the wait ends by itself. No fix was built.
 
-- Kind: reads fail for the length of an outage
-- Trigger: the store fails just after a split has stored its sealed manifest.
-- Expected: reads of buffered and cached points go on, as in the control.
-- Got: writes get 204, but reads get 503 for all 30 s or more, with a misleading cause ("does not lead it").
-- Runs: showed in 2 of 2; the control held in 1 of 1. Commit 835166c9.
-- Cause: Inheritance: children answer only after step 5, which needs the store (docs/splitting.md; not traced).
-- A fix would have to: serve the children from the parent's data on the same node meanwhile.
-- Same mistake elsewhere: not looked for.
+**Cause.** A child applies nothing until its parent's last manifest has become its first, since that has the resend marks. Both manifests need the store. The parent cannot answer, as it lacks the children's writes.
 
-Admitted in the journal or the manual, and shown on real processes by an independent test. Run again apart from its finder, at 835166c9: it showed in 1 of 1, and its control held in 1 of 1. It takes about 67 s.
+**What would end it.** A child on its parent's node could borrow the parent's buffers and marks, filtered to its half. That is a second way to inherit, in the code where a mistake shows a write twice, for a window of about one flush.
+The seal cannot be undone, since the children may have acknowledged writes.

@@ -1,13 +1,17 @@
-# Open: `late_killer_region_never_held`
+# A region whose leaders died over 5 s after its replay was never held
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/late_killer_region_never_held.py) shows it.
+Found by an independent test, with SIGKILL in place of a crash at a flush. The region went from node to node for good.
 
-A region whose leaders die over 5 s after replaying it is never held.
+**Cause.** A leader that lived for 5 s cleared the region's record.
 
-- Kind: Crash. Already admitted.
-- Promise, and so expected:  (P8): no one region stops the others. A region whose leaders die one after another is held.
-- Trigger: That counts only deaths within 5 s of the replay. Here each leader of region 0 dies 7 s after it, as at a flush that kills, and the region is handed to one node after another. The deaths are SIGKILLs, which the controller cannot tell from crashes. --control kills at once.
-- Got: BUG: after its leaders ['s1', 's3', 's1', 's3', 's1'] died in turn, region 0 is active; problems: ['The cluster runs without node s1.']
-- Runs: shown once on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: A leader that lives for 5 s clears the suspicion. SIGKILL stands in for the crash: no input that kills was found.
-- 0.5.0: not run.
+**Fix** (66e2c319). `LateDeaths` keeps a second, slower count: deaths in a row, each within 10 minutes of the last. Four make a suspect, if they were not all on one node and no other region of the dying node
+has as many. Its trials then last twice the longest time between those deaths.
+
+**Not chosen.** A longer proof for every region. Three hard restarts of a small cluster would then hold most of its regions for minutes.
+
+**Test.** `QuarantineTest.aRegionThatKillsLongAfterItsReplayIsHeldTooUntilItStops`, seen to fail without the fix. `oneMachineThatDiesOverAndOverHasNothingHeld` guards the other side.
+
+**Cost.** Kills cannot be told from crashes. A region that alone happens to be on four nodes that are killed in a row is unreadable for a second or two, and for up to 20 minutes is neither balanced nor followed.
+If its node is killed again in that time, it is held as a killer is.
+
+**Left.** A killer that takes over 10 minutes, or that always moves together with another region, is not held. A new controller starts the count again, and gives a hold that it takes over a trial of 5 s.
