@@ -26,6 +26,7 @@ import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
 import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
@@ -356,6 +357,46 @@ class BackupTest {
     flushMore(1);
     backUp(source);
     assertThat(problems(1)).isEmpty();
+  }
+
+  @Test
+  void aFirstFlushThatIsUnderWayIsNoLoss() throws IOException {
+    Rig young = new Rig(2, 1);
+    SimStore store = young.world.store();
+    young.world.cluster().format(store);
+    store.failPuts(key -> key.startsWith("manifests/"));
+    young.write(0, 2, 0);
+    young.askToFlush(0);
+    young.await("its file", () -> store.list("regions/").stream().anyMatch(ObjectKeys::isData));
+    // Sweeps come meanwhile, and a failed put may have landed.
+    young.runMillis(60_000);
+    SimStore stopped = store.copy();
+    stopped.list("manifests/").forEach(stopped::delete);
+
+    assertThat(backUp(stopped).filesCopied()).isZero();
+    new Restore(new Copier(stopped, restored, Workforce.SERIAL), OptionalLong.empty(), false)
+        .run("new", young.world.cluster().founders());
+
+    store.failPuts(_ -> false);
+    young.flush(0);
+    store.list("manifests/").forEach(store::delete);
+    assertThatThrownBy(() -> backUp(store)).hasMessageContaining("such as [0]");
+  }
+
+  @Test
+  void aLostManifestThatNoBackupHasFailsOneThoughItsPredecessorIsThere() throws IOException {
+    String first = newestManifest(1);
+    byte[] content = source.get(first).orElseThrow();
+    flushMore(1);
+    String committed = rig.log.state(1).checkpoint().key();
+    Backup backup = new Backup(new Copier(source, backups, Workforce.SERIAL));
+    backup.expect(List.of(rig.log.state(0).checkpoint().key(), committed));
+    source.delete(committed);
+    source.put(first, Slice.of(content));
+    assertThatThrownBy(() -> backup.run(0)).hasMessageContaining("such as [1]");
+
+    flushMore(1);
+    assertThat(backup.run(0).number()).isEqualTo(1);
   }
 
   @Test

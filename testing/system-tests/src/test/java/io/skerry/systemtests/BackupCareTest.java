@@ -47,6 +47,33 @@ class BackupCareTest {
   }
 
   @Test
+  void aBackupFailsIfTheStoreHasFallenBackToAnOlderManifest() throws Exception {
+    String to = "--to=" + dir.resolve("backups");
+    Path store = dir.resolve("objects");
+    try (var cluster = LocalCluster.start(dir.resolve("cluster"), SHAPE + " --store " + store)) {
+      String url = "--url=" + cluster.url();
+      String line = "meter,customer=a kwh=1 170000000000000000";
+      assertThat(cluster.write(line + 0).statusCode()).isEqualTo(204);
+      cluster.client().post("/admin/flush");
+      assertThat(cluster.write(line + 1).statusCode()).isEqualTo(204);
+      Files.delete(
+          store.resolve(
+              cluster
+                  .client()
+                  .post("/admin/flush?manifests=true")
+                  .path("manifests")
+                  .get(0)
+                  .asString()));
+      assertThatIOException()
+          .isThrownBy(() -> skerry("backup", url, to))
+          .withMessageContaining("lost the newest manifest of 1 regions");
+
+      assertThat(cluster.write(line + 2).statusCode()).isEqualTo(204);
+      assertThat(skerry("backup", url, to)).contains("4 of 4 regions");
+    }
+  }
+
+  @Test
   void aRestoreUndoesAMistakenDeleteButNoErasure() throws Exception {
     String from = "--from=" + dir.resolve("backups");
     String kept;

@@ -72,8 +72,11 @@ public final class AdminApi {
         Route.postOrPutForm(TSDB + "clean_tombstones", Access.ADMIN, this::purge),
         Route.post("/api/v2/delete", Access.DELETE, deletes::influx),
         Route.get("/admin/deletes/audit", Access.ADMIN, new AuditApi(context)::list),
-        Route.postForm(
-            "/admin/flush", Access.BACKUP, http -> call(new AdminRequest.FlushAll(), http)));
+        Route.postForm("/admin/flush", Access.BACKUP, this::flush));
+  }
+
+  private void flush(HttpExchange exchange) {
+    call(new AdminRequest.FlushAll("true".equals(exchange.parameter("manifests"))), exchange);
   }
 
   private Route listing(String path, AdminRequest request) {
@@ -210,6 +213,8 @@ public final class AdminApi {
           exchange.respond(204);
       case AdminReply.DeleteList deletes -> DeleteApi.list(deletes, context.store(), exchange);
       case AdminReply.Done() -> respond(exchange, Map.of("status", "done"));
+      case AdminReply.Flushed(var manifests) ->
+          respond(exchange, Map.of("status", "done", "manifests", manifests));
       case AdminReply.Moved(long epoch, long pauseMicros, String leader) ->
           respond(exchange, new MoveResult(epoch, (double) pauseMicros / 1000, leader));
       case AdminReply.Split split -> respond(exchange, split);

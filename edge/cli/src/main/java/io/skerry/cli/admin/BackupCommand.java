@@ -19,6 +19,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -151,7 +152,10 @@ public final class BackupCommand extends AdminCommand {
     GatewayStore source = GatewayStore.connect(client, admin);
     Copier copier = new Copier(source, s3.create(to), new CopyThreads());
     Backup backup = new Backup(copier);
-    postWithProgress(client, admin + "/flush", () -> "waiting for every region to flush");
+    JsonNode flushed =
+        postWithProgress(
+            client, admin + "/flush?manifests=true", () -> "waiting for every region to flush");
+    backup.expect(flushed.path("manifests").valueStream().map(JsonNode::asString).toList());
     Catalog catalog =
         withProgress(
             () -> backup.run(startedMillis, source.location()),

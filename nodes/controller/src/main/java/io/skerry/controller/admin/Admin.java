@@ -180,14 +180,22 @@ public final class Admin {
         answer(id, new AdminReply.Done());
       }
       case AdminRequest.ListDeletes() -> answer(id, deletes.list());
-      case AdminRequest.FlushAll() -> {
+      case AdminRequest.FlushAll(boolean listManifests) -> {
         if (!settings.loaded()) {
           // Until then this controller may not know every region. The gateway will ask again.
           waiting.remove(id);
         } else if (flushes.size() >= MAX_FLUSHES) {
           answer(id, busy(MAX_FLUSHES + " flushes"));
         } else {
-          flushes.put(id, new FlushAll(around, regions, () -> answer(id, new AdminReply.Done())));
+          flushes.put(
+              id,
+              new FlushAll(
+                  around,
+                  regions,
+                  keys ->
+                      answer(
+                          id,
+                          listManifests ? new AdminReply.Flushed(keys) : new AdminReply.Done())));
         }
       }
     }

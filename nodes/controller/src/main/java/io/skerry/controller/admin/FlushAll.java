@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * One operator's flush. It notes where each region's log ends and waits for the checkpoints to get
@@ -24,7 +25,10 @@ final class FlushAll {
 
   private final Surroundings around;
   private final RegionMap regions;
-  private final Runnable onDone;
+  private final Consumer<List<String>> onDone;
+
+  /** The key of the manifest with which each region was found flushed, if it has one. */
+  private final Map<Integer, String> manifests = new TreeMap<>();
 
   /** For each region that is not known to be flushed, the sequence to reach; -1 until asked. */
   private final Map<Integer, Long> targets = new TreeMap<>();
@@ -35,7 +39,7 @@ final class FlushAll {
   private boolean confirmed;
   private boolean requested;
 
-  FlushAll(Surroundings around, RegionMap regions, Runnable onDone) {
+  FlushAll(Surroundings around, RegionMap regions, Consumer<List<String>> onDone) {
     this.around = around;
     this.regions = regions;
     this.onDone = onDone;
@@ -114,12 +118,15 @@ final class FlushAll {
     long target = known >= 0 ? known : state.nextSequence() - 1;
     if (state.checkpoint().sequence() >= target) {
       targets.remove(id);
+      if (state.checkpoint().version() > 0) {
+        manifests.put(id, state.checkpoint().key());
+      }
     } else {
       targets.put(id, target);
     }
     ask();
     if (targets.isEmpty()) {
-      onDone.run();
+      onDone.accept(List.copyOf(manifests.values()));
     } else if (!requested && outstanding.isEmpty()) {
       requested = true;
       requestFlushes();

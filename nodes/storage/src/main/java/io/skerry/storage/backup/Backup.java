@@ -51,6 +51,8 @@ public final class Backup {
    */
   private List<String> superseded = List.of();
 
+  private List<ManifestKey> committed = List.of();
+
   /**
    * Takes the target for this cluster, or says why it cannot be used. The cluster is to be flushed
    * after this, and before the run.
@@ -63,6 +65,11 @@ public final class Backup {
             .orElseThrow(() -> new IOException("the source holds no cluster"));
     copier.target().claimForBackups(cluster.id());
     census = Census.take(copier.source(), cluster, copier.workforce());
+  }
+
+  /** Takes the keys of manifests that the log has committed. The run must find those or later. */
+  public void expect(List<String> manifests) {
+    committed = ManifestKey.among(manifests);
   }
 
   /** Adds a backup. If another one finishes first, it takes in what that has and comes after it. */
@@ -135,6 +142,12 @@ public final class Backup {
                 lost.add(leaf);
               }
             });
+    for (ManifestKey wanted : committed) {
+      layout
+          .leavesUnder(wanted.region())
+          .filter(leaf -> !holdsAllOf(now.get(leaf), wanted))
+          .forEach(lost::add);
+    }
     if (!lost.isEmpty()) {
       throw new DataLossException(
           ("the cluster's store has lost the newest manifest of %d regions, such as %s, so no"
@@ -142,6 +155,14 @@ public final class Backup {
                   + " write")
               .formatted(lost.size(), lost.stream().limit(MAX_NAMED_REGIONS).toList()));
     }
+  }
+
+  /** Both are of one lineage, in which a child has a higher number than its parent. */
+  private static boolean holdsAllOf(@Nullable ManifestKey found, ManifestKey committed) {
+    return found != null
+        && (found.region() == committed.region()
+            ? ManifestKey.OLDEST_FIRST.compare(found, committed) >= 0
+            : found.region() > committed.region());
   }
 
   /** The earlier one may never have been committed, but the checkpoint before it was. */

@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The regions of which a cluster's store has a manifest or a data file. Once the cluster has
- * flushed, each has a manifest, and so has each of its children. That tells a region whose manifest
- * is lost from one that was never written to.
+ * The regions of which a cluster's store has a manifest, or a data file that is not of a first
+ * flush under way. Once the cluster has flushed, each has a manifest, and so has each of its
+ * children. That tells a region whose manifest is lost from one that never had any.
  */
 record Census(Set<Integer> written) {
   /** Blocks. */
@@ -29,17 +29,24 @@ record Census(Set<Integer> written) {
     List<Integer> others =
         layout.liveRegions().filter(region -> !written.contains(region)).boxed().toList();
     List<Boolean> haveFiles =
-        workforce.map(
-            others,
-            region ->
-                store.list(ObjectKeys.prefix(region)).stream()
-                    .anyMatch(key -> ObjectKeys.epochOf(key).isPresent()));
+        workforce.map(others, region -> showsCheckpoint(store.list(ObjectKeys.prefix(region))));
     for (int i = 0; i < others.size(); i++) {
       if (haveFiles.get(i)) {
         written.add(others.get(i));
       }
     }
     return new Census(written);
+  }
+
+  private static boolean showsCheckpoint(List<String> keys) {
+    Set<String> unexplained = new HashSet<>(keys);
+    for (String key : keys) {
+      if (ObjectKeys.isData(key) && unexplained.contains(ObjectKeys.firstFlagOf(key))) {
+        unexplained.remove(key);
+      }
+    }
+    return unexplained.stream()
+        .anyMatch(key -> !ObjectKeys.isFlag(key) && ObjectKeys.epochOf(key).isPresent());
   }
 
   /** The regions that were written to, and whose points are in none of these manifests. */

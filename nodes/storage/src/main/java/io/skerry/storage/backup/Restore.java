@@ -121,7 +121,7 @@ public final class Restore {
         giveUp(
             region,
             new DataLossException(
-                "region %d has files and no manifest: the store has lost it, or the region's first flush never finished"
+                "region %d has files and no manifest: the store has lost it, or 0.5.0 or earlier never finished the region's first flush"
                     .formatted(region)));
       }
     } else {

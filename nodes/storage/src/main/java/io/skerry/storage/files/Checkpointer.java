@@ -17,6 +17,7 @@ import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.RulePurge;
 import io.skerry.storage.services.Backoff;
 import io.skerry.storage.services.Services;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -330,10 +331,15 @@ public final class Checkpointer {
     String key = objects.reserveManifest(manifest.sequence(), sealed);
     Optional<Origin> origin = intake.origin(manifest.tombstones().appliedThrough());
     String name = origin.map(known -> known.name(key)).orElse(key);
+    List<String> flags = objects.flagsOf(manifest);
     upload(
         Loop.Pool.IO,
-        () -> manifest.save(services.context().store(), key, origin),
-        _ -> {
+        () -> {
+          manifest.save(services.context().store(), key, origin);
+          return lower(flags);
+        },
+        left -> {
+          left.forEach(workers.janitor()::deleteLater);
           backoff.reset();
           if (closed) {
             stopPublishing();
@@ -348,6 +354,21 @@ public final class Checkpointer {
           workers.janitor().deleteLater(key);
           onFailure(key, failure);
         });
+  }
+
+  /**
+   * Before the checkpoint, so that they never hide the loss of a committed manifest. Returns those
+   * that are left, since a store that cannot delete must not stop flushes. Blocks.
+   */
+  private List<String> lower(List<String> flags) {
+    try {
+      if (!flags.isEmpty()) {
+        services.context().store().deleteAll(flags);
+      }
+      return List.of();
+    } catch (IOException _) {
+      return flags;
+    }
   }
 
   private void onFailure(String key, Exception failure) {

@@ -8,6 +8,7 @@ import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.SharedFiles;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -23,6 +24,9 @@ final class EpochObjects {
 
   /** The objects that are being written, or are written and may yet be listed. */
   private final Set<String> unlisted = new TreeSet<>();
+
+  /** Those of them that have a {@linkplain ObjectKeys#firstFlagOf flag}. */
+  private final Set<String> flagged = new TreeSet<>();
 
   /** Earlier epochs' garbage, which waits for this one's first checkpoint. */
   private final Set<String> deferred = new TreeSet<>();
@@ -43,20 +47,41 @@ final class EpochObjects {
     return reserve(keys.nextManifest(data.checkpoint(), sequence, sealed));
   }
 
+  /** The flag to store before a flush's file, if the region has no checkpoint yet. */
+  Optional<String> flagFor(String file) {
+    if (data.checkpoint().version() > 0) {
+      return Optional.empty();
+    }
+    flagged.add(file);
+    return Optional.of(ObjectKeys.firstFlagOf(file));
+  }
+
+  /** Those to delete once this manifest is stored. */
+  List<String> flagsOf(Manifest manifest) {
+    return flagged.stream()
+        .filter(name -> manifest.files().stream().anyMatch(file -> file.name().equals(name)))
+        .map(ObjectKeys::firstFlagOf)
+        .toList();
+  }
+
   /** The object will never be listed. */
   void release(String key) {
+    flagged.remove(key);
     unlisted.remove(key);
   }
 
   /** Only for an epoch that has ended with no checkpoint in doubt. */
   void deleteUnlisted() {
     unlisted.forEach(janitor::deleteLater);
+    flagged.stream().map(ObjectKeys::firstFlagOf).forEach(janitor::deleteLater);
+    flagged.clear();
     unlisted.clear();
   }
 
   /** The stored objects that no manifest lists, or ever will. */
   List<String> garbageAmong(List<String> stored) {
     Set<String> listed = objectsOf(data.checkpoint(), data.manifest());
+    unlisted.stream().filter(ObjectKeys::isData).map(ObjectKeys::firstFlagOf).forEach(listed::add);
     return stored.stream()
         .filter(key -> ObjectKeys.epochOf(key).orElse(Long.MAX_VALUE) <= epoch)
         .filter(key -> !listed.contains(key) && !unlisted.contains(key))
@@ -96,6 +121,7 @@ final class EpochObjects {
       }
     }
     unlisted.removeIf(listed::contains);
+    flagged.removeIf(listed::contains);
     deferred.forEach(janitor::deleteLater);
     deferred.clear();
   }

@@ -1,5 +1,6 @@
 package io.skerry.storage.files;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.lsm.BufferSnapshot;
 import io.skerry.storage.data.Buffer;
@@ -9,6 +10,7 @@ import io.skerry.storage.services.Services;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,10 @@ public final class Flusher {
   private static final int SLOTS = 4;
   private static final int SLOTS_PER_REGION = 2;
 
-  /** After so many failures in a row the store is taken to be down, and tried by one at a time. */
+  /**
+   * After so many failures in a row the store is taken to be down, and tried by one at a time,
+   * unless all were of one region.
+   */
   private static final int FAILURES_UNTIL_OUTAGE = 8;
 
   /** Fewer failures in a row than this are an ordinary store's errors. */
@@ -46,6 +51,8 @@ public final class Flusher {
   private long servedBytes;
   private int running;
   private int failuresInARow;
+  private int lastFailedRegion;
+  private boolean severalFailed;
 
   public Flusher(Services services) {
     this.services = services;
@@ -71,8 +78,12 @@ public final class Flusher {
     return busy() && failuresInARow >= FAILURES_UNTIL_FAILING;
   }
 
+  private boolean isOutage() {
+    return severalFailed && failuresInARow >= FAILURES_UNTIL_OUTAGE;
+  }
+
   private void fillSlots() {
-    while (running < (failuresInARow < FAILURES_UNTIL_OUTAGE ? SLOTS : 1)) {
+    while (running < (isOutage() ? 1 : SLOTS)) {
       Checkpointer next = leastServed();
       if (next == null) {
         return;
@@ -124,11 +135,17 @@ public final class Flusher {
     buffer.pin();
     BufferSnapshot content = buffer.snapshot();
     String key = region.objects().reserveFile();
+    Optional<String> flag = region.objects().flagFor(key);
     Loop loop = services.loop();
     long startNanos = loop.nowNanos();
     region.upload(
         Loop.Pool.FLUSH,
-        () -> services.files().flush(content, key),
+        () -> {
+          if (flag.isPresent()) {
+            services.context().store().put(flag.get(), Slice.EMPTY);
+          }
+          return services.files().flush(content, key);
+        },
         file -> {
           buffer.unpin();
           services.metrics().flushes.increment();
@@ -169,7 +186,9 @@ public final class Flusher {
               offer(region);
               fillSlots();
             });
-    if (++failuresInARow < FAILURES_UNTIL_OUTAGE) {
+    severalFailed = failuresInARow++ > 0 && (severalFailed || region.region() != lastFailedRegion);
+    lastFailedRegion = region.region();
+    if (!isOutage()) {
       freeSlot();
     } else {
       services.loop().after(rest.dividedBy(8), this::freeSlot);

@@ -18,9 +18,10 @@ import java.util.regex.Pattern;
  */
 public final class ObjectKeys {
   private static final Pattern KEY =
-      Pattern.compile("regions/[0-9]+/([0-9]{1,18})-[0-9]+\\.(?:data|manifest)");
+      Pattern.compile("regions/[0-9]+/([0-9]{1,18})-[0-9]+\\.(?:data|manifest|first)");
 
   private static final String DATA = ".data";
+  private static final String FIRST = ".first";
 
   private final ClusterSpec cluster;
   private final int region;
@@ -48,14 +49,31 @@ public final class ObjectKeys {
     return keys;
   }
 
-  /** Deletes objects, and no file before all the manifests among them are gone. Blocks. */
+  /** Deletes objects: the manifests among them first, and a file's flag after the file. Blocks. */
   public static void delete(ObjectStore store, List<String> keys) throws IOException {
-    for (boolean files : new boolean[] {false, true}) {
-      List<String> batch = keys.stream().filter(key -> isData(key) == files).toList();
+    for (int turn : new int[] {0, 1, 2}) {
+      List<String> batch = keys.stream().filter(key -> turnToDelete(key) == turn).toList();
       if (!batch.isEmpty()) {
         store.deleteAll(batch);
       }
     }
+  }
+
+  private static int turnToDelete(String key) {
+    return isData(key) ? 1 : isFlag(key) ? 2 : 0;
+  }
+
+  /**
+   * The empty object that stands beside a file of a region with no checkpoint yet, until a manifest
+   * lists the file. Without it, a store could not tell such a region from one whose manifest it has
+   * lost.
+   */
+  public static String firstFlagOf(String file) {
+    return file.substring(0, file.length() - DATA.length()) + FIRST;
+  }
+
+  public static boolean isFlag(String key) {
+    return key.endsWith(FIRST);
   }
 
   public static boolean isData(String key) {

@@ -11,6 +11,10 @@ public sealed interface AdminReply {
   @Tag(1)
   record Done() implements AdminReply {}
 
+  /** The keys of the manifests that the log had committed as each region was found flushed. */
+  @Tag(8)
+  record Flushed(List<String> manifests) implements AdminReply {}
+
   /** The request was not carried out, or not in time. */
   @Tag(2)
   record Failed(Kind kind, String cause) implements AdminReply {

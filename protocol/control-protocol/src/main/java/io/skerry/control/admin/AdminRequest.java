@@ -66,9 +66,17 @@ public sealed interface AdminRequest {
   @Tag(7)
   record Undrain(String node) implements AdminRequest {}
 
-  /** Gets {@link AdminReply.Done} once everything acknowledged so far is in files. */
+  /**
+   * Gets {@link AdminReply.Done} once everything acknowledged so far is in files.
+   *
+   * @param listManifests asks for {@link AdminReply.Flushed} in its place, which 0.5.0 never gives
+   */
   @Tag(8)
-  record FlushAll() implements AdminRequest {}
+  record FlushAll(boolean listManifests) implements AdminRequest {
+    public FlushAll() {
+      this(false);
+    }
+  }
 
   /** Gets {@link AdminReply.Done} once a node that is down and empty is no longer listed. */
   @Tag(9)
