@@ -18,9 +18,9 @@ region by deleting its manifest, which is this bug. One now deletes the files to
 stopped between a region's first file and its first manifest looks the same as one that lost the manifest, so its restore needs the option too.
 
 **Why the census comes before the flush.** Afterwards, a region's first flush could be under way, with its file stored and its manifest not yet. The simulator's crossed chores back up
-with no flush, so there a backup that fails this way is followed by a flush, and must then succeed.
+with no flush, and [met that case](bug-first_flush_taken_for_lost_manifest.md).
 
 **Not chosen.** Keeping the region's manifest from the backup before. The run would exit with 0 and lack acknowledged writes.
 
 **What is left.** The loss goes unseen if the lost manifest was in no backup, and either its predecessor is still in the store or all the region's files are gone too. The log's
-checkpoint would show both, but no endpoint gives it.
+checkpoint shows both, and a backup [now asks for it](bug-backup_takes_older_manifest.md).

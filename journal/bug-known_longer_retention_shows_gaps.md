@@ -36,3 +36,7 @@ by a purge. Undoing a mistake within its grace, back to the earlier period, need
 - `--retention` on `up` or `init`, as a script shows. It changes the settings behind the controller. A delete that it stored with them could take the first backfill, and leaving the change to the controller
   would refuse that backfill with 400 on a cluster that says it is ready. Neither was built.
 - By reading: rules that need over 1,000 selectors, a controller of 0.5.0, and a lengthening within the grace of a removed rule whose selector a purge has blurred.
+
+**Third attempt, which is not merged.** The change of settings records the old cutoffs under a number, and reads apply them to files from before it. A flush asks the store for the latest number and puts it in the file's name, so no
+backfill is hidden, nothing is deleted and nothing waits for a region. The script held, also with `init --retention`, and so did 300 simulator seeds. But the extra call changes the schedule of `FloodTest`, whose fourth case then
+has a light write wait 1.1 s, as the region closes while its new leader holds inherited entries. That must be fixed first.
