@@ -1,10 +1,17 @@
-# Open: `founder_dies_during_birth`
+# A founder that died while a topic's birth was being stored stopped it for good
 
-Found by an independent test. No fix has been tried. [Its script](../testing/known-bugs/scripts/founder_dies_during_birth.py) shows it, and the finder's note follows.
+**Found by** an independent test. A split added a topic, and a founder was killed after it had answered the other two. The birth named all three as voters. The split never ended, and flushes gave no answer.
 
-Kind: hang for good after one log node's death.
-Trigger: a split adds a topic, and a founder is killed after it has answered the other two, before they have recovered. With `--outage` the store refuses the birth for 12 s, and the founder dies 10 s before the birth is stored.
-Expected: the topic starts without it, and a spare replaces it. Got: the split stays `splitting`, two healthy log nodes are unready, flush gives no answer, `forget` gets 409, and /admin/problems is empty. Writes go on.
-Runs: plain 1 of 1, `--outage` 2 of 2; control holds. 0.5.0 has it too (`--outage`, 1 of 1). Left over by 4c501275, not brought by it.
-Cause (by reading): Recovery.responses never expire, so giveBirth names a founder that has long been silent, and the recovery after the birth asks every stored voter. The journal names the plain case, and says that it takes under a second: it lasts for as long as the birth's put is slow or fails.
-Expiring the answers before a birth would close the long window. The short one is known_log_restart_soon_after_death.
+**Cause.** On reading the birth, each founder began an ordinary recovery, which asks every stored voter.
+
+**Fix** (953ffd0a). That recovery asks nobody, if the replica has been running since before the birth and its log is empty. Witnesses exist to tell a replica what its earlier runs promised.
+No run votes or acknowledges until it has read of the birth, and this run has read the store after those ended and found none. So they promised nothing.
+A paused twin is no exception: a reading that shows it the birth also shows it its successor, and it ends. The two founders elect a leader under the three stored voters, and demote the third as usual.
+
+The finder proposed to let old answers expire before a birth. That would have left the moment between the put and the recovery, so it was not built.
+
+**Test.** `MembershipTest.anAddedTopicStartsThoughAFounderDiesWhileItsBirthIsBeingStored` failed without the fix. Its first draft passed without it, since a put that the simulated store fails may still land. The script held in 10 of 11 runs, and in one with `--outage`.
+In the other run the split ended and the flush returned, but one log node was unready at the script's last look. Its logs were not kept, and eight more runs did not repeat it.
+It may have been taking over the dead founder's copy just then. That is a guess.
+
+**Cost.** None in formats or messages. Both surviving founders must run 0.6.0. The topics that a cluster is formatted with still wait for all three, and a founder that restarts at that moment is [an ordinary restart](bug-known_log_restart_soon_after_death.md).

@@ -1,16 +1,23 @@
-# Open: `hung_disk_keeps_its_vote`
+# A log node whose disk hung kept its vote
 
-No fix has been tried. [Its script](../testing/known-bugs/scripts/hung_disk_keeps_its_vote.py) shows it, and the finder's note follows.
+**Found by** an independent test of the log and the write path. A follower's file system was frozen. It stayed a voter, in sync and ready, and when another died 40 s later the topic stopped beside an idle spare. A disk that failed every write did the same.
 
-- Kind: hang of a whole topic, and of the controller if it is topic 0. Promises: L3, L4, W4; docs/promises.md: What costs time ("If they failed over 5 s apart, a spare log node stands in within seconds").
-- Trigger: four log nodes. One follower's disk hangs (a frozen file system), while its process lives. 40 s later, which is four times `--replace-log-after`, the other follower is killed.
-- Expected: the first is demoted or replaced, as it is when it hangs whole, and writes resume within seconds of the second failure.
-- Got: after 40 s without one sync it is still a voter, is listed in `in_sync`, and answers 200 on `/ready`. So every 204 rests on the other two. `/admin/problems` only calls it slow. After the kill no write is acknowledged
-  in 60 s, beside an idle spare. Even then no problem is `blocking`: it says "One more failure could stop writes to log topic 0". A disk that fails every write (`--read-only`) ends in the same outage.
-- Runs: 2 of 2, and 1 of 1 with `--read-only`. Control (SIGSTOP of the first node): holds; writes resume in about 1 s.
-- Cause: `Progress.onAnswer` resets `silentTicks` on any answer, whether or not `durable` moves, and `Reconfiguration.removeSilentVoter` demotes only the silent. `Progress.inSync` allows a lag of 4 MiB however old it is,
-  and `ReplicaReport.waiting` knows only of writes that fail, not of one that never ends. `TopicKeeper.choose` repairs only for nodes that are drained or down. Once the second node is dead, no change of members can commit.
-- A fix must treat a voter whose durable index stands still behind the leader's for some seconds as silent: not in sync, not ready, demoted, and replaced after `--replace-log-after`.
-- Same mistake: `canDoWithout` and the controller's "fewer than three replicas are in sync" trust the same `inSync`. A rolling upgrade that waits for `/ready` would go on to stop a second node (read, not run).
+**Cause.** Any answer counted as life, and "in sync" allowed a lag of 4 MiB of any age.
 
-Found by an independent test of the log and the write path. Run again apart from its finder, at 835166c9: it showed in 1 of 1, and its control held in 1 of 1. It takes about 110 s.
+**Fix** (06cd9d09). A journal that has had records to write for 3 s and has finished no write is *stalled*. The node then
+
+- is not ready, and hands over the topics that it leads;
+- says so in each answer to a leader, which demotes it, in idle topics too;
+- answers no pre-vote and offers itself as no spare, so it is not promoted for a dead voter;
+- reports itself short of room, so the controller replaces it after `--replace-log-after`.
+
+A leader whose only partner is stalled seeks a spare itself, since that partner still answers and no election would come.
+
+**Dropped on paper.** To have a stalled node fall silent is simpler, but disks that all stall together would then lose their leaders, and reads with them. To go by [lag](bug-slow_log_follower_never_demoted.md) alone misses idle topics.
+
+**Tests.** `SlowVotersTest.aNodeWhoseDiskHangsLosesItsVoteInIdleTopicsToo` and `aSpareStandsInWhenOneOfAPairHasItsDiskHang` failed without the fix, each for a leader and for a follower. `disksThatAllStallTogetherChangeNoMembers` guards the other side.
+In the script writes resume within 1 s. With `--read-only`, run on an earlier form of the change, they did too, and the spare had replaced the node before the second failure.
+
+**Cost.** One more field in a follower's answer; both ends need 0.6.0. A node is unready while one write takes over 3 s.
+
+**What is left.** A node with nothing at all to write does not learn that its disk hangs until it has.
