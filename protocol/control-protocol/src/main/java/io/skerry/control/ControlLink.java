@@ -323,7 +323,8 @@ public abstract class ControlLink {
         context.loop().wallMillis(),
         status,
         true,
-        context.certificateExpiryMillis());
+        context.certificateExpiryMillis(),
+        context.network().refusedCertificate());
   }
 
   /** Controllers need no search: the log tells them which one is active. */

@@ -112,13 +112,51 @@ class DeploymentTest {
     assertThat(code).isEqualTo(2);
   }
 
-  private void writeSettings(String s3Endpoint) throws Exception {
+  @Test
+  void aCertificateThatOtherNodesDoNotTrustIsListedAsAProblem() throws Exception {
+    Installed.require("openssl");
+    Installed.require("curl");
+    skerry = Programs.skerry();
+    writeSettings("http://127.0.0.1:1");
+    String store = "--store=" + dir.resolve("store");
+    Programs.run(skerry("init", store, "--log-nodes=l1,l2,l3", "--regions=1"));
+    for (String id : List.of("l1", "l2", "l3")) {
+      start("log", id, store);
+    }
+    start("controller", "c1", store);
+    String gateway = start("gateway", "g1", store);
+    makeCertificate("new-");
+    Files.writeString(
+        dir.resolve("both.pem"),
+        Files.readString(dir.resolve("cert.pem")) + Files.readString(dir.resolve("new-cert.pem")));
+    start(
+        "storage",
+        "s1",
+        store,
+        "--tls-cert=" + dir.resolve("new-cert.pem"),
+        "--tls-key=" + dir.resolve("new-key.pem"),
+        "--tls-ca=" + dir.resolve("both.pem"));
+    Await.until(
+        "the problem is listed",
+        () -> {
+          curl(gateway + "/write", "--data-binary=m v=1", "--oauth2-bearer=" + WRITE);
+          return curl(gateway + "/admin/problems", "--oauth2-bearer=" + ADMIN)
+              .contains("refuse its TLS certificate");
+        });
+  }
+
+  private void makeCertificate(String prefix) throws Exception {
     Programs.run(
         "sh",
         "-c",
-        "cd \"$0\" && openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=skerry"
-            + " -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out cert.pem",
-        dir.toString());
+        "cd \"$0\" && openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=$1skerry"
+            + " -addext subjectAltName=IP:127.0.0.1 -keyout $1key.pem -out $1cert.pem",
+        dir.toString(),
+        prefix);
+  }
+
+  private void writeSettings(String s3Endpoint) throws Exception {
+    makeCertificate("");
     Files.writeString(dir.resolve("secret"), "a secret for this test only\n");
     Files.writeString(
         dir.resolve("tokens"),

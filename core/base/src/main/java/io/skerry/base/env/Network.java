@@ -30,6 +30,13 @@ public interface Network {
    */
   boolean busyWith(Address peer);
 
+  /**
+   * The peer whose certificate this process has refused in the last seconds, and why; else empty.
+   */
+  default String refusedCertificate() {
+    return "";
+  }
+
   /** What is arriving from the peer. */
   Inflow inflowFrom(Address peer);
 

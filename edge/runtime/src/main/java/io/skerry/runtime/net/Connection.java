@@ -114,6 +114,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (Tls.isOfCertificate(cause)) {
+      network.onCertificateRefused(channel, Tls.reason(cause));
+    }
     if (cause instanceof MalformedException || cause instanceof DecoderException) {
       network.warnOfRefusal(
           channel,

@@ -42,6 +42,7 @@ public final class TcpNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
   private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
   private static final Duration SILENCE_LIMIT = Duration.ofSeconds(3);
+  private static final Duration REFUSAL_MEMORY = Duration.ofSeconds(10);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_READ_BYTES = 256 << 10;
   private static final int MAX_KEPT_SCRATCH_BYTES = 8 << 20;
@@ -72,6 +73,8 @@ public final class TcpNetwork implements Network {
   private ByteWriter scratch = new ByteWriter();
   private long queuedBytes;
   private long nextWarningNanos = System.nanoTime();
+  private String refusedCertificate = "";
+  private long refusedCertificateNanos;
 
   /**
    * Takes the port, but no connection until {@link #start}. Called off the loop.
@@ -154,6 +157,22 @@ public final class TcpNetwork implements Network {
   @Override
   public Inflow inflowFrom(Address from) {
     return peer(from).inflow();
+  }
+
+  @Override
+  public String refusedCertificate() {
+    return System.nanoTime() - refusedCertificateNanos < REFUSAL_MEMORY.toNanos()
+        ? refusedCertificate
+        : "";
+  }
+
+  void onCertificateRefused(io.netty.channel.Channel channel, String reason) {
+    String peer =
+        channel.remoteAddress() instanceof InetSocketAddress remote
+            ? remote.getHostString() + ":" + remote.getPort()
+            : "a node";
+    refusedCertificate = peer + " (" + reason + ")";
+    refusedCertificateNanos = System.nanoTime();
   }
 
   private <M> void enqueue(Peer peer, Protocol<M> protocol, M message) {

@@ -4,6 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.skerry.runtime.StartupException;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,12 @@ public record Tls(SslContext server, SslContext client) {
     } catch (SSLException | IllegalArgumentException unusable) {
       throw new StartupException("cannot set up TLS: " + unusable.getMessage(), unusable);
     }
+  }
+
+  /** Whether a handshake failed because this end refused the other's certificate. */
+  public static boolean isOfCertificate(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof CertificateException || isOfCertificate(failure.getCause()));
   }
 
   /** Why a handshake failed, which only the innermost exception says. */

@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * When the running nodes' certificates expire. Open connections outlive a certificate, so nothing
- * else shows an expiry until some node has to dial.
+ * When the running nodes' certificates expire, and which ones they refuse. Open connections outlive
+ * a certificate, so nothing else shows an expiry until some node has to dial.
  */
 public final class Certificates {
   private static final Duration NOTICE = Duration.ofHours(6);
@@ -22,6 +22,9 @@ public final class Certificates {
   private final Liveness liveness;
   private final Map<String, Long> expiryMillis = new TreeMap<>();
 
+  /** By the node that has refused a peer's. */
+  private final Map<String, String> refusals = new TreeMap<>();
+
   public Certificates(NodeContext context, Liveness liveness) {
     this.context = context;
     this.liveness = liveness;
@@ -30,15 +33,38 @@ public final class Certificates {
 
   public void onHeartbeat(Heartbeat heartbeat) {
     expiryMillis.put(heartbeat.node().id(), heartbeat.certificateExpiryMillis());
+    refusals.put(heartbeat.node().id(), heartbeat.refusedCertificate());
   }
 
   public Optional<Problem> problem() {
+    return expiry().or(this::refusal);
+  }
+
+  private Optional<Problem> refusal() {
+    refusals.put(context.self().id(), context.network().refusedCertificate());
+    return refusals.entrySet().stream()
+        .filter(node -> !node.getValue().isEmpty() && isRunning(node.getKey()))
+        .findFirst()
+        .map(
+            node ->
+                new Problem(
+                    true,
+                    "Some nodes cannot connect to another, since they refuse its TLS certificate.",
+                    "%s refuses that of %s.".formatted(node.getKey(), node.getValue()),
+                    "Give that node its old certificate again. Before the certificates of a new"
+                        + " authority, every node needs a --tls-ca that holds it."));
+  }
+
+  private boolean isRunning(String node) {
+    return node.equals(context.self().id()) || liveness.alive(node);
+  }
+
+  private Optional<Problem> expiry() {
     long now = context.loop().wallMillis();
     List<Map.Entry<String, Long>> due =
         expiryMillis.entrySet().stream()
             .filter(node -> node.getValue() != 0 && node.getValue() < now + NOTICE.toMillis())
-            .filter(
-                node -> node.getKey().equals(context.self().id()) || liveness.alive(node.getKey()))
+            .filter(node -> isRunning(node.getKey()))
             .sorted(Map.Entry.comparingByValue())
             .toList();
     if (due.isEmpty()) {

@@ -31,6 +31,7 @@ public sealed interface ControlMessage {
    * @param wallMillis the node's clock
    * @param knowsLeases whether its release knows {@link AskWitness}, which 0.5.0 does not
    * @param certificateExpiryMillis when its TLS certificate expires; 0 without one, and from 0.5.0
+   * @param refusedCertificate as {@link io.skerry.base.env.Network#refusedCertificate}
    */
   @Tag(1)
   record Heartbeat(
@@ -44,7 +45,8 @@ public sealed interface ControlMessage {
       long wallMillis,
       NodeStatus status,
       boolean knowsLeases,
-      long certificateExpiryMillis)
+      long certificateExpiryMillis,
+      String refusedCertificate)
       implements ToController {
     /** From a node without TLS. */
     public Heartbeat(
@@ -69,7 +71,8 @@ public sealed interface ControlMessage {
           wallMillis,
           status,
           knowsLeases,
-          0);
+          0,
+          "");
     }
   }
 
