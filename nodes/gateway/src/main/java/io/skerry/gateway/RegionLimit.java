@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * for this region count apart from those that merely touch it, and in the second flow so do those
  * of very different sizes. A flow that passes the limit's rate is heavy until that rate rises, or
  * the region has no limit any more.
+ *
+ * <p>A flood over many keys makes the second flow heavy, with any light writer that is in it. But
+ * while the flood is held back it seldom has the same keys twice, and such a writer always does. So
+ * requests that <i>return</i> count in a flow of their own, with too low a rate to hide a flood.
  */
 final class RegionLimit {
   private static final int MAX_FLOWS = 1024;
@@ -22,11 +26,18 @@ final class RegionLimit {
   /** Stands for all partition keys, which are unsigned 32-bit numbers. */
   private static final long WHOLE_REGION = -1;
 
+  /** Stands for the whole region in the flow of requests that return. */
+  private static final long RETURNING = -2;
+
+  /** A little more than most agents' periods. */
+  private static final long RETURN_NANOS = 16_000_000_000L;
+
   /** What one request has for the region. */
   static final class Share {
     private final Map<Integer, Long> bytesByPartition = new LinkedHashMap<>();
     private final Write write;
     private long bytes;
+    private boolean returns;
 
     Share(Write write) {
       this.write = write;
@@ -37,14 +48,23 @@ final class RegionLimit {
       bytes += rowBytes;
     }
 
+    private boolean servesOthers() {
+      return 4 * bytes <= 3L * write.rows.bodies().length;
+    }
+
     private FlowKey flow(long partition) {
-      int sizeClass = partition == WHOLE_REGION ? Long.numberOfLeadingZeros(bytes) / 2 : 0;
+      int sizeClass = partition < 0 ? Long.numberOfLeadingZeros(bytes) / 2 : 0;
       return new FlowKey(
           write.listener.sender(), 2 * bytes > write.rows.bodies().length, sizeClass, partition);
     }
   }
 
   private record FlowKey(int sender, boolean aimed, int sizeClass, long partition) {}
+
+  private record Keys(FlowKey flow, int count, int hash) {}
+
+  /** The latest request with some keys. */
+  private record Visit(long write, long arrivedNanos, boolean returned) {}
 
   /** A leaky bucket. */
   private static final class Flow {
@@ -65,6 +85,9 @@ final class RegionLimit {
   /** Least recently used first. */
   private final LinkedHashMap<FlowKey, Flow> flows;
 
+  /** Of requests that met a heavy flow, least recently used first. */
+  private final LinkedHashMap<Keys, Visit> visits;
+
   /**
    * Goes on with the flows of the region's earlier limit, if it had one. A higher rate means that a
    * larger sender has come, beside which those that were heavy may be light.
@@ -77,6 +100,7 @@ final class RegionLimit {
             && !earlier.closed()
             && limit.heavyBytesPerSecond() > earlier.limit.heavyBytesPerSecond();
     flows = earlier == null || afresh ? new LinkedHashMap<>(16, 0.75f, true) : earlier.flows;
+    visits = earlier == null ? new LinkedHashMap<>(16, 0.75f, true) : earlier.visits;
   }
 
   boolean hasHeavyFlows() {
@@ -93,7 +117,9 @@ final class RegionLimit {
         new Room.Limit(
             limit.region(), Room.Closure.NONE, never, never, Math.max(1, limit.creditBytes()));
     var next = new RegionLimit(open, null);
+    next.sinceNanos = sinceNanos;
     next.flows.putAll(flows);
+    next.visits.putAll(visits);
     return next;
   }
 
@@ -103,6 +129,11 @@ final class RegionLimit {
 
   boolean closed() {
     return limit.closed();
+  }
+
+  /** Whether it spares requests that are also for other regions, even when it is closed. */
+  boolean stuck() {
+    return limit.creditBytes() == Room.Limit.STUCK;
   }
 
   boolean isFlooded(long nowNanos) {
@@ -118,10 +149,37 @@ final class RegionLimit {
     return unansweredBytes < limit.creditBytes();
   }
 
-  boolean isHeavy(Share share) {
-    return isHeavy(share.flow(WHOLE_REGION))
+  /** Whether a request waits while heavy flows do. */
+  boolean holdsBack(Share share) {
+    if (stuck() && share.servesOthers()) {
+      return false;
+    }
+    if (closed()
         || share.bytesByPartition.keySet().stream()
-            .anyMatch(partition -> isHeavy(share.flow(Integer.toUnsignedLong(partition))));
+            .anyMatch(partition -> isHeavy(share.flow(Integer.toUnsignedLong(partition))))) {
+      return true;
+    }
+    if (!isHeavy(share.flow(WHOLE_REGION))) {
+      return false;
+    }
+    share.returns = limit.creditBytes() <= 0 && returns(share);
+    return !share.returns || isHeavy(share.flow(RETURNING));
+  }
+
+  private boolean returns(Share share) {
+    var partitions = share.bytesByPartition.keySet();
+    var keys = new Keys(share.flow(RETURNING), partitions.size(), partitions.hashCode());
+    Write write = share.write;
+    Visit last = visits.get(keys);
+    if (last == null || last.write < write.number) {
+      boolean returned = last != null && write.arrivedNanos - last.arrivedNanos < RETURN_NANOS;
+      last = new Visit(write.number, write.arrivedNanos, returned);
+      visits.put(keys, last);
+    }
+    if (visits.size() > MAX_FLOWS) {
+      visits.pollFirstEntry();
+    }
+    return last.returned;
   }
 
   private boolean isHeavy(FlowKey key) {
@@ -134,6 +192,14 @@ final class RegionLimit {
     if (sinceNanos.isEmpty()) {
       sinceNanos = OptionalLong.of(nowNanos);
     }
+    if (stuck() && share.servesOthers()) {
+      return;
+    }
+    long rate = limit.heavyBytesPerSecond();
+    if (share.returns) {
+      long burstBytes = limit.burstBytes();
+      fill(flow(share.flow(RETURNING)), share.bytes, burstBytes, burstBytes, share.write, nowNanos);
+    }
     Flow whole = flow(share.flow(WHOLE_REGION));
     share.bytesByPartition.forEach(
         (partition, bytes) -> {
@@ -141,14 +207,14 @@ final class RegionLimit {
           if (flow.heavy) {
             return;
           }
-          fill(flow, bytes, limit.burstBytes(), share.write, nowNanos);
+          fill(flow, bytes, rate, limit.burstBytes(), share.write, nowNanos);
           if (flow.heavy) {
             // The key explains its sender's excess, so the sender's other keys start afresh.
             whole.levelBytes = 0;
             whole.heavy = false;
           } else {
             // A larger burst, so that one hot key is found first.
-            fill(whole, bytes, 2 * limit.burstBytes(), share.write, nowNanos);
+            fill(whole, bytes, rate, 2 * limit.burstBytes(), share.write, nowNanos);
           }
         });
     while (flows.size() > MAX_FLOWS) {
@@ -164,9 +230,8 @@ final class RegionLimit {
    * The level is judged before it rises, so that no single request makes a flow heavy. Nor does a
    * pause, after which a light flow's requests are admitted all at once.
    */
-  private void fill(Flow flow, long bytes, long burstBytes, Write write, long nowNanos) {
+  private void fill(Flow flow, long bytes, long rate, long burstBytes, Write write, long nowNanos) {
     if (flow.levelBytes > 0) {
-      long rate = limit.heavyBytesPerSecond();
       long waitingRate = Math.min(rate, limit.burstBytes() * Room.Limit.BURSTS_PER_SECOND);
       double leakedBytes =
           Math.max(

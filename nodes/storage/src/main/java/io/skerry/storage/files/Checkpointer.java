@@ -220,6 +220,11 @@ public final class Checkpointer {
             });
   }
 
+  /** Whether a checkpoint is on its way. */
+  boolean publishing() {
+    return publishing;
+  }
+
   boolean isFlushed(RegionData.Frozen frozen) {
     return changes.isFlushed(frozen);
   }
@@ -409,6 +414,7 @@ public final class Checkpointer {
       makeUpMissedDeletes();
     }
     workers.compactor().offer(this);
+    workers.flusher().fillSlots();
     publish();
   }
 

@@ -35,6 +35,8 @@ public final class Flusher {
   /** Fewer failures in a row than this are an ordinary store's errors. */
   private static final int FAILURES_UNTIL_FAILING = 3;
 
+  private static final long SLOW_NANOS = 1_000_000_000;
+
   /** One region's place in the queue. */
   static final class Turn {
     /** The last sequences of the frozen entries that are being written. */
@@ -42,8 +44,16 @@ public final class Flusher {
 
     private final Backoff backoff = new Backoff();
     private long servedBytes;
+    private int failuresInARow;
+
+    /** The count of settled doubts when its last failed attempt began. */
+    private long failedAfterDoubts;
+
     private boolean queued;
     private boolean resting;
+
+    /** Whether its last upload took so long that a manifest must not queue behind another. */
+    private boolean slow;
   }
 
   private final Services services;
@@ -53,6 +63,12 @@ public final class Flusher {
   private int failuresInARow;
   private int lastFailedRegion;
   private boolean severalFailed;
+
+  /** Counts the times that a region has begun to fail, each of which may be an outage. */
+  private long doubts;
+
+  /** Their count at the last flush that succeeded. */
+  private long settledDoubts;
 
   public Flusher(Services services) {
     this.services = services;
@@ -78,11 +94,28 @@ public final class Flusher {
     return busy() && failuresInARow >= FAILURES_UNTIL_FAILING;
   }
 
+  /** Whether a region's own flushes keep failing. */
+  public boolean fails(Checkpointer region) {
+    return region.turn().failuresInARow >= FAILURES_UNTIL_FAILING;
+  }
+
+  /**
+   * Whether the store has taken others' files since this region began to fail, and still not its.
+   */
+  public boolean failsAlone(Checkpointer region) {
+    return fails(region) && region.turn().failedAfterDoubts == doubts;
+  }
+
+  /** Whether no flush has succeeded since a region last began to fail. */
+  public boolean doubtsStore() {
+    return settledDoubts < doubts;
+  }
+
   private boolean isOutage() {
     return severalFailed && failuresInARow >= FAILURES_UNTIL_OUTAGE;
   }
 
-  private void fillSlots() {
+  void fillSlots() {
     while (running < (isOutage() ? 1 : SLOTS)) {
       Checkpointer next = leastServed();
       if (next == null) {
@@ -102,6 +135,7 @@ public final class Flusher {
     for (Checkpointer region : queue) {
       Turn turn = region.turn();
       if (!turn.resting
+          && !(turn.slow && region.publishing())
           && turn.running.size() < (queue.size() > 1 ? 1 : SLOTS_PER_REGION)
           && (best == null || startOf(turn) < startOf(best.turn()))) {
         best = region;
@@ -138,6 +172,7 @@ public final class Flusher {
     Optional<String> flag = region.objects().flagFor(key);
     Loop loop = services.loop();
     long startNanos = loop.nowNanos();
+    long settledAtStart = settledDoubts;
     region.upload(
         Loop.Pool.FLUSH,
         () -> {
@@ -156,6 +191,9 @@ public final class Flusher {
             queue.forEach(other -> other.turn().resting = false);
           }
           failuresInARow = 0;
+          turn.slow = loop.nowNanos() - startNanos > SLOW_NANOS;
+          turn.failuresInARow = 0;
+          settledDoubts = doubts;
           turn.backoff.reset();
           turn.running.remove(frozen.lastSequence());
           region.onFlushed(frozen, file);
@@ -164,6 +202,7 @@ public final class Flusher {
         failure -> {
           buffer.unpin();
           turn.running.remove(frozen.lastSequence());
+          turn.failedAfterDoubts = settledAtStart;
           onFailure(region, key, failure);
         });
   }
@@ -175,6 +214,9 @@ public final class Flusher {
       LOG.warn("region {}: cannot flush to {}: {}", region.region(), key, failure.toString());
     }
     region.abandon(key);
+    if (++turn.failuresInARow == FAILURES_UNTIL_FAILING) {
+      doubts++;
+    }
     turn.resting = true;
     var rest = turn.backoff.next();
     services

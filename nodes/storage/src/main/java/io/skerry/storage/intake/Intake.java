@@ -71,6 +71,7 @@ public final class Intake {
   /** While the manifest is not loaded: the gateways whose parts may be logged all the same. */
   private @Nullable Set<GatewayIdentity> vouched = Set.of();
 
+  private boolean leavesInLog;
   private long logged;
   private long committed;
   private long uncheckedThrough;
@@ -146,6 +147,11 @@ public final class Intake {
   /** How much this epoch has added to the backlog since the region last had none. */
   public long deferredBytes() {
     return backlog == null ? 0 : backlog.addedBytes();
+  }
+
+  /** While set, new entries are not applied, however much room the node has. */
+  public void leaveInLog(boolean leave) {
+    leavesInLog = leave;
   }
 
   /** Counts no more than this of what is in the backlog now. */
@@ -358,7 +364,10 @@ public final class Intake {
                 retry.run();
               });
     }
-    return renumbering == null || !memory.mayFlushAtLeisure();
+    // A flood would double the buffer meanwhile, and so the wait for any of its memory.
+    return renumbering == null
+        || !memory.mayFlushAtLeisure()
+        || data.liveBytes() > memory.chunkBytes() + memory.floodBytes() / 2;
   }
 
   private void dropNumbers() {
@@ -392,7 +401,7 @@ public final class Intake {
     }
     gateways.onCommitted(region, part, receiptSent);
 
-    if (sequence == data.applied() + 1 && memory.mayApply() && hasBase()) {
+    if (sequence == data.applied() + 1 && memory.mayApply() && hasBase() && !leavesInLog) {
       data.applyNext(part);
     } else if (sequence > data.applied()) {
       if (backlog == null) {
@@ -409,7 +418,7 @@ public final class Intake {
 
   /** Applies the deferred entries that replay has reached. */
   public void applyRecent() {
-    if (backlog != null && hasBase()) {
+    if (backlog != null && hasBase() && !leavesInLog) {
       backlog.applyTo(data);
     }
     if (backlog != null && !behind()) {

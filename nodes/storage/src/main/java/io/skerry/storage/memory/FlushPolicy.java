@@ -13,6 +13,9 @@ final class FlushPolicy {
   /** Its multiples' fractions are evenly spread, however many are taken. */
   private static final double GOLDEN_RATIO = 1.618033988749895;
 
+  /** When so many regions fail to flush, no more are tried just to see. */
+  private static final int REGIONS_UNTIL_OUTAGE = 4;
+
   private final Services services;
   private final Flusher flusher;
   private final MemoryBudget memory;
@@ -29,10 +32,25 @@ final class FlushPolicy {
   void review(List<Leader> leaders, long followerBytes) {
     liveBytes = 0;
     for (Leader leader : leaders) {
-      liveBytes += leader.liveBytes();
+      liveBytes += freeableBytes(leader);
     }
     flushLargeAndOld(leaders);
     flushForRoom(leaders, followerBytes);
+  }
+
+  /** Flushes a small buffer, which tells a store that is away from one that refuses a region. */
+  void tryStore(List<Leader> leaders) {
+    List<Leader> flushing =
+        leaders.stream()
+            .filter(leader -> leader.data().awaitsFreeze() || !leader.data().frozen().isEmpty())
+            .toList();
+    if (flushing.size() < REGIONS_UNTIL_OUTAGE
+        && flushing.stream().allMatch(leader -> flusher.fails(leader.checkpointer()))) {
+      leaders.stream()
+          .filter(leader -> leader.data().hasLiveEntries() && !flushing.contains(leader))
+          .min(Comparator.comparingLong(Leader::liveBytes))
+          .ifPresent(Leader::flush);
+    }
   }
 
   private void flushLargeAndOld(List<Leader> leaders) {
@@ -73,7 +91,7 @@ final class FlushPolicy {
     }
     List<Leader> largestFirst =
         leaders.stream()
-            .filter(leader -> leader.liveBytes() > 0)
+            .filter(leader -> freeableBytes(leader) > 0)
             .sorted(Comparator.comparingLong(Leader::liveBytes).reversed())
             .toList();
     for (Leader leader : largestFirst) {
@@ -87,8 +105,12 @@ final class FlushPolicy {
     }
   }
 
+  private long freeableBytes(Leader leader) {
+    return flusher.failsAlone(leader.checkpointer()) ? 0 : leader.liveBytes();
+  }
+
   private void flush(Leader leader) {
-    liveBytes -= leader.liveBytes();
+    liveBytes -= freeableBytes(leader);
     leader.flush();
   }
 }

@@ -46,7 +46,7 @@ public final class Governor {
     this.regions = regions;
     memory = services.memory();
     flushes = new FlushPolicy(services, workers.files().flusher());
-    hotRegions = new HotRegions(services);
+    hotRegions = new HotRegions(services, workers.files().flusher());
     askedNanos = services.loop().nowNanos();
   }
 
@@ -78,6 +78,7 @@ public final class Governor {
       }
     }
     memory.setDeferredBytes(deferredBytes);
+    lend();
     calm =
         deferredBytes == 0
             && followerBytes < memory.followerAskLevel()
@@ -85,6 +86,9 @@ public final class Governor {
     evictFollowersForLeaders();
     evictFollowersInOutage();
     flushes.review(leaders, followerBytes);
+    if (leaders.stream().anyMatch(hotRegions::awaitsVerdictOnStore)) {
+      flushes.tryStore(leaders);
+    }
     askLeadersToFlush();
     List<Room.Limit> limits = limits();
     rationReplay();
@@ -95,13 +99,19 @@ public final class Governor {
     followed.clear();
   }
 
+  private void lend() {
+    memory.lend(
+        regions.all().stream().mapToLong(Replays::inheritedBytes).sum(),
+        leaders.stream().mapToLong(hotRegions::excessBytes).sum());
+  }
+
   /**
    * A follower's buffer is freed only by its leader's flush, which needs memory on that node. So
    * that full nodes never wait for each other in a ring, followers give way and read the log again
    * later.
    */
   private void evictFollowersForLeaders() {
-    if (memory.mayApply()
+    if (memory.mayReplay()
         || led.stream().allMatch(region -> region.data().applied() >= region.wantedSequence())) {
       return;
     }
@@ -166,10 +176,13 @@ public final class Governor {
   /**
    * A leader's reads wait for its replay, so that may take the room of heavy senders. It stops
    * short of the light ones', or one failover would close all of the node's regions until the next
-   * flush.
+   * flush. What other nodes took in may borrow.
    */
   private long replayLevel(Region region) {
-    return region.role() instanceof Leader ? memory.closeLevel() : memory.slowLevel();
+    if (!(region.role() instanceof Leader leader)) {
+      return memory.moveLevel();
+    }
+    return leader.replaying() ? memory.failoverLevel() : memory.closeLevel();
   }
 
   private List<Room.Limit> limits() {
@@ -218,7 +231,7 @@ public final class Governor {
     int slowed = 0;
     for (Room.Limit limit : limits) {
       closed += limit.closed() ? 1 : 0;
-      slowed += !limit.closed() && limit.creditBytes() == 0 ? 1 : 0;
+      slowed += !limit.closed() && limit.creditBytes() <= 0 ? 1 : 0;
     }
     StorageMetrics metrics = services.metrics();
     metrics.leading.set(led.size());

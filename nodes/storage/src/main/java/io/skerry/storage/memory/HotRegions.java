@@ -2,6 +2,7 @@ package io.skerry.storage.memory;
 
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Loop;
+import io.skerry.storage.files.Flusher;
 import io.skerry.storage.intake.Intake;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.services.Lineage;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Heavy senders also wait while they would pile up entries that the region's reads must wait
  * for, as after a failover or in a split.
+ *
+ * <p>A slowed region whose files alone the store refuses is <i>stuck</i>. No wait would help, so
+ * requests that are also for other regions go on, and what does not fit in memory stays in the log.
  */
 final class HotRegions {
   /** A region that opens again is paced, or all that waited for it would hold up its neighbours. */
@@ -47,6 +51,12 @@ final class HotRegions {
     boolean slowed;
     boolean closed;
 
+    /** What it held when it was last open. */
+    long openBytes;
+
+    /** How many entries it left in the log while it was stuck; 0 once that no longer counts. */
+    long overflowEntries;
+
     /** The least that it has held since it was slowed, or since its replay. */
     long leastBytes;
 
@@ -66,13 +76,16 @@ final class HotRegions {
   private final Loop loop;
   private final MemoryBudget memory;
   private final Lineage lineage;
+  private final Flusher flusher;
   private final Map<Leader, Hot> hot = new LinkedHashMap<>();
   private long slowAboveBytes;
   private long firstSlowAboveBytes;
   private long closeAboveBytes;
+  private long closeBorrowerAboveBytes;
   private int gateways;
 
-  HotRegions(Services services) {
+  HotRegions(Services services, Flusher flusher) {
+    this.flusher = flusher;
     loop = services.loop();
     memory = services.memory();
     lineage = services.lineage();
@@ -84,6 +97,7 @@ final class HotRegions {
     slowAboveBytes = Long.MAX_VALUE;
     firstSlowAboveBytes = Long.MAX_VALUE;
     closeAboveBytes = Long.MAX_VALUE;
+    closeBorrowerAboveBytes = Long.MAX_VALUE;
     if (memory.bufferBytes() > memory.slowLevel()) {
       long[] sizes = leaders.stream().mapToLong(leader -> leader.data().bytes()).toArray();
       long typicalBytes = typicalBytes(sizes);
@@ -95,10 +109,31 @@ final class HotRegions {
       if (sizes.length > 1) {
         closeAboveBytes =
             Math.max(typicalBytes, shareAt(memory.closeLevel(), sizes, followerBytes));
+        closeBorrowerAboveBytes =
+            Math.max(typicalBytes, shareAt(memory.borrowLevel(), sizes, followerBytes));
       }
     }
     long now = loop.nowNanos();
     hot.values().removeIf(region -> region.pacedUntilNanos - now < 0);
+  }
+
+  /** What a slowed region holds over its share. In an outage no flush could repay that. */
+  long excessBytes(Leader leader) {
+    Hot region = hot.isEmpty() ? null : hot.get(leader);
+    boolean lent = mayBorrow(leader) || flusher.failsAlone(leader.checkpointer());
+    return region != null && region.slowed && lent
+        ? Math.max(0, leader.data().bytes() - slowAboveBytes)
+        : 0;
+  }
+
+  /** Whether a slowed region cannot flush, and it is not known whether others could. */
+  boolean awaitsVerdictOnStore(Leader leader) {
+    return flusher.fails(leader.checkpointer()) && flusher.doubtsStore() && hot.containsKey(leader);
+  }
+
+  /** Whether flushes are on their way to make room. */
+  private boolean mayBorrow(Leader leader) {
+    return !flusher.failing() && !flusher.fails(leader.checkpointer());
   }
 
   /** What gateways are to be told of a region, if anything. */
@@ -113,8 +148,15 @@ final class HotRegions {
       hot.put(leader, region);
     }
     Intake intake = leader.intake();
+    boolean stuck = slowed && flusher.failsAlone(leader.checkpointer());
     if (region != null) {
-      judge(region, leader, bytes, slowed);
+      judge(region, leader, bytes, slowed, stuck);
+      intake.leaveInLog(stuck && region.closed && bytes - region.openBytes > memory.floodBytes());
+      if (overflows(region, leader, stuck) || (stuck && region.closed)) {
+        intake.capDeferred(0);
+        region.pacedUntilNanos = loop.nowNanos() + PACED_NANOS;
+        return new Room.Limit(leader.region(), Room.Closure.MEMORY, 0, 0, Room.Limit.STUCK);
+      }
     }
     if ((region != null && region.closed) || intake.deferredBytes() > memory.limit() / 4) {
       return Room.Limit.closing(leader.region(), Room.Closure.MEMORY);
@@ -126,7 +168,21 @@ final class HotRegions {
             Room.Closure.NONE,
             region.heavyBytesPerSecond,
             memory.lightBytesPerSecond() / Room.Limit.BURSTS_PER_SECOND,
-            region.slowed ? 0 : pacedCreditBytes());
+            stuck ? Room.Limit.STUCK : slowed ? 0 : pacedCreditBytes());
+  }
+
+  /**
+   * Whether a region's backlog may stay in the log at no cost to other regions' writes. That lasts
+   * while it catches up after being stuck, unless its senders outrun it.
+   */
+  private static boolean overflows(Hot region, Leader leader, boolean stuck) {
+    long entries = leader.intake().committed() - leader.data().applied();
+    if (stuck) {
+      region.overflowEntries = entries;
+    } else if (entries == 0 || entries > 2 * region.overflowEntries) {
+      region.overflowEntries = 0;
+    }
+    return region.overflowEntries > 0;
   }
 
   /**
@@ -145,7 +201,7 @@ final class HotRegions {
     return Math.clamp(memory.lightBytesPerSecond() / gateways, 1, PACED_CREDIT_BYTES);
   }
 
-  private void judge(Hot region, Leader leader, long bytes, boolean slowed) {
+  private void judge(Hot region, Leader leader, long bytes, boolean slowed, boolean stuck) {
     Intake intake = leader.intake();
     long now = loop.nowNanos();
     if (slowed && !region.slowed) {
@@ -159,10 +215,14 @@ final class HotRegions {
       region.leastBytes =
           intake.behind() ? leader.data().bytes() : Math.min(region.leastBytes, bytes);
     }
-    measure(region, intake, bytes, now);
+    long mostBytes = mayBorrow(leader) ? closeBorrowerAboveBytes : closeAboveBytes;
+    measure(region, intake, bytes, bytes > mostBytes, now);
     // A page that has just been begun is no growth yet, and closing would not give it back.
-    region.closed =
-        bytes > closeAboveBytes && keepsGrowing(region, bytes - leader.data().spareBytes());
+    boolean grows = keepsGrowing(region, bytes - leader.data().spareBytes());
+    region.closed = bytes > mostBytes && (grows || stuck);
+    if (!region.closed) {
+      region.openBytes = bytes;
+    }
   }
 
   private boolean keepsGrowing(Hot region, long bytes) {
@@ -179,7 +239,7 @@ final class HotRegions {
    * Halves the rate that makes a sender heavy, until the slowed region's own has halved, and again
    * if it keeps growing. A flood that comes later than the first measurement raises it again.
    */
-  private void measure(Hot region, Intake intake, long bufferBytes, long now) {
+  private void measure(Hot region, Intake intake, long bufferBytes, boolean full, long now) {
     long nanos = now - region.periodStartNanos;
     long bytes = intake.writtenBytes() - region.periodStartBytes;
     boolean flood = nanos > 0 && bufferBytes - region.periodStartBufferBytes > memory.floodBytes();
@@ -192,8 +252,7 @@ final class HotRegions {
     long rateBefore = region.heavyBytesPerSecond;
     boolean outruns =
         keepsGrowing(region, bufferBytes)
-            && (bufferBytes > closeAboveBytes
-                || bufferBytes - region.leastBytes > memory.chunkBytes());
+            && (full || bufferBytes - region.leastBytes > 2 * memory.chunkBytes());
     // The flood may be over or held back, and the largest sender that is left is then no cause.
     long light = outruns ? 0 : memory.lightBytesPerSecond();
     if (region.peakBytesPerSecond == 0) {

@@ -3,6 +3,7 @@ package io.skerry.storage.memory;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Region;
+import io.skerry.storage.region.Role;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,6 +34,21 @@ final class Replays {
     return own <= ordinaryBytesMax
         ? 0
         : sizes.stream().filter(size -> size.wholeBytes < own).mapToLong(Size::leftBytes).sum();
+  }
+
+  /** The size of a region's buffers that hold entries which another node took in. */
+  static long inheritedBytes(Region region) {
+    RegionData data = region.data();
+    if (!(region.role() instanceof Leader leader)) {
+      return region.role() instanceof Role.Following ? 0 : data.bytes();
+    }
+    long bytes = 0;
+    long through = data.checkpoint().sequence();
+    for (RegionData.Frozen frozen : data.frozen()) {
+      bytes += through < leader.inherited() ? frozen.bytes() : 0;
+      through = frozen.lastSequence();
+    }
+    return bytes + (through < leader.inherited() ? data.liveBytes() : 0);
   }
 
   /** The log tells only the count of entries, so the rest are taken to be like those applied. */

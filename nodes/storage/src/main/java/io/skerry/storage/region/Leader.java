@@ -121,14 +121,19 @@ public final class Leader implements Role {
     return data.checkpoint().version() < claimed.checkpoint().version();
   }
 
+  /** The last entry of the earlier epochs. */
+  public long inherited() {
+    return claimed.nextSequence() - 1;
+  }
+
   /** Whether it has yet to apply some entries of earlier epochs. */
-  boolean replaying() {
-    return data.applied() < claimed.nextSequence() - 1;
+  public boolean replaying() {
+    return data.applied() < inherited();
   }
 
   /** Whether it has applied all entries of earlier epochs, and has yet to freeze some. */
   public boolean holdsInherited() {
-    return !replaying() && data.frozenThrough() < claimed.nextSequence() - 1;
+    return !replaying() && data.frozenThrough() < inherited();
   }
 
   /** The time from the claim until it took writes. */

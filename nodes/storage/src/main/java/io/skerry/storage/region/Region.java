@@ -236,7 +236,7 @@ public final class Region {
   }
 
   boolean mayReplay() {
-    return mayReplay && !held() && !data.awaitsParent() && services.memory().mayApply();
+    return mayReplay && !held() && !data.awaitsParent() && services.memory().mayReplay();
   }
 
   boolean yieldsToFailovers() {

@@ -191,7 +191,7 @@ final class Replayer {
     long bytes = 0;
     for (Slice entry : read.entries()) {
       bytes += entry.length();
-      if (sequence == data.applied() + 1 && sequence <= last && services.memory().mayApply()) {
+      if (sequence == data.applied() + 1 && sequence <= last && services.memory().mayReplay()) {
         data.applyNext(entry);
       }
       sequence++;

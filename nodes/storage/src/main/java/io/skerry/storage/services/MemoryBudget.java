@@ -7,6 +7,11 @@ package io.skerry.storage.services;
  * leave new entries in the log, and then credit ends. What was admitted before that is still logged
  * and acknowledged, but past the budget it is not applied: the region reads it back from the log
  * once there is room.
+ *
+ * <p>Room is <i>lent</i> for entries that other nodes took in, and for what a slowed region holds
+ * over its share, until they are flushed. The upper levels rise by the loan, so the node's other
+ * regions keep their room. Only the first kind may pass the budget, at the cost of the readers'
+ * allowance.
  */
 public final class MemoryBudget {
   private static final int MIN_PAGE_BYTES = 1 << 10;
@@ -27,6 +32,8 @@ public final class MemoryBudget {
   private long inFlightBytes;
   private long pinnedBytes;
   private long deferredBytes;
+  private long inheritedBytes;
+  private long excessBytes;
   private long driftBytes;
 
   /** Calls {@code onDrift} each time that buffers have changed by a small part of the limit. */
@@ -92,6 +99,20 @@ public final class MemoryBudget {
     deferredBytes = bytes;
   }
 
+  /** Sets how much came from other nodes, and how much slowed regions hold over their shares. */
+  public void lend(long inherited, long excess) {
+    inheritedBytes = inherited;
+    excessBytes = excess;
+  }
+
+  private long lentBytesWith(long excess) {
+    return Math.min(inheritedBytes + excess, maxLentBytes());
+  }
+
+  private long maxLentBytes() {
+    return limit * 4 / 10;
+  }
+
   /** What gateways may still be promised; not positive if nothing. */
   public long creditBytes() {
     return creditLevel() - used() - deferredBytes;
@@ -112,7 +133,22 @@ public final class MemoryBudget {
   }
 
   public long closeLevel() {
-    return limit * 78 / 100;
+    return limit * 78 / 100 + lentBytesWith(0);
+  }
+
+  /** The close level while flushes are on their way. It leaves the others a 20th. */
+  public long borrowLevel() {
+    return limit * 78 / 100 + lentBytesWith(limit * 17 / 100);
+  }
+
+  /** A failover's replay leaves a part of the largest loan to the region's light senders. */
+  public long failoverLevel() {
+    return limit * 108 / 100;
+  }
+
+  /** A move can be declined, so its target leaves more. */
+  public long moveLevel() {
+    return limit * 98 / 100;
   }
 
   /** How much later than the large regions the small ones are slowed and closed. */
@@ -147,7 +183,7 @@ public final class MemoryBudget {
   }
 
   public long creditLevel() {
-    return limit * 9 / 10;
+    return limit * 9 / 10 + lentBytesWith(Math.min(excessBytes, limit / 10));
   }
 
   /** Followers cannot flush, so above this they ask their leaders to. */
@@ -185,7 +221,11 @@ public final class MemoryBudget {
   }
 
   public boolean mayApply() {
-    return used() < limit;
+    return used() < limit + lentBytesWith(0);
+  }
+
+  public boolean mayReplay() {
+    return mayApply() && used() < failoverLevel();
   }
 
   /** False only while the log is slow and gateways have overrun their credit. */
@@ -194,6 +234,6 @@ public final class MemoryBudget {
   }
 
   public boolean readersHoldTooMuch() {
-    return pinnedBytes > limit;
+    return pinnedBytes > limit - Math.clamp(used() - limit, 0, maxLentBytes());
   }
 }

@@ -56,9 +56,13 @@ final class FloodTest {
 
   /** The flood's requests are a thousandth or a hundredth of the write buffer. */
   @ParameterizedTest
-  @CsvSource({"0, 0, 5, 40", "1, 0, 50, 1", "2, 1, 5, 1", "3, 1, 50, 40"})
-  void lightClientsGoOnThroughMovesAndFailovers(long seed, int followers, int rows, int keys) {
-    start(seed, followers, rows, keys);
+  @CsvSource({
+    "0, 0, 5, 40, 320", "1, 0, 50, 1, 320", "2, 1, 5, 1, 320", "3, 1, 50, 40, 320",
+    "0, 0, 5, 40, 128", "1, 0, 50, 1, 128", "2, 1, 5, 1, 128", "3, 1, 50, 40, 128"
+  })
+  void lightClientsGoOnThroughMovesAndFailovers(
+      long seed, int followers, int rows, int keys, int linkKib) {
+    start(seed, followers, rows, keys, linkKib);
     assertThatOnlyTheFloodWaits("at first", ofSeconds(25), BRIEF);
     List<AdminReply> moves = new ArrayList<>();
     for (int round = 0; round < 2; round++) {
@@ -90,7 +94,7 @@ final class FloodTest {
         .containsOnly(WriteResult.Stored.class, WriteResult.Refused.class);
   }
 
-  private void start(long seed, int followers, int floodRows, int floodKeys) {
+  private void start(long seed, int followers, int floodRows, int floodKeys, int linkKib) {
     cluster =
         new SimCluster(
             seed,
@@ -99,7 +103,7 @@ final class FloodTest {
     cluster.setFlushAge(Duration.ofHours(1));
     world = cluster.world();
     operator = new Operator(cluster);
-    world.hosts(Role.STORAGE).forEach(host -> world.store().limitUploads(host.id(), 320 << 10));
+    world.hosts(Role.STORAGE).forEach(host -> world.store().limitUploads(host.id(), linkKib << 10));
     world.hosts().forEach(cluster::start);
     cluster.awaitReady(PATIENCE);
     // The other regions fill the buffers to the level at which they rest.

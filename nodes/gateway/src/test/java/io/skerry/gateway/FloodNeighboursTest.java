@@ -1,0 +1,103 @@
+package io.skerry.gateway;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.gateway.Rig.Sent;
+import io.skerry.gateway.WriteResult.Refused;
+import io.skerry.gateway.WriteResult.Stored;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.write.Room;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Who gets past a region's limit. */
+class FloodNeighboursTest {
+  private final Rig rig = new Rig(1, GatewaySettings.defaults());
+  private final List<Map<String, String>> keys =
+      IntStream.iterate(0, id -> id + 1)
+          .mapToObj(id -> Map.of("id", "key" + id))
+          .filter(key -> rig.gateway.partitioner().regionOf(key) == 0)
+          .limit(1_000)
+          .toList();
+
+  @Test
+  void aStuckRegionRefusesOnlyRequestsThatAreForItAlone() {
+    announce(new Room.Limit(0, Room.Closure.MEMORY, 0, 0, Room.Limit.STUCK));
+    Sent aimed = rig.writeMany(0, 10);
+    for (int request = 0; request < 20; request++) {
+      assertThat(rig.await(rig.write(0, 1, 2, 3))).isInstanceOf(Stored.class);
+    }
+    assertThat(rig.await(aimed)).isInstanceOf(Refused.class);
+    assertThat(rig.rowsStored(aimed, 0)).isZero();
+
+    announce(Room.Limit.closing(0, Room.Closure.MEMORY));
+    assertThat(rig.await(rig.write(0, 1, 2, 3))).isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void aShuffledSenderIsNotHeavyForAStuckRegion() {
+    announce(new Room.Limit(0, Room.Closure.NONE, 10, 10, 0));
+    IntStream.range(0, 2).forEach(_ -> rig.await(rig.write(0, 1, 2, 3)));
+    Sent waiting = rig.write(0, 1, 2, 3);
+    rig.world.runFor(ofSeconds(1));
+    assertThat(waiting.result).isNull();
+
+    announce(new Room.Limit(0, Room.Closure.NONE, 10, 10, Room.Limit.STUCK));
+    assertThat(rig.await(waiting)).isInstanceOf(Stored.class);
+    for (int request = 0; request < 20; request++) {
+      assertThat(rig.await(rig.write(0, 1, 2, 3))).isInstanceOf(Stored.class);
+    }
+  }
+
+  @Test
+  void aWriterThatReturnsToItsKeyGetsPastAFloodOverManyKeys() {
+    List<WriteResult> flood = flood(keys.subList(1, keys.size()));
+    List<WriteResult> light = new ArrayList<>();
+    write(keys.getFirst(), new ArrayList<>());
+    for (int request = 1; request <= 5; request++) {
+      rig.world.runFor(ofSeconds(1));
+      write(keys.getFirst(), light);
+      rig.world.runFor(ofMillis(100));
+      assertThat(light).hasSize(request).hasOnlyElementsOfType(Stored.class);
+    }
+    assertThat(flood).isNotEmpty().hasOnlyElementsOfType(Refused.class);
+  }
+
+  @Test
+  void aFloodThatReturnsToItsKeysIsStillHeldBack() {
+    List<WriteResult> flood = flood(keys.subList(0, 50));
+    rig.world.runFor(ofSeconds(2));
+    flood.clear();
+    rig.world.runFor(ofSeconds(6));
+    assertThat(flood).isNotEmpty().hasOnlyElementsOfType(Refused.class);
+  }
+
+  /** Returns the answers that come once it has been found. No one of its keys is heavy. */
+  private List<WriteResult> flood(List<Map<String, String>> floodKeys) {
+    announce(new Room.Limit(0, Room.Closure.NONE, 2_000, 500, 0));
+    List<WriteResult> results = new ArrayList<>();
+    for (int request = 0; request < 900; request++) {
+      var key = floodKeys.get(request % floodKeys.size());
+      rig.world.after(ofMillis(10L * request), () -> write(key, results));
+    }
+    rig.world.runFor(ofSeconds(1));
+    results.clear();
+    return results;
+  }
+
+  private void write(Map<String, String> key, List<WriteResult> results) {
+    BatchBuilder batch = new BatchBuilder();
+    IntStream.range(0, 10).forEach(row -> batch.point("m", key, row, 1.5));
+    rig.host.post(() -> rig.gateway.write(batch.build(), results::add));
+  }
+
+  private void announce(Room.Limit limit) {
+    rig.nodes.getFirst().setRoom(1 << 20, limit);
+    rig.await(rig.write(2));
+  }
+}

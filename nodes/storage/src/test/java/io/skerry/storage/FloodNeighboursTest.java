@@ -1,0 +1,123 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.control.wire.RegionOrder;
+import io.skerry.storage.data.RegionData;
+import io.skerry.storage.manifest.ObjectKeys;
+import io.skerry.storage.services.StorageSettings;
+import io.skerry.write.Room;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A region that is flooded, or cannot flush, leaves the others their reads and writes. */
+class FloodNeighboursTest {
+  private static final long BUDGET = 1 << 20;
+  private static final StorageSettings SETTINGS =
+      StorageSettings.tiny().withWriteBufferBytes(BUDGET).withFlushAge(Duration.ofHours(1));
+
+  @Test
+  void calmRegionsAreReadAtOnceAfterAFailoverToANodeWithAFlood() {
+    Rig rig = new Rig(1, 7, SETTINGS);
+    IntStream.range(4, 7).forEach(region -> rig.move(region, "s2"));
+    // No flush ends, so a replay that must wait for one never does.
+    rig.world.store().failPuts(_ -> true);
+    IntStream.range(0, 7).forEach(region -> fill(rig, region, region % 4 == 0 ? 44 : 10));
+
+    rig.host("s1").losePower();
+    IntStream.range(0, 4)
+        .forEach(region -> rig.order("s2", new RegionOrder.Lead(region, 2, Optional.empty())));
+    rig.runMillis(1_000);
+
+    for (int region = 1; region < 7; region++) {
+      assertThat(rig.read("s2", region, false)).contains(rig.sender.written(region));
+    }
+    assertThat(rig.memory("s2").creditBytes()).isPositive();
+
+    rig.world.store().failPuts(_ -> false);
+    rig.await("the flood's replay", () -> rig.node("s2").regions().get(0).settled());
+    rig.await("the loan's return", () -> rig.memory("s2").used() < BUDGET * 6 / 10);
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void aRegionThatAloneCannotFlushLeavesSharedRequestsInTheLog() {
+    Rig rig = new Rig(2, 4, SETTINGS);
+    rig.world.store().failPuts(key -> key.startsWith(ObjectKeys.prefix(0)));
+    rig.write(1, 1, 0);
+    fill(rig, 0, 45);
+    rig.runMillis(3_000);
+    writeShuffled(rig, "s1", 300);
+    assertThat(rig.memory("s1").used()).isLessThan(BUDGET);
+    rig.assertWhole(1);
+
+    rig.host("s1").losePower();
+    IntStream.range(0, 4).forEach(region -> rig.lead("s2", region));
+    rig.write(1, 1, 0);
+    rig.write(0, 1, 0);
+    rig.runMillis(5_000);
+    writeShuffled(rig, "s2", 100);
+
+    rig.world.store().failPuts(_ -> false);
+    rig.await("the backlog", () -> data(rig, 0).applied() == rig.sender.written(0));
+    IntStream.range(0, 4).forEach(rig::assertWhole);
+    rig.runMillis(10_000);
+    rig.write(0, 1, 0);
+    assertThat(rig.sender.limitsAtLeaderOf(0)).isEmpty();
+  }
+
+  @Test
+  void inAnOutageOfTheStoreAFullRegionIsClosedToAllAndStaysReadable() {
+    Rig rig = new Rig(3, 4, SETTINGS);
+    rig.write(1, 1, 0);
+    rig.flush(1);
+    rig.world.store().failPuts(_ -> true);
+    rig.write(1, 1, 0);
+    fill(rig, 0, 45);
+    rig.runMillis(3_000);
+    for (int step = 0; step < 500 && data(rig, 0).bytes() < BUDGET * 86 / 100; step++) {
+      rig.write(0, 1, 2_000);
+      rig.runMillis(50);
+    }
+    assertThat(rig.sender.limitsAtLeaderOf(0))
+        .containsExactly(Room.Limit.closing(0, Room.Closure.MEMORY));
+    rig.assertWhole(0);
+
+    // When the store is back, a region whose first upload takes long is not stuck.
+    rig.world.store().limitUploads("s1", 50_000);
+    rig.world.store().failPuts(_ -> false);
+    for (int step = 0; step < 100; step++) {
+      rig.write(1, 1, 0);
+      rig.runMillis(50);
+      assertThat(rig.sender.limitsAtLeaderOf(0))
+          .noneMatch(limit -> limit.creditBytes() == Room.Limit.STUCK);
+    }
+  }
+
+  /** Gives region 0 a 100th of the budget at each step, as a gateway may. */
+  private static void writeShuffled(Rig rig, String node, int steps) {
+    for (int step = 0; step < steps; step++) {
+      for (int region : List.of(0, 1, 2, 3)) {
+        rig.write(region, 1, region == 0 ? 10_000 : 1_000);
+      }
+      rig.runMillis(50);
+      assertThat(rig.memory(node).creditBytes()).as("step " + step).isPositive();
+      assertThat(rig.sender.limitsAtLeaderOf(0))
+          .as("step " + step)
+          .allMatch(limit -> limit.region() == 0 && limit.creditBytes() == Room.Limit.STUCK);
+    }
+  }
+
+  private static void fill(Rig rig, int region, int percent) {
+    while (data(rig, region).bytes() < BUDGET * percent / 100) {
+      rig.write(region, 1, (int) BUDGET / 400);
+    }
+  }
+
+  private static RegionData data(Rig rig, int region) {
+    return rig.node(rig.owner(region)).regions().get(region).data();
+  }
+}
