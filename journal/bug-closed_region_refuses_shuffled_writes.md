@@ -1,13 +1,26 @@
-# Open: `closed_region_refuses_shuffled_writes`
+# A region that could not flush refused every shuffled write
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/closed_region_refuses_shuffled_writes.py) shows it.
+Found by an independent test, on real processes.
 
-A region that is closed for lack of memory refuses every write with a row for it, so shuffled writes stop.
+**How it showed.** The store refused one region's files. The region filled its share and was closed, and every request with one row for it got 503, though the log and the other regions had room.
 
-- Kind: P8. Already admitted.
-- Promise, and so expected:  (P8), one region's backlog must not starve the others.
-- Trigger: The store refuses one region's files, so it cannot flush, and closes. The other regions, the log and the other storage node have room, but every request with one row for it gets 503, which under shuffled traffic is every request. --control lets it flush.
-- Got: BUG: 26 rows for healthy regions get 204, and with one row for region 0: [(503, '{"error":"nothing was stored, try again: region 0 is over its share of memory","stored":0,"code":"unavailable","message":"nothing was stored, try again: region 0 is over its share of memory"}'), (503, '{"error":"nothing was stored, try again: region 0 is over its share of memory","stored":0,"code":"unavailable","message":"nothing was stored, try again: region 0 is ov
-- Runs: shown twice on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: Requests are admitted whole. Needs MinIO.
-- 0.5.0: not run.
+**Cause.** Requests are admitted whole, and a region's limit applied to all that touch it. It bit before the closing too: a shuffled sender gives the region all of its bytes, so it was the heavy one.
+
+**Fix** (a90baf2a). A slowed region is *stuck* when its flushes fail and the store takes other regions' files. To find that out, the node flushes a small buffer of another region. A stuck region's limit holds only for
+requests that are over three quarters for it. The others go on into memory, and a 32nd of the budget after the closing into the log alone. When the store relents the region catches up, and shuffled writes go on meanwhile unless they double its backlog.
+
+**Tests.** `FloodNeighboursTest` of the storage node and of the gateway. The cases for a stuck region fail without the fix. On real processes, 900 shuffled requests of 120 KB went through a failover of the stuck region with
+a buffer of 8 MiB. None was refused, and 1.6 s after the store relented all were read back.
+
+**Cost.** Once entries stay in the log, reads that need the region fail until it has caught up. Before, it stayed readable while the whole fleet's writes stopped. No design keeps both in bounded memory without a second home for files.
+The log's disks hold the backlog. The mark is a credit of -1 in an existing field, so no format changed, and a gateway of 0.5.0 refuses as it did (run).
+
+**Wrong turns.**
+
+- [The log as overflow lost once](hot-regions.md#the-log-as-overflow-lost), for a store that is only slow. So it is kept for a refusal, where no wait helps.
+- Leaving entries in the log from 83% of the node's memory made a region unreadable because its neighbours had grown. `MemoryTest` caught that.
+- Raising the stuck region's closing level along with the credit let it take the neighbours' room.
+- At first any other region's success made a failing one stuck. At the end of an outage that would have let the senders' backlogs in unchecked, so it must fail again after that success.
+- A request that had been judged heavy just before the verdict stayed so, and got the one 503 of the first real run.
+
+**Left.** A region still closes to all when its light senders outrun a store that works, when only its manifests are refused, or when its uploads hang and do not fail. A node with one region cannot tell a refusal from an outage.

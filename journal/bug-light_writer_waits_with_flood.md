@@ -1,13 +1,19 @@
-# Open: `light_writer_waits_with_flood`
+# A light writer was refused with a flood from its address
 
-Found by an independent test, whose note follows. No fix has been tried. [Its script](../testing/known-bugs/scripts/light_writer_waits_with_flood.py) shows it.
+Found by an independent test, on real processes.
 
-A light writer that shares a flood's address, region and request size is refused with the flood.
+**How it showed.** A flood over 997 series outran a slow store. A writer of 10 KB/s with the same address, client and request size got 503 six times of six.
 
-- Kind: P8. Already admitted.
-- Promise, and so expected: a flooded region slows its heavy senders, and "senders under a tenth of its bytes never wait".
-- Trigger: A flood over many series outruns a slow store. A light writer of another series, with requests of the same size, comes from the same address, as behind a proxy. It is taken for the flood, and waits or is refused with it. --control sends it from another loopback address.
-- Got: BUG: a writer of 10 KB a second got (status, seconds) [(503, 4.0), (503, 2.0), (503, 2.0), (503, 2.0), (503, 2.0), (503, 2.0)]
-- Runs: shown twice on c41f74ae, on a loaded machine. The control held in its one run.
-- Cause, by reading: Flows are told apart by address and size (journal/floods.md).
-- 0.5.0: not run.
+**Cause.** No key of the flood was heavy, so the sender's flow to the whole region was, and the light writer was in that flow.
+
+**Fix, in part** (a90baf2a). While such a flood is held back it seldom has the same keys twice, and a steady writer always does. A request with the keys of one that came within 16 s counts in a flow of its own.
+That flow turns heavy at a 512th of the budget a second, so a flood cannot hide in it. In the script the writer's first request is still refused, and the other five take under 0.1 s.
+
+**Test.** The gateway's `FloodNeighboursTest`: the writer's case fails without the fix, and another shows that a flood which repeats its keys is still held back.
+
+**Cost.** Up to 1,024 entries for each limited region. A flood that repeats its keys gets about two more requests in through each gateway before that flow is heavy too.
+
+**What cannot be done.** The script's flood is, byte for byte, 997 writers behind one proxy, each lighter than the light one. A first request for a new key looks the same from either, so to admit it is to admit a flood of new keys.
+Likewise a flood that repeats 40 keys is 40 steady writers. Such writers need a token or a `User-Agent` of their own.
+
+**Not built.** Telling senders by connection fails for a proxy's pool, and for clients that connect for each request.
