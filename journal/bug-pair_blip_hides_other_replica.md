@@ -4,7 +4,7 @@
 
 **Cause.** `ReplicaChoice.isSkewed` took a level copy for a counter whose clock was ahead, and the blip for a rise that it had yet to see.
 
-**Fix** (b64c668e). The rule is gone. That opens [pair_skew_fakes_reset](bug-pair_skew_fakes_reset.md) again, where it is shown that no rule can be right for both.
+**Fix** (b64c668e). The rule is gone. That opened [pair_skew_fakes_reset](bug-pair_skew_fakes_reset.md) again, until the rule came back for functions of counters alone.
 
 **Tests.** `PairReadsTest.aBlipAtAChangeOfReplicaHidesNoneOfTheOthersSamples` and the seeded comparison with `PairModel` failed without the fix. The script holds with and without its control.
 

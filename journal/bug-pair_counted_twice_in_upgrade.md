@@ -1,25 +1,28 @@
-# Open: a pair is counted twice until an upgrade is finalized
+# A pair was counted twice until an upgrade was finalized
 
 **Found by** an independent test of [e830f3ce](ha-pairs-at-read-time.md), which brought it. A pair sent between the upgrade of a gateway and `--finalize`, with 3 s of skew. 8 scrapes counted as 16, and a rate of 1
-read as 72,047, for good. [Its script](../testing/known-bugs/scripts/pair_counted_twice_in_upgrade.py) shows it.
+read as 72,047, for good.
 
-**Cause.** Below format level 3 a gateway only takes the replica label off, so both replicas go into one series.
+**Cause.** Below format level 3 a gateway only took the replica label off, so nothing stored said whose a sample was.
 
-**The attempt.** With marks written from level 2 on, the script holds: a count of 8, and a rate of 1. The gateway, controller and storage node were then rolled back to 0.5.0, as the runbook allows until
-finalizing. It showed three series where there was one, two of them with a label that has no name and is not UTF-8, and `sum` gave 3,000,557 for 1,000,225. By reading, it would also hash the mark, and part the copies
-at a split. That breaks the rollback for every query of the pair, so it was not kept.
+**Fix** (7de4e273). The sample is stored as before, in the one series. A second row, its *claim*, has an empty text at the same time under a key that names the replica. A read sorts the series' points by their
+claims (`Claims`), and chooses among them as among marked copies. 0.5.0's PromQL passes over texts, so a rollback changes no sum. Claims are ordinary series of the same region, with the same
+labels, so flushes, merges, deletes, retention and backups carry them with no code of their own.
 
-**Why no gateway can have it all.** Three things are asked of a write before finalizing:
+0.5.0 would read a void as a NaN. So a delete covers a claimed twin with two stale markers, one on the sample and one on the claim, and a purge erases both.
 
-1. A 204 means that the samples are stored.
-2. 0.5.0 can take over what is stored, and shows the same series.
-3. Each scrape counts once.
+**Tests.** All of `PairReadsTest` and the simulator's `PairsTest` now run in both forms. With the choice among claimed copies turned off, 15 of the former's methods failed. The script holds with and without its control.
+On real processes, a pair of 32 devices in four regions went through an upgrade, a rollback of the storage node and then of all, splits by both releases, a second upgrade and `--finalize`. Every stage had the right sum and every scrape.
 
-By 1, both replicas' samples are stored. 0.5.0 knows of a point only its metric, labels, time and value, and shows each. By 2, metric and labels are those of the one series, and time and value are the sender's.
-So nothing stored says which replica sent a point. Then the store is the same as for one sender that scrapes twice in each interval, whose samples must all count, and no reader can meet 3 for both.
+**Cost.** Until finalizing, a pair sends twice the rows, and a read of that stretch decodes the series once for each replica and once more. Neither was measured. Two samples of the same time share one place, so the last write wins, as it did.
+A later write with no label, at the very time of a hidden sample, is hidden as that was. After a rollback [0.5.0 lists the claims](bug-rollback_shows_pair_claims.md).
 
-One of the three has to go. 0.5.0 gave up the first, and [lost samples in many ways](ha-pairs-at-read-time.md). Bringing its election back for the upgrade would bring those back. The attempt gave up the second. Answering one
-replica with 503 until finalizing meets all three, but writers then see errors for as long as the upgrade lasts, and the gateways must agree on which. A record beside the data that only 0.6.0 reads is not ruled out by this argument,
-but it would be a second log, which deletes, splits and backups would all have to follow. Neither was built.
+**What is left.** The minutes in which [gateways of both releases run](bug-pair_counted_twice_by_old_gateway.md).
 
-**What users can do.** Stop one replica's remote write until finalizing, as the manual says. Since [the last write wins](bug-pair_correction_never_shows.md), nothing is doubled when it then sends its backlog.
+**What failed.**
+
+- Marks from level 2 on. The script held, but after a rollback 0.5.0 showed three series, and `sum` gave 3,000,557 for 1,000,225.
+- An earlier argument here, that no gateway could store both, count once and allow a rollback. It assumed that 0.5.0 shows every stored point in every read. Its PromQL does not.
+- Set aside on paper: 0.5.0's election until finalizing, which would bring back its lost samples; and a stale marker just before each sample, which no key announces, so that every scan would have to look for one.
+- A short read of a 100 Hz pair first held 128,000 points, since a buffer finds all of a margin's rows before it weighs them. Margins now start at two minutes and double.
+- After a split by 0.5.0, which hashes a claim's key whole, each series was listed twice. A series with nothing but claims is no longer listed.

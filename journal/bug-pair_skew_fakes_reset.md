@@ -1,20 +1,20 @@
-# Skew of over two intervals fakes a counter's reset
-
-**Open.** It was fixed in 0b6a381d, and b64c668e took the fix out.
+# Skew of over two intervals faked a counter's reset
 
 **Found by** an independent test of [e830f3ce](ha-pairs-at-read-time.md). Scrapes came every second, b's clock was 5 s ahead, and a missed one scrape. A rate of 1 read as 20,410.
 
 **Cause.** b's sample fills the gap with a value from 5 s earlier. The check for that looks only two samples away.
 
-**The attempt.** `ReplicaChoice.isSkewed` passed over a sample up to 2 minutes and 128 samples from the change of replica. The filling replica had to be sending at the change and not to have fallen since, and one
-replica had to reach the other's value by rising alone. The script held, as did a test with skews up to 110 s. But it [hid two minutes of a plain gauge](bug-pair_blip_hides_other_replica.md) when the clocks agreed, which is worse.
+**The first attempt** (0b6a381d) passed over such samples in every read. It [hid two minutes of a plain gauge](bug-pair_blip_hides_other_replica.md), and b64c668e took it out. A proof followed that no rule can be right for both,
+since a store knows neither the clocks nor the type.
 
-**No rule can be right for both.** A store has times and values, and knows neither the clocks nor the type. Take scrapes of 15 s. a sends 0, 0, 0, 1 and dies. b sends 0 throughout, and 1 from seven scrapes later.
+**What the proof missed.** The query knows the type. Whoever asks for `rate`, `irate`, `increase` or `resets` has said that the series is a counter.
 
-- It may be a counter that rose once, with b's clock 105 s ahead. Then b's seven zeros must be hidden, or they fake a reset.
-- It may be an alarm that blipped for a alone and later went off, with clocks that agree. Then they are acknowledged readings, and must show.
+**Fix** (0a56e541). A storage node marks the scans of those four functions, and only they use the wider rule (`Skew`). It reaches 128 samples or 32 minutes. The node already has the function in its task, so no message changed.
 
-The samples are the same and the right answers differ. Demanding a strict rise would pass both scripts, but only moves the case: a filling tank that a's probe reads five steps higher than b's has
-exactly this script's samples. It would also miss every counter that pauses. That was set aside on paper.
+**Tests.** `PairReadsTest.clocksThatAreManyIntervalsApartFakeNoReset` is back, with its checks of the last scrape and of lost scrapes, and now with 15 minutes of skew and short ranges too. It failed with the rule turned off.
+`aReaderOfCountersSeesARealResetInAGap` guards the other side, and `ScanUseTest` the choice of functions. The script holds with and without its control.
 
-**What helps.** Clocks within two scrape intervals of each other, as the manual says.
+**Cost.** Such a scan holds 132 samples beside its range in place of 4. After a change of replica it can have no value for as long as the skew. Replicas that each have a counter of their own under the same labels look
+like skewed clocks, if one reaches the other's value within 128 samples: they get that gap, where they got a spike.
+
+**What is left.** [Other reads](bug-pair_skew_lowers_raw_counter.md), and skew beyond the reach.

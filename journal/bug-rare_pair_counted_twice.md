@@ -13,7 +13,7 @@ The script holds with and without its control.
 **Cost.** A read decodes a pair's range once more, to look for a lone sample. One that finds any, as in hourly polls or a series' very first sample, opens the files within 38 hours. With all of 0b6a381d, the fastest of 60
 queries of 2,000 pairs took 190 to 280 ms, against 145 to 165 ms before. That was one run each, on a machine that was busier for the second.
 
-**What is left.** Polls that are rarer than daily and over 32 minutes apart still both show. Without a bound, each new series would make a short query open every file of its region.
+**What is left.** Polls that are rarer than daily were [mended later](bug-weekly_pair_counted_twice.md). Without a bound, each new series would make a short query open every file of its region.
 The very first poll shows twice until there is a second: one sample from each replica could as well be two polls.
 
 **A wrong guess.** The reach was first 26 hours. A daily poll then showed twice beside a missed one, whose other neighbour was 34 hours away.

@@ -60,12 +60,15 @@ since lone samples do not tell the interval.
 An independent test found that this pair could catch none of three later bugs. Since b64c668e the excuse is gone, timestamps may be equal, each replica has queues that stall apart and may die in mid-scrape,
 and a run fails if the pair had nothing acknowledged. Gauges, corrections and deletes are checked against `PairModel`.
 
+Three checks had gone with the election, and 7de4e273 and 837f307b brought them back. `PairsTest` demands each of a pair's writes within 50 simulated ms beside a dead gateway, a cut between gateways or an isolated controller.
+`PairTest` had dropped its checks of order and count after one late scrape. Its target now stamps samples by the second, so every second is checked, whatever the load.
+
 `FillPermits` was looked at again, and stays for this release. It is all that is left of the election, and 0.5.0's gateways outlast the upgrade of the controllers.
 
 ## What is left
 
-- Scrapes from the stretch before an upgrade is finalized [stay doubled](bug-pair_counted_twice_in_upgrade.md).
+- Before an upgrade is finalized, [claims](bug-pair_counted_twice_in_upgrade.md) now stand in for marks. Scrapes from while gateways of both releases ran [stay doubled](bug-pair_counted_twice_by_old_gateway.md).
 - With three or more copies of a series, a point's fate can depend on points up to twice the reach away. That matters only for polls many minutes apart.
 - The expiry of a stretch can uncover the other replica's sample just after it. For deletes, see [their own note](bug-pair_delete_uncovers_twin.md).
-- Clocks that are [over two intervals apart](bug-pair_skew_fakes_reset.md) can still fake a reset, and polls that are [rarer than daily](bug-rare_pair_counted_twice.md) can count twice.
+- Clocks that are over two intervals apart can still fake a reset [in an export or a subquery](bug-pair_skew_lowers_raw_counter.md), and replicas that poll [days apart](bug-pair_days_apart_counted_twice.md) count twice.
 - Two vmagents were not tried.
