@@ -27,6 +27,11 @@ public final class BufferSnapshot {
     return memoryBytes;
   }
 
+  /** Whether it has a point before a time, which must not be the earliest there is. */
+  public boolean beginsBefore(long nanos) {
+    return contents().overlaps(Long.MIN_VALUE, nanos - 1);
+  }
+
   BufferContents contents() {
     return mark.contents();
   }

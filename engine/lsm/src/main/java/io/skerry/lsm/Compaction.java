@@ -56,6 +56,11 @@ public record Compaction(
     return new Compaction(inputs, retainFromNanos, coding, each, twins);
   }
 
+  /** The {@link FileInfo#lapsesBefore} of its outputs. */
+  public int lapsesBefore() {
+    return inputs.stream().mapToInt(FileInfo::lapsesBefore).max().orElseThrow();
+  }
+
   /** No file before the inputs may have any of these twins. */
   public Compaction dropping(TwinPurge buried) {
     return new Compaction(inputs, retainFromNanos, coding, erasures, buried);

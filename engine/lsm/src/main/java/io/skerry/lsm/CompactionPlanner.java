@@ -49,7 +49,8 @@ public final class CompactionPlanner {
       long points,
       long series,
       long window,
-      boolean provisional) {
+      boolean provisional,
+      int lapsesBefore) {
 
     static Group of(List<FileInfo> files, int first, int end, LsmSettings settings) {
       List<FileInfo> parts = files.subList(first, end);
@@ -62,7 +63,8 @@ public final class CompactionPlanner {
           parts.stream().mapToLong(FileInfo::points).sum(),
           parts.stream().mapToLong(FileInfo::series).sum(),
           Math.floorDiv(largest.medianNanos(), settings.window().toNanos()),
-          largest.provisional());
+          largest.provisional(),
+          largest.lapsesBefore());
     }
   }
 
@@ -147,7 +149,9 @@ public final class CompactionPlanner {
   public static List<List<FileInfo>> groupsOf(List<FileInfo> files) {
     List<List<FileInfo>> groups = new ArrayList<>();
     for (int first = 0, end = 1; end <= files.size(); end++) {
-      if (end == files.size() || files.get(end).part() <= files.get(end - 1).part()) {
+      if (end == files.size()
+          || files.get(end).part() <= files.get(end - 1).part()
+          || files.get(end).lapsesBefore() != files.get(first).lapsesBefore()) {
         groups.add(files.subList(first, end));
         first = end;
       }
@@ -169,6 +173,10 @@ public final class CompactionPlanner {
     int best = 0;
     for (int count = 1; count <= Math.min(GROUPS_MAX, groups.size() - first); count++) {
       Group group = groups.get(first + count - 1);
+      if (group.lapsesBefore != groups.get(first).lapsesBefore) {
+        // A lapse hides points in the older files that it must spare in the newer.
+        break;
+      }
       oneWindow &= group.window == window;
       bytes += group.bytes;
       indexBytes += group.indexBytes;

@@ -11,12 +11,20 @@ public final class Erasures {
   private final Cutoffs cutoffs;
   private final TombstoneIndex tombstones;
   private final Ownership ownership;
+  private final LapseIndex lapses;
 
   public Erasures(Cutoffs cutoffs, Tombstones tombstones) {
     this(cutoffs, new TombstoneIndex(tombstones), Ownership.WHOLE);
   }
 
   public Erasures(Cutoffs cutoffs, TombstoneIndex tombstones, Ownership ownership) {
+    this(cutoffs, tombstones, ownership, LapseIndex.NONE);
+  }
+
+  /** For reads, which alone go by lapses. */
+  public Erasures(
+      Cutoffs cutoffs, TombstoneIndex tombstones, Ownership ownership, LapseIndex lapses) {
+    this.lapses = lapses;
     this.ownership = ownership;
     this.cutoffs = cutoffs;
     this.tombstones = tombstones;
@@ -37,7 +45,11 @@ public final class Erasures {
   Erasure of(FileInfo file, int position, long minNanos, long maxNanos) {
     DeletedPoints deleted = tombstones.in(file, position, minNanos, maxNanos);
     boolean ruled = rulesMatter(minNanos) && file.overlaps(minNanos, cutoffs.latestNanos() - 1);
-    return new Erasure(ruled ? cutoffs : Cutoffs.NONE, deleted, ownership.foreignIn(file));
+    return new Erasure(
+        ruled ? cutoffs : Cutoffs.NONE,
+        deleted,
+        ownership.foreignIn(file),
+        lapses.in(file, minNanos));
   }
 
   /** No tombstone covers a buffer. */

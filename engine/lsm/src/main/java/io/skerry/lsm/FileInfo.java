@@ -27,6 +27,8 @@ public record FileInfo(
     long medianNanos,
     List<Span> spans) {
 
+  private static final String AFTER = ".after";
+
   /** An inclusive range of time. */
   public record Span(long minNanos, long maxNanos) {}
 
@@ -44,6 +46,20 @@ public record FileInfo(
         provisional,
         image.medianNanos(),
         List.of(spans));
+  }
+
+  /** What a file's name must have, before its ending, to give this {@link #lapsesBefore}. */
+  public static String stampFor(int lapses) {
+    return lapses == 0 ? "" : AFTER + lapses;
+  }
+
+  /**
+   * The number of the latest of the {@link io.skerry.series.retention.Lapses} that may have come
+   * before any of its writes. It is in the name, so that it goes wherever the file does.
+   */
+  public int lapsesBefore() {
+    int at = name.lastIndexOf(AFTER);
+    return at < 0 ? 0 : Integer.parseInt(name, at + AFTER.length(), name.lastIndexOf('.'), 10);
   }
 
   /** The time of the latest point. */

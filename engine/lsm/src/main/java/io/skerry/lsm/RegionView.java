@@ -12,6 +12,8 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Erasure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,8 +36,10 @@ record RegionView(
    * @param stored with its expired and deleted points
    * @param shown without those, but for the ones before {@code retainFromNanos}
    * @param beginsBefore whether it may have a point before a time
+   * @param lapsed see {@link Erasure#lapsed}
    */
-  private record Part(Source stored, Source shown, LongPredicate beginsBefore) {}
+  private record Part(
+      Source stored, Source shown, LongPredicate beginsBefore, List<Cutoffs> lapsed) {}
 
   @Override
   public SeriesCursor open(Selection asked, ScanGuard guard) {
@@ -114,7 +118,9 @@ record RegionView(
       guard.check();
       if (part.beginsBefore.test(retainFromNanos)
           || (part.beginsBefore.test(erasures.cutoffs().latestNanos())
-              && expired.anyIn(part.stored, guard))) {
+              && expired.anyIn(part.stored, guard))
+          || part.lapsed.stream()
+              .anyMatch(each -> new ExpiredSeries(each).anyIn(part.stored, guard))) {
         byScan.accept(only(part.shown));
       } else {
         byIndex.accept(part.shown);
@@ -148,11 +154,13 @@ record RegionView(
         FileInfo file = files.get(position);
         if (file.overlaps(from, to)) {
           Source stored = opener.source(file);
+          Erasure erasure = erasures.of(file, position, erasedFrom, erasedTo);
           parts.add(
               new Part(
                   stored,
-                  ErasingSource.of(stored, erasures.of(file, position, erasedFrom, erasedTo)),
-                  nanos -> file.spans().getFirst().minNanos() < nanos));
+                  ErasingSource.of(stored, erasure),
+                  nanos -> file.spans().getFirst().minNanos() < nanos,
+                  erasure.lapsed()));
         }
       }
       for (BufferSnapshot buffer : buffers) {
@@ -162,7 +170,8 @@ record RegionView(
               new Part(
                   stored,
                   ErasingSource.of(stored, erasures.of(buffer, erasedFrom)),
-                  nanos -> nanos > Long.MIN_VALUE && stored.overlaps(Long.MIN_VALUE, nanos - 1)));
+                  nanos -> nanos > Long.MIN_VALUE && stored.overlaps(Long.MIN_VALUE, nanos - 1),
+                  List.of()));
         }
       }
     }

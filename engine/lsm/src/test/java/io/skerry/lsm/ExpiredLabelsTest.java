@@ -11,6 +11,7 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
@@ -29,10 +30,11 @@ final class ExpiredLabelsTest {
   /** With 50,000 points a scan sees the series' later chunks as one piece, of unknown end. */
   @ParameterizedTest
   @CsvSource({
-    "true,  true,  1", "true,  true,  50000", "true,  false, 1",
-    "false, true,  1", "false, true,  50000", "false, false, 1"
+    "true,  true,  1, false", "true,  true,  50000, false", "true,  false, 1, false",
+    "false, true,  1, false", "false, true,  50000, false", "false, false, 1, false",
+    "true,  true,  1, true", "true,  true,  50000, true", "false, true,  50000, true"
   })
-  void anExpiredSeriesIsInNoListing(boolean byRule, boolean flushed, int points)
+  void anExpiredSeriesIsInNoListing(boolean byRule, boolean flushed, int points, boolean lapsed)
       throws IOException {
     BatchBuilder batch = new BatchBuilder().point("kept", Map.of("site", "new"), NOW_NANOS, 1);
     for (int time = 0; time < points; time++) {
@@ -49,8 +51,8 @@ final class ExpiredLabelsTest {
         store.view(
             flushed ? List.of(store.flush(buffer, "f")) : List.of(),
             flushed ? List.of() : List.of(buffer),
-            cutoffs.earliestNanos(),
-            new Erasures(cutoffs, Tombstones.NONE),
+            lapsed ? Cutoffs.NEVER : cutoffs.earliestNanos(),
+            lapsed ? afterLapse(policy) : new Erasures(cutoffs, Tombstones.NONE),
             () -> {});
 
     Selection any = Selection.of(new Matcher(Matcher.Type.REGEX, "site", ".+"));
@@ -67,5 +69,11 @@ final class ExpiredLabelsTest {
       }
       assertThat(found).containsExactly(Labels.METRIC_NAME, "kept", "new", "site");
     }
+  }
+
+  private static Erasures afterLapse(Policy policy) {
+    Lapses lapses = new Lapses(List.of(new Lapses.Lapse(1, List.of(policy), CLOCK_MILLIS)));
+    return new Erasures(
+        Cutoffs.NONE, new TombstoneIndex(Tombstones.NONE), Ownership.WHOLE, new LapseIndex(lapses));
   }
 }

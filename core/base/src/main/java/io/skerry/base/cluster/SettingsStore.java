@@ -36,6 +36,19 @@ public final class SettingsStore {
     return latest(store).settings;
   }
 
+  /** The latest settings, unless they are of this version or an earlier one. */
+  public static Optional<ClusterSettings> loadAfter(ObjectStore store, long version)
+      throws IOException {
+    List<String> keys = versions(store);
+    return keys.isEmpty() || keys.getLast().compareTo(keyOf(version)) <= 0
+        ? Optional.empty()
+        : Optional.of(load(store));
+  }
+
+  private static String keyOf(long version) {
+    return String.format(Locale.ROOT, "%s%016x", PREFIX, version);
+  }
+
   /**
    * From format level 3, keeps the settings in a version that earlier releases refuse. Their
    * commands look at no level, and take a manifest that they cannot read for a lost one. But each
@@ -85,7 +98,7 @@ public final class SettingsStore {
         return current;
       }
       ClusterSettings next = new ClusterSettings(current.version() + 1, changed.values());
-      String key = String.format(Locale.ROOT, "%s%016x", PREFIX, next.version());
+      String key = keyOf(next.version());
       Slice bytes = barred ? BARRED_FORMAT.encode(new Barred(next)) : FORMAT.encode(next);
       if (store.putIfAbsent(key, bytes)) {
         // A slow writer can create a version that others have already replaced and deleted.

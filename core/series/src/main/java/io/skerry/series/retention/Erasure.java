@@ -1,7 +1,9 @@
 package io.skerry.series.retention;
 
 import io.skerry.series.SeriesKey;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +12,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deleted null if no delete came after its writes
  * @param foreign for a file that regions share since a split, the series that are another's
+ * @param lapsed the cutoffs of the {@link Lapses} since its writes
  */
 public record Erasure(
-    Cutoffs cutoffs, @Nullable DeletedPoints deleted, @Nullable Predicate<SeriesKey> foreign) {
+    Cutoffs cutoffs,
+    @Nullable DeletedPoints deleted,
+    @Nullable Predicate<SeriesKey> foreign,
+    List<Cutoffs> lapsed) {
   public static final Erasure NONE = new Erasure(Cutoffs.NONE, null, null);
 
+  public Erasure(
+      Cutoffs cutoffs, @Nullable DeletedPoints deleted, @Nullable Predicate<SeriesKey> foreign) {
+    this(cutoffs, deleted, foreign, List.of());
+  }
+
   public boolean isEmpty() {
-    return foreign == null && deleted == null && cutoffs.latestNanos() == Cutoffs.NEVER;
+    return lapsed.isEmpty()
+        && foreign == null
+        && deleted == null
+        && cutoffs.latestNanos() == Cutoffs.NEVER;
   }
 
   /** The times at which a series' points are gone. */
@@ -24,41 +38,55 @@ public record Erasure(
     if (foreign != null && foreign.test(key)) {
       return TimeRanges.NONE.with(Long.MIN_VALUE, Long.MAX_VALUE);
     }
-    TimeRanges expired = before(cutoffs.of(key));
+    TimeRanges expired = before(highest(each -> each.of(key)));
     return deleted == null ? expired : deleted.addTo(expired, key);
   }
 
   /** What {@link #of} gives for a series of which neither the key nor the metric is singled out. */
   public TimeRanges ordinary() {
-    return before(cutoffs.ordinaryNanos());
+    return before(highest(Cutoffs::ordinaryNanos));
   }
 
   /** Whether nothing but its deletes can single out a key. */
   public boolean onlyDeletesSingleOutKeys() {
-    return foreign == null && cutoffs.stepsPerKey() == 0;
+    return foreign == null && highest(Cutoffs::stepsPerKey) == 0;
   }
 
   /** The series' metric makes no difference. */
   public boolean singlesOutKey(SeriesKey key) {
     return (foreign != null && foreign.test(key))
-        || cutoffs.singlesOutKey(key.bytes(), key.offset(), key.length())
+        || any(each -> each.singlesOutKey(key.bytes(), key.offset(), key.length()))
         || (deleted != null
             && deleted.index().singlesOutKey(key.bytes(), key.offset(), key.length()));
   }
 
   public boolean singlesOutMetric(String metric) {
-    return cutoffs.singlesOutMetric(metric)
+    return any(each -> each.singlesOutMetric(metric))
         || (deleted != null && deleted.index().singlesOutMetric(metric));
   }
 
   /** Whether {@link #of} can differ between series with one key. */
   public boolean namesMetrics() {
-    return cutoffs.namesMetrics() || (deleted != null && deleted.index().namesMetrics());
+    return any(Cutoffs::namesMetrics) || (deleted != null && deleted.index().namesMetrics());
   }
 
   /** See {@link SelectorIndex#stepsPerKey}. */
   public int stepsPerKey() {
-    return cutoffs.stepsPerKey() + (deleted == null ? 0 : deleted.index().stepsPerKey());
+    return cutoffs.stepsPerKey()
+        + lapsed.stream().mapToInt(Cutoffs::stepsPerKey).sum()
+        + (deleted == null ? 0 : deleted.index().stepsPerKey());
+  }
+
+  private long highest(ToLongFunction<Cutoffs> measure) {
+    long highest = measure.applyAsLong(cutoffs);
+    for (int index = 0; index < lapsed.size(); index++) {
+      highest = Math.max(highest, measure.applyAsLong(lapsed.get(index)));
+    }
+    return highest;
+  }
+
+  private boolean any(Predicate<Cutoffs> test) {
+    return test.test(cutoffs) || (!lapsed.isEmpty() && lapsed.stream().anyMatch(test));
   }
 
   private static TimeRanges before(long cutoff) {

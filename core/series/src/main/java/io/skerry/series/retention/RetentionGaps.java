@@ -2,12 +2,14 @@ package io.skerry.series.retention;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Setting;
+import io.skerry.base.format.FormatLevel;
 import java.time.Instant;
 import java.util.Optional;
 
 /**
  * The stretch of time that a longer retention has uncovered after its grace. Compaction drops
- * expired points file by file, so what is left of that stretch may be any part of it.
+ * expired points file by file, so any part of that stretch may be gone. {@link Lapses} hide the
+ * rest.
  *
  * @param fromNanos earlier points are hidden by today's retention
  * @param untilNanos nothing that shows has been dropped from this time on
@@ -22,13 +24,19 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
   }
 
   /** Replaces the retention, and records how far the old one may have dropped what this shows. */
-  public static ClusterSettings withRetention(ClusterSettings settings, Retention next) {
+  public static ClusterSettings withRetention(
+      ClusterSettings settings, Retention next, FormatLevel formats) {
     Retention old = settings.get(Retention.SETTING);
     Cutoffs dropped = old.purgeable();
     boolean sameRules = old.policy().rules().equals(next.policy().rules());
     long until = sameRules ? dropped.ordinaryNanos() : dropped.latestNanos();
-    boolean uncovers = old.policy().shortens(next.policy()) && until > settings.get(UNTIL);
-    return (uncovers ? settings.with(UNTIL, until) : settings).with(Retention.SETTING, next);
+    ClusterSettings changed = settings.with(Retention.SETTING, next);
+    if (!old.policy().shortens(next.policy()) || dropped.latestNanos() == Cutoffs.NEVER) {
+      return changed;
+    } else if (formats.allows(Lapses.class)) {
+      changed = changed.with(Lapses.SETTING, settings.get(Lapses.SETTING).with(dropped));
+    }
+    return until > settings.get(UNTIL) ? changed.with(UNTIL, until) : changed;
   }
 
   /** What to say with an answer that was computed from an inclusive range of time. */

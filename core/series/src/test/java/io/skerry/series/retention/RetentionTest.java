@@ -3,6 +3,7 @@ package io.skerry.series.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.format.FormatLevel;
 import io.skerry.series.Matcher;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ class RetentionTest {
   private static final long START = 1_800_000_000_000L;
   private static final List<String> METRICS = List.of("a", "b", "ab", "c");
 
+  private static final FormatLevel LEVEL = new FormatLevel(3);
+
   private Retention retention = RetentionChange.period(90 * DAY).applyTo(Retention.KEEP_ALL, START);
   private long wall = START;
 
@@ -30,7 +33,7 @@ class RetentionTest {
     assertThat(mayHaveGaps(longer, 100 * DAY)).isTrue();
     assertThat(mayHaveGaps(longer, 90 * DAY + HOUR)).as("still recoverable").isFalse();
     assertThat(mayHaveGaps(longer, 400 * DAY)).as("still hidden").isFalse();
-    assertThat(mayHaveGaps(RetentionGaps.withRetention(longer, retention), 100 * DAY))
+    assertThat(mayHaveGaps(RetentionGaps.withRetention(longer, retention, LEVEL), 100 * DAY))
         .as("hidden again")
         .isFalse();
   }
@@ -38,7 +41,45 @@ class RetentionTest {
   private ClusterSettings lengthened() {
     return RetentionGaps.withRetention(
         ClusterSettings.NONE.with(Retention.SETTING, retention),
-        RetentionChange.period(365 * DAY).applyTo(retention, wall));
+        RetentionChange.period(365 * DAY).applyTo(retention, wall),
+        LEVEL);
+  }
+
+  @Test
+  void aLengtheningAfterTheGraceIsALapseFromLevel3() {
+    run(HOUR);
+    assertThat(lengthened().has(Lapses.SETTING)).as("within the grace").isFalse();
+    run(2 * DAY);
+    ClusterSettings longer = lengthened();
+    assertThat(longer.get(Lapses.SETTING).list())
+        .singleElement()
+        .returns(1, Lapses.Lapse::number)
+        .returns(retention.purgeable().earliestNanos(), lapse -> lapse.cutoffs().latestNanos());
+    Retention next = longer.get(Retention.SETTING);
+    assertThat(RetentionGaps.withRetention(longer, next, LEVEL).get(Lapses.SETTING).last())
+        .as("repeated")
+        .isEqualTo(1);
+    ClusterSettings before = ClusterSettings.NONE.with(Retention.SETTING, retention);
+    assertThat(RetentionGaps.withRetention(before, next, new FormatLevel(2)).has(Lapses.SETTING))
+        .isFalse();
+  }
+
+  @Test
+  void aLapseStaysWhileItHidesMoreThanALaterOneAndAPurgeTakesItsLabelValues() {
+    Selector metric = Selector.of(List.of(Matcher.metric("pmu")));
+    Selector customer = Selector.of(List.of(Matcher.equal("customer", "4711")));
+    Policy year = Policy.KEEP_ALL.withPeriod(365 * DAY);
+    Policy ruled = year.withRule(metric, DAY).withRule(customer, HOUR);
+    Lapses two =
+        Lapses.NONE
+            .with(new Cutoffs(List.of(ruled), START))
+            .with(new Cutoffs(List.of(year), START));
+    assertThat(two.list()).map(Lapses.Lapse::number).containsExactly(1, 2);
+    assertThat(two.with(new Cutoffs(List.of(year), START + 400 * DAY)).list())
+        .map(Lapses.Lapse::number)
+        .containsExactly(3);
+    assertThat(two.withoutRemovedRules(year).list().getFirst().policies())
+        .containsExactly(year.withRule(metric, DAY));
   }
 
   private boolean mayHaveGaps(ClusterSettings settings, long ageMillis) {

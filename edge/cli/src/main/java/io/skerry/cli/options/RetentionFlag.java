@@ -4,6 +4,8 @@ import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.FormatLevel;
+import io.skerry.base.format.LevelStore;
 import io.skerry.runtime.StartupException;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
@@ -51,7 +53,8 @@ public record RetentionFlag(TimeSpan period) {
   /** For {@code init} and {@code up}, which speak for the whole cluster. */
   public void lengthen(ObjectStore store) throws IOException {
     if (isLonger(SettingsStore.load(store))) {
-      SettingsStore.update(store, old -> isLonger(old) ? withPeriod(old, millis()) : old);
+      FormatLevel formats = new FormatLevel(new LevelStore(store).readableLevel());
+      SettingsStore.update(store, old -> isLonger(old) ? withPeriod(old, millis(), formats) : old);
       System.err.println("retention is lengthened to " + period);
     }
   }
@@ -93,9 +96,11 @@ public record RetentionFlag(TimeSpan period) {
     return settings.get(Retention.SETTING).policy().periodMillis();
   }
 
-  private static ClusterSettings withPeriod(ClusterSettings settings, long millis) {
+  private static ClusterSettings withPeriod(
+      ClusterSettings settings, long millis, FormatLevel formats) {
     Retention old = settings.get(Retention.SETTING);
-    return RetentionGaps.withRetention(settings, old.withPolicy(old.policy().withPeriod(millis)));
+    return RetentionGaps.withRetention(
+        settings, old.withPolicy(old.policy().withPeriod(millis)), formats);
   }
 
   private static String describe(long millis) {

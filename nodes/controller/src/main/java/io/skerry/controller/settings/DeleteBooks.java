@@ -5,6 +5,8 @@ import io.skerry.control.admin.AdminRequest;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Lapses;
+import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -74,6 +76,10 @@ final class DeleteBooks {
   private void forgetRemovedRules() {
     if (stored.has(Retention.SETTING)) {
       stored = stored.with(Retention.SETTING, stored.get(Retention.SETTING).withoutRemovedRules());
+    }
+    if (stored.has(Lapses.SETTING)) {
+      Policy policy = stored.get(Retention.SETTING).policy();
+      stored = stored.with(Lapses.SETTING, stored.get(Lapses.SETTING).withoutRemovedRules(policy));
     }
   }
 

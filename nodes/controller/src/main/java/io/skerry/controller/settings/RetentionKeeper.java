@@ -118,7 +118,7 @@ public final class RetentionKeeper {
     return true;
   }
 
-  private static ClusterSettings apply(
+  private ClusterSettings apply(
       AdminRequest.ChangeRetention request, ClusterSettings stored, long wallMillis) {
     Retention old = stored.get(Retention.SETTING);
     Retention next = request.change().applyTo(old, wallMillis);
@@ -127,7 +127,7 @@ public final class RetentionKeeper {
     } else if (next.policy().rules().size() > RULES_MAX) {
       throw new SettingsKeeper.Refusal("retention has its limit of " + RULES_MAX + " rules");
     }
-    return RetentionGaps.withRetention(stored, next);
+    return RetentionGaps.withRetention(stored, next, around.context().formats());
   }
 
   private Retention current() {

@@ -4,6 +4,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.Erasures;
 import io.skerry.lsm.FileStore;
+import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.TombstoneIndex;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
@@ -13,6 +14,7 @@ import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Retention;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.services.Lineage;
@@ -54,6 +56,7 @@ public final class BackupScan {
   private final LaterErasures erasures;
   private final Lineage lineage;
   private final Cutoffs visible;
+  private final LapseIndex lapses;
 
   /**
    * Chooses the backup.
@@ -69,6 +72,7 @@ public final class BackupScan {
     lineage = new Lineage(catalog.cluster());
     lineage.update(catalog.settings());
     visible = catalog.settings().get(Retention.SETTING).visible();
+    lapses = new LapseIndex(catalog.settings().get(Lapses.SETTING));
   }
 
   public Catalog backup() {
@@ -99,7 +103,8 @@ public final class BackupScan {
               new Erasures(
                   visible,
                   new TombstoneIndex(manifest.tombstones()),
-                  lineage.ownership(region.getKey()));
+                  lineage.ownership(region.getKey()),
+                  lapses);
           try (SeriesSnapshot view =
               files.view(manifest.files(), List.of(), visible.earliestNanos(), hidden, () -> {})) {
             return series.addAndGet(scan(view, selections, sinks.get()));

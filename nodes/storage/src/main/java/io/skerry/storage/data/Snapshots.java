@@ -38,7 +38,8 @@ public final class Snapshots {
                 new Erasures(
                     services.removals().visible(),
                     data.tombstones(),
-                    services.lineage().ownership(data.manifest().region())),
+                    services.lineage().ownership(data.manifest().region()),
+                    services.removals().lapses()),
                 () -> {});
     long id = nextId++;
     RevocableSnapshot snapshot = new RevocableSnapshot(view, () -> release(id));

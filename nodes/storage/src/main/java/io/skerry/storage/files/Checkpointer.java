@@ -313,7 +313,7 @@ public final class Checkpointer {
       return;
     }
     publishing = true;
-    String key = objects.reserveFile();
+    String key = objects.reserveFile(manifest.files().getLast().lapsesBefore());
     upload(
         Loop.Pool.FLUSH,
         () -> search.run(key),

@@ -264,7 +264,7 @@ public final class Compactor {
 
   /** Each output is a job of its own, so flushes get the pool in between and a move ends it. */
   private void writeNext(Checkpointer region, Compaction compaction, Merge merge, Outcome outcome) {
-    String key = region.objects().reserveFile();
+    String key = region.objects().reserveFile(compaction.lapsesBefore());
     region.upload(
         Loop.Pool.BACKGROUND,
         () -> merge.writeNext(key),

@@ -39,8 +39,8 @@ final class EpochObjects {
   }
 
   /** Names a file that is about to be written. */
-  String reserveFile() {
-    return reserve(keys.nextData());
+  String reserveFile(int lapsesBefore) {
+    return reserve(keys.nextData(lapsesBefore));
   }
 
   String reserveManifest(long sequence, boolean sealed) {

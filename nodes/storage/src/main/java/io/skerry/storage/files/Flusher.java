@@ -1,8 +1,10 @@
 package io.skerry.storage.files;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.Loop;
 import io.skerry.lsm.BufferSnapshot;
+import io.skerry.series.retention.Lapses;
 import io.skerry.storage.data.Buffer;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.services.Backoff;
@@ -42,6 +44,7 @@ public final class Flusher {
     /** The last sequences of the frozen entries that are being written. */
     private final Set<Long> running = new TreeSet<>();
 
+    private final LapseStamps stamps = new LapseStamps();
     private final Backoff backoff = new Backoff();
     private long servedBytes;
     private int failuresInARow;
@@ -165,10 +168,49 @@ public final class Flusher {
     turn.servedBytes = servedBytes + frozen.bytes();
     turn.running.add(frozen.lastSequence());
     running++;
+    turn.stamps.forgetThrough(region.data().checkpoint().sequence());
+    turn.stamps
+        .of(frozen.lastSequence())
+        .ifPresentOrElse(lapses -> write(region, frozen, lapses), () -> stamp(region, frozen));
+  }
+
+  /**
+   * Asks the store, since a gateway may have taken a backfill under a longer retention than this
+   * node has heard of.
+   */
+  private void stamp(Checkpointer region, RegionData.Frozen frozen) {
+    Turn turn = region.turn();
+    long version = services.removals().version();
+    int known = services.removals().lapses().lapses().last();
+    services
+        .loop()
+        .offload(
+            Loop.Pool.FLUSH,
+            () ->
+                SettingsStore.loadAfter(services.context().store(), version)
+                    .map(later -> Math.max(known, later.get(Lapses.SETTING).last()))
+                    .orElse(known),
+            lapses -> {
+              turn.stamps.note(frozen.lastSequence(), lapses);
+              if (region.closed() || !region.data().frozen().contains(frozen)) {
+                turn.running.remove(frozen.lastSequence());
+                freeSlot();
+              } else {
+                write(region, frozen, turn.stamps.of(frozen.lastSequence()).orElseThrow());
+              }
+            },
+            failure -> {
+              turn.running.remove(frozen.lastSequence());
+              onFailure(region, "read the settings for a flush", failure);
+            });
+  }
+
+  private void write(Checkpointer region, RegionData.Frozen frozen, int lapsesBefore) {
+    Turn turn = region.turn();
     Buffer buffer = Objects.requireNonNull(frozen.buffer());
     buffer.pin();
     BufferSnapshot content = buffer.snapshot();
-    String key = region.objects().reserveFile();
+    String key = region.objects().reserveFile(lapsesBefore);
     Optional<String> flag = region.objects().flagFor(key);
     Loop loop = services.loop();
     long startNanos = loop.nowNanos();
@@ -203,17 +245,17 @@ public final class Flusher {
           buffer.unpin();
           turn.running.remove(frozen.lastSequence());
           turn.failedAfterDoubts = settledAtStart;
-          onFailure(region, key, failure);
+          region.abandon(key);
+          onFailure(region, "flush to " + key, failure);
         });
   }
 
-  private void onFailure(Checkpointer region, String key, Exception failure) {
+  private void onFailure(Checkpointer region, String attempt, Exception failure) {
     Turn turn = region.turn();
     services.metrics().storeFailures.increment();
     if (!turn.backoff.failing()) {
-      LOG.warn("region {}: cannot flush to {}: {}", region.region(), key, failure.toString());
+      LOG.warn("region {}: cannot {}: {}", region.region(), attempt, failure.toString());
     }
-    region.abandon(key);
     if (++turn.failuresInARow == FAILURES_UNTIL_FAILING) {
       doubts++;
     }

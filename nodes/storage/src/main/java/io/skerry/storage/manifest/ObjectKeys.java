@@ -4,6 +4,7 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.lsm.FileInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,8 @@ import java.util.regex.Pattern;
  */
 public final class ObjectKeys {
   private static final Pattern KEY =
-      Pattern.compile("regions/[0-9]+/([0-9]{1,18})-[0-9]+\\.(?:data|manifest|first)");
+      Pattern.compile(
+          "regions/[0-9]+/([0-9]{1,18})-[0-9]+(?:\\.after[0-9]+)?\\.(?:data|manifest|first)");
 
   private static final String DATA = ".data";
   private static final String FIRST = ".first";
@@ -88,8 +90,9 @@ public final class ObjectKeys {
         : ManifestKey.parse(key).stream().mapToLong(ManifestKey::epoch).findAny();
   }
 
-  public String nextData() {
-    return prefix(region) + epoch + "-" + ++counter + DATA;
+  /** Names a file with this {@link FileInfo#lapsesBefore}. */
+  public String nextData(int lapsesBefore) {
+    return prefix(region) + epoch + "-" + ++counter + FileInfo.stampFor(lapsesBefore) + DATA;
   }
 
   /** Names the manifest that is to follow a checkpoint. */

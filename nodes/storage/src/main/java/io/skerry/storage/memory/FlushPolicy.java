@@ -19,6 +19,7 @@ final class FlushPolicy {
   private final Services services;
   private final Flusher flusher;
   private final MemoryBudget memory;
+  private final ExpiringBuffers expiring;
 
   /** What the live buffers will hold once the flushes begun so far have frozen theirs. */
   private long liveBytes;
@@ -27,6 +28,7 @@ final class FlushPolicy {
     this.services = services;
     this.flusher = flusher;
     memory = services.memory();
+    expiring = new ExpiringBuffers(services);
   }
 
   void review(List<Leader> leaders, long followerBytes) {
@@ -35,6 +37,7 @@ final class FlushPolicy {
       liveBytes += freeableBytes(leader);
     }
     flushLargeAndOld(leaders);
+    expiring.among(leaders).forEach(this::flush);
     flushForRoom(leaders, followerBytes);
   }
 

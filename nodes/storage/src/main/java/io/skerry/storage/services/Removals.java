@@ -1,11 +1,13 @@
 package io.skerry.storage.services;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.lsm.SharedSelectors;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import java.time.Duration;
@@ -20,6 +22,9 @@ public final class Removals {
   private Deletes deletes = Deletes.NONE;
   private Cutoffs visible = Cutoffs.NONE;
   private Cutoffs purgeable = Cutoffs.NONE;
+  private LapseIndex lapses = LapseIndex.NONE;
+  private long graceMillis;
+  private long version;
   private boolean mayHavePairs;
 
   public void update(ClusterSettings settings) {
@@ -29,6 +34,26 @@ public final class Removals {
     policy = retention.policy();
     visible = retention.visible();
     purgeable = retention.purgeable();
+    graceMillis = retention.graceMillis();
+    version = settings.version();
+    Lapses stored = settings.get(Lapses.SETTING);
+    if (!stored.equals(lapses.lapses())) {
+      lapses = new LapseIndex(stored);
+    }
+  }
+
+  /** That of the settings. */
+  public long version() {
+    return version;
+  }
+
+  public long graceMillis() {
+    return graceMillis;
+  }
+
+  /** For reads. */
+  public LapseIndex lapses() {
+    return lapses;
   }
 
   public Deletes deletes() {

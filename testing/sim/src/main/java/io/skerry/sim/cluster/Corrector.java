@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
 
 /**
  * Corrects old points in a few flushes of different sizes, lets them expire past their grace, and
- * lengthens retention again. Each point may be gone, but none may show a value that was corrected.
+ * lengthens retention again. None of them may show, since some may be gone. Those that are then
+ * written again must, through flushes, merges and moves, until they too have lapsed.
  */
 public final class Corrector {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
@@ -48,18 +49,39 @@ public final class Corrector {
     Optional<Selector> rule =
         Optional.of(Selector.of(List.of(Matcher.metric("c_old")))).filter(_ -> world.chance(0.5));
     retain(Optional.empty(), LONG_PERIOD);
-    for (int flushes = world.random().nextInt(2, 6); flushes > 0; flushes--) {
-      writeAndFlush(true);
+    for (int round = 0; round < 2; round++) {
+      writeOld();
+      check();
+      expireAndLengthen(rule);
+      check();
     }
+    writeOld();
+    check();
+  }
+
+  /** The last of them may stay in buffers. */
+  private void writeOld() {
+    for (int flushes = world.random().nextInt(2, 6); flushes > 0; flushes--) {
+      write(true);
+      if (flushes > 1 || world.chance(0.5)) {
+        operator.flush(PATIENCE);
+      }
+    }
+  }
+
+  private void expireAndLengthen(Optional<Selector> rule) {
     retain(rule, SHORT_PERIOD);
-    world.runFor(Duration.ofSeconds(3));
+    world.runFor(Duration.ofSeconds(12));
     // Each flush has the files looked at, and may bring a merge of the newest few.
-    for (int flushes = world.random().nextInt(1, 4); flushes > 0; flushes--) {
-      writeAndFlush(false);
+    for (int flushes = world.random().nextInt(4); flushes > 0; flushes--) {
+      write(false);
+      operator.flush(PATIENCE);
     }
     world.runFor(Duration.ofMillis(world.random().nextInt(2_000)));
     retain(rule, LONG_PERIOD);
-    check();
+    latest.keySet().removeIf(cell -> cell.metric().equals("c_old"));
+    operator.moveAnyRegion();
+    operator.awaitSettled(PATIENCE);
   }
 
   private void retain(Optional<Selector> rule, Duration period) {
@@ -72,7 +94,7 @@ public final class Corrector {
         reply -> reply instanceof AdminReply.RetentionState);
   }
 
-  private void writeAndFlush(boolean withOld) {
+  private void write(boolean withOld) {
     SimCluster.Gateway gateway = cluster.anyGateway().orElseThrow();
     Write write = history.begin(gateway.host().id(), world.nowNanos());
     List<Cell> cells = new ArrayList<>();
@@ -94,24 +116,27 @@ public final class Corrector {
     }
     writers.send(gateway, write, lines, _ -> {});
     world.await("a write", PATIENCE, () -> write.outcome() == Write.Outcome.ACKNOWLEDGED);
-    operator.flush(PATIENCE);
   }
 
   private void check() {
+    int earlier = history.reads().size();
     Readers readers = new Readers(cluster, fleet, "c_.*", history);
     Clients.untilSuccess(
         world, "a read of corrections", PATIENCE, done -> readers.read(everyRegion(), true, done));
     Map<Cell, Integer> shown = new HashMap<>();
-    history.reads().forEach(read -> shown.putAll(read.points()));
+    history.reads().stream().skip(earlier).forEach(read -> shown.putAll(read.points()));
     latest.forEach(
         (cell, write) -> {
-          boolean mayBeGone = cell.metric().equals("c_old");
-          if (shown.containsKey(cell) ? !shown.get(cell).equals(write) : !mayBeGone) {
+          if (!write.equals(shown.get(cell))) {
             throw world.failure(
                 "CorrectionsStay: %s shows write %s, not %d"
                     .formatted(cell, shown.get(cell), write));
           }
         });
+    shown.keySet().removeAll(latest.keySet());
+    if (!shown.isEmpty()) {
+      throw world.failure("NoLeftovers: a longer retention shows " + shown);
+    }
   }
 
   private int[] everyRegion() {
