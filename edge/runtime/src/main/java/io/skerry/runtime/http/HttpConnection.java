@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -94,6 +95,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     backlog = new SocketBacklog(channel);
     channel.pipeline().addFirst(backlog);
     loops = new LoopChoice(channel.eventLoop(), server.batchingLoops());
+  }
+
+  /** An encoder for this connection's answers, which leaves out the body of one to HEAD. */
+  HttpResponseEncoder newEncoder() {
+    return new HttpResponseEncoder() {
+      @Override
+      protected boolean isContentAlwaysEmpty(HttpResponse head) {
+        return (call != null && call.exchange.method().equals("HEAD"))
+            || super.isContentAlwaysEmpty(head);
+      }
+    };
   }
 
   @Override
@@ -473,7 +485,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return switch (cause) {
       case TooLongHttpLineException _ ->
           new HttpException(414, "the URL is" + limit + "; use POST");
-      case TooLongHttpHeaderException _ -> new HttpException(431, "the headers are" + limit);
+      case TooLongHttpHeaderException _ ->
+          new HttpException(
+              431, "the headers are" + limit + ", or more than " + HttpLimits.HEADERS);
       default -> new HttpException(400, "malformed HTTP: " + cause.getMessage());
     };
   }

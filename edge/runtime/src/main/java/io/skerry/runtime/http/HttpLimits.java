@@ -17,6 +17,12 @@ public record HttpLimits(
   /** The longest request line, and the most bytes of headers. */
   static final int HEAD_BYTES = 16 << 10;
 
+  /** The most headers of a request. A short one takes far more memory than its bytes. */
+  static final int HEADERS = 200;
+
+  /** The most bytes of answers that may wait for their clients, of all connections. */
+  static final int UNSENT_BYTES = 128 << 20;
+
   /** The most requests that one read of a connection may leave waiting for their turn. */
   static final int PIPELINED = 1024;
 

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.skerry.runtime.Sockets;
 import io.skerry.runtime.security.Access;
@@ -49,6 +48,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final Options options;
   private final BodyBudget bodyBudget;
+  private final AnswerBudget answerBudget = new AnswerBudget(HttpLimits.UNSENT_BYTES);
   private final EventLoopGroup threads;
   private final BatchingLoops batchingLoops;
 
@@ -146,16 +146,16 @@ public final class HttpServer implements AutoCloseable {
     }
     SslContext tls = options.tls();
     if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      channel.pipeline().addLast(Leftovers.tlsHandler(tls.newEngine(channel.alloc())));
     }
+    channel.pipeline().addLast(answerBudget.newAccount(channel));
     HttpDecoderConfig decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(HttpLimits.HEAD_BYTES)
             .setMaxHeaderSize(HttpLimits.HEAD_BYTES)
             .setMaxChunkSize(MAX_READ_BYTES);
     HttpConnection connection = new HttpConnection(this, channel);
-    // The codec would drop a deep pipeline unanswered. The connection bounds it instead.
-    channel.pipeline().addLast(new HttpServerCodec(decoding, Integer.MAX_VALUE), connection);
+    channel.pipeline().addLast(new RequestDecoder(decoding), connection.newEncoder(), connection);
     served.add(connection);
     var _ = channel.closeFuture().addListener(_ -> served.remove(connection));
   }

@@ -138,6 +138,28 @@ class HttpServerTest {
   }
 
   @Test
+  void onlyTheAnswerToHeadHasNoBody() throws Exception {
+    String answer =
+        ask(server, "HEAD /label/first HTTP/1.1\r\n\r\nGET /label/second HTTP/1.1\r\n" + CLOSE);
+    assertThat(answer).contains("\r\n\r\nHTTP/1.1 200").endsWith("second[]");
+  }
+
+  @Test
+  void aBodyWithTwoFramingsEndsTheConnection() throws Exception {
+    String both = post("/echo", 5) + "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n";
+    assertThat(ask(server, both + "GET /later HTTP/1.1\r\n\r\n"))
+        .startsWith("HTTP/1.1 400")
+        .doesNotContain(" 204 ");
+  }
+
+  @Test
+  void eachRequestHasALimitOnItsNumberOfHeaders() throws Exception {
+    String full = "GET /later HTTP/1.1\r\n" + "a:b\r\n".repeat(HttpLimits.HEADERS);
+    assertThat(ask(server, full + "\r\n" + full + "\r\n" + full + CLOSE))
+        .containsSubsequence(" 204 ", " 204 ", " 431 ", "more than 200");
+  }
+
+  @Test
   void answersPipelinedRequestsInOrder() throws Exception {
     String answer =
         ask(
