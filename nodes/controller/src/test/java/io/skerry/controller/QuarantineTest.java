@@ -60,15 +60,16 @@ class QuarantineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 0", "4, 1", "30, 0"})
-  void aRegionThatKillsLongAfterItsReplayIsHeldTooUntilItStops(int nodes, int followers) {
+  @CsvSource({"3, 0, 20", "4, 1, 15", "30, 0, 8"})
+  void aRegionThatKillsLongAfterItsReplayIsHeldTooUntilItStops(
+      int nodes, int followers, int deathsMax) {
     var settings = ControllerSettings.defaults().withFollowers(followers);
     var cluster = ModelCluster.running(nodes, 8 * nodes, nodes, settings);
     cluster.killingLate.add(0);
     cluster.crash(cluster.leader(0));
     supervise(cluster, 900);
     assertThat(held(cluster)).extracting(RegionView::id).containsExactly(0);
-    assertThat(cluster.crashed).hasSizeLessThanOrEqualTo(10);
+    assertThat(cluster.crashed).hasSizeLessThanOrEqualTo(deathsMax);
     cluster.killingLate.clear();
     supervise(cluster, 1_200);
     assertThat(held(cluster)).isEmpty();
@@ -81,6 +82,18 @@ class QuarantineTest {
     for (int kills = 0; kills < 20; kills++) {
       cluster.crash("s1");
       for (int second = 0; second < 60; second += 2) {
+        supervise(cluster, 2);
+        assertThat(held(cluster)).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void sixKillsThatEachHitOneRegionOfASmallClusterHoldNothing() {
+    var cluster = ModelCluster.running(1, 8, 3, ControllerSettings.defaults());
+    for (int kills = 0; kills < 6; kills++) {
+      cluster.crash(cluster.leader(0));
+      for (int second = 0; second < 12; second += 2) {
         supervise(cluster, 2);
         assertThat(held(cluster)).isEmpty();
       }

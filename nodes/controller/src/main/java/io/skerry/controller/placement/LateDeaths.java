@@ -11,7 +11,7 @@ import java.util.Optional;
 
 /**
  * Finds a region that kills its leaders some time after its replay, as a flush or a merge might.
- * Machines also die for reasons of their own, so it takes more deaths than for a quick killer, and
+ * Machines also die for reasons of their own, so it takes more deaths than chance would give, and
  * one region that alone was there for all of them.
  */
 final class LateDeaths {
@@ -27,18 +27,27 @@ final class LateDeaths {
     }
   }
 
-  private static final int DEATHS_UNTIL_SUSPECT = 4;
+  private static final int DEATHS_MIN = 4;
+
+  /** The odds against some region of a node having followed so many kills of others by chance. */
+  private static final double ODDS = 1_000;
+
   private static final long APART_TICKS_MAX = 600 * Ticks.PER_SECOND;
 
   /** A node that is killed over and over keeps its regions' streaks going for good. */
-  private static final int REMEMBERED_DEATHS = 16;
+  private static final int REMEMBERED_DEATHS = 32;
 
   private final Map<Region, List<Death>> streaks = new HashMap<>();
 
-  /** Counts a death against the regions that its node led, and returns the one to blame. */
-  Optional<Streak> onDeath(Death death, List<Region> led) {
+  /**
+   * Counts a death against the regions that its node led, and returns the one to blame.
+   *
+   * @param otherNodes where its regions can go. With one, all follow each death
+   */
+  Optional<Streak> onDeath(Death death, List<Region> led, long otherNodes) {
     List<Streak> longest = new ArrayList<>();
-    int most = DEATHS_UNTIL_SUSPECT;
+    double unlikely = 1 + Math.log(ODDS * led.size()) / Math.log((double) Math.max(1, otherNodes));
+    int most = Math.max(DEATHS_MIN, (int) Math.ceil(unlikely));
     for (Region region : led) {
       List<Death> deaths = extend(region, death);
       if (deaths.size() > most) {

@@ -95,8 +95,12 @@ public final class Quarantine {
       }
       known.trialNode = null;
     }
+    long others =
+        roster.withRole(Role.STORAGE).stream()
+            .filter(other -> !other.forgotten && !other.equals(node))
+            .count();
     lateDeaths
-        .onDeath(new Death(node, process, around.ticks().now(), false), unsuspected)
+        .onDeath(new Death(node, process, around.ticks().now(), false), unsuspected, others)
         .ifPresent(Quarantine::accuse);
   }
 
