@@ -7,6 +7,7 @@ import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ final class OtlpRows {
   private static final int LIST_BYTES = 256;
 
   private static final int ROW_BYTES = 24;
+  private static final int VALUE_HEAD_BYTES = 2 * Integer.BYTES + 1;
   private static final int BUFFERED_BYTES_MAX = 4 << 20;
   private static final int NONE = TextTable.ABSENT;
 
@@ -49,7 +51,7 @@ final class OtlpRows {
   /** Each group by how a request spells its labels, which spares making its key again. */
   private final TextTable spellings = new TextTable();
 
-  /** Each value, after the offset of its row's next and a byte of length. */
+  /** Each value, after the offset of its row's next, its point's number and a byte of length. */
   private final ByteWriter values = new ByteWriter();
 
   /** By group and time, the latest row. */
@@ -64,6 +66,7 @@ final class OtlpRows {
   private int[] lastValues = new int[16];
   private Metrics none = new Metrics(List.of());
   private long listBytes;
+  private int point;
 
   /** Forgets every group and row. */
   void clear() {
@@ -74,6 +77,7 @@ final class OtlpRows {
     rowMetrics.clear();
     none = new Metrics(List.of());
     listBytes = 0;
+    point = 0;
   }
 
   TextTable spellings() {
@@ -89,6 +93,11 @@ final class OtlpRows {
     return groups.text(group);
   }
 
+  /** The values that follow are of the next data point. */
+  void beginPoint() {
+    point++;
+  }
+
   /** Adds a number in the form of {@link Values}. */
   void add(int group, String metric, long nanos, byte[] value, int length) {
     int row = groups.get(group);
@@ -102,6 +111,7 @@ final class OtlpRows {
     }
     lastValues[row] = values.size();
     values.writeInt(NONE);
+    values.writeInt(point);
     values.writeByte(length);
     values.write(value, 0, length);
   }
@@ -122,7 +132,7 @@ final class OtlpRows {
       }
       rowValues.reset();
       for (int at = firstValues[row]; at != NONE; at = Bytes.getInt(all, at)) {
-        rowValues.write(all, at + Integer.BYTES + 1, all[at + Integer.BYTES]);
+        rowValues.write(all, at + VALUE_HEAD_BYTES, all[at + VALUE_HEAD_BYTES - 1]);
       }
       points.addRow(
           metrics.schema,
@@ -145,13 +155,15 @@ final class OtlpRows {
       earlier[row] = moments.get(entry);
       moments.set(entry, row);
     }
+    BitSet reported = new BitSet();
     for (int entry = 0; entry < moments.size(); entry++) {
       if (earlier[moments.get(entry)] != NONE) {
-        var replaced = new ReplacedPoints(points, values.array());
+        var replaced = new ReplacedPoints(points, values.array(), reported);
         for (int row = moments.get(entry); row != NONE; row = earlier[row]) {
           int at = firstValues[row];
           for (String metric : rowMetrics.get(row).names) {
-            replaced.add(metric, at + Integer.BYTES + 1);
+            replaced.add(
+                metric, at + VALUE_HEAD_BYTES, Bytes.getInt(values.array(), at + Integer.BYTES));
             at = Bytes.getInt(values.array(), at);
           }
         }

@@ -177,6 +177,7 @@ final class OtlpSeries {
     if (point.attributes().length() > ATTRIBUTES_BYTES_MAX) {
       throw new Flaw(Output.KEY_TOO_LARGE);
     }
+    rows.beginPoint();
     pointAttributes = point.attributes();
     attributeTag = tag;
     pointLabels = null;

@@ -2,6 +2,7 @@ package io.skerry.ingest;
 
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -15,21 +16,31 @@ final class ReplacedPoints {
 
   private final PointWriter points;
   private final byte[] values;
+  private final BitSet reported;
   private final ValueReader reader = new ValueReader();
 
   /** By metric, where its last value lies. */
   private final Map<String, Integer> kept = new HashMap<>();
 
-  /** For the points of one set of labels and one time, whose {@link Values} are in the array. */
-  ReplacedPoints(PointWriter points, byte[] values) {
+  /**
+   * For the points of one set of labels and one time, whose {@link Values} are in the array.
+   *
+   * @param reported the numbers of the data points so far, since a histogram has many series
+   */
+  ReplacedPoints(PointWriter points, byte[] values, BitSet reported) {
+    this.reported = reported;
     this.points = points;
     this.values = values;
   }
 
   /** A metric's points must come last first. */
-  void add(String metric, int offset) {
+  void add(String metric, int offset, int point) {
     Integer later = kept.putIfAbsent(metric, offset);
-    if (later != null && !isStale(offset) && !numberAt(offset).equals(numberAt(later))) {
+    if (later != null
+        && !reported.get(point)
+        && !isStale(offset)
+        && !numberAt(offset).equals(numberAt(later))) {
+      reported.set(point);
       points.reject(
           "metric " + metric.substring(0, Math.min(metric.length(), NAME_SHOWN)),
           "a later point of the request gets the same name, labels and time, and replaces it");

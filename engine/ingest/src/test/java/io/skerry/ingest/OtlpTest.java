@@ -336,6 +336,19 @@ class OtlpTest {
   }
 
   @Test
+  void aReplacedHistogramIsOnePoint() {
+    Parsed parsed =
+        parse(
+            "",
+            """
+            {'name':'h','histogram':{'aggregationTemporality':2,'dataPoints':[
+              {'timeUnixNano':1,'count':3,'sum':1,'explicitBounds':[1],'bucketCounts':[1,2]},
+              {'timeUnixNano':1,'count':6,'sum':2,'explicitBounds':[1],'bucketCounts':[2,4]}]}}
+            """);
+    assertThat(parsed.rejected()).isEqualTo(1);
+  }
+
+  @Test
   void aPointThatOneOfAnotherSpellingOfItsAttributesReplacesIsReported() {
     String point = "{'timeUnixNano':1,'asInt':%d,'attributes':[%s]}";
     Parsed parsed =
