@@ -47,8 +47,10 @@ final class S3Calls {
 
   private static final int MAX_CONNECTIONS = 256;
 
-  /** A call leaves a silent connection for another before an export gives up on it, at 15 s. */
-  private static final Duration SILENCE_MAX = Duration.ofSeconds(12);
+  private static final Duration SILENCE_MAX = Duration.ofSeconds(15);
+
+  /** A call leaves its first connection for another before an export gives up on it, at 15 s. */
+  private static final Duration FIRST_SILENCE_MAX = Duration.ofSeconds(12);
 
   /** A clash with another conditional write, and an upload that was damaged on its way. */
   private static final Set<String> PASSING_ERRORS =
@@ -72,18 +74,22 @@ final class S3Calls {
           .build();
 
   private final S3Bucket bucket;
-  private final SdkHttpClient http;
+  private final SdkHttpClient forFirstAttempts = client(FIRST_SILENCE_MAX);
+  private final SdkHttpClient forRetries = client(SILENCE_MAX);
 
   S3Calls(S3Bucket bucket) {
     this.bucket = bucket;
+  }
+
+  private static SdkHttpClient client(Duration silenceMax) {
     Apache5HttpClient.Builder client =
         Apache5HttpClient.builder()
             .maxConnections(MAX_CONNECTIONS)
             .expectContinueEnabled(false)
             .connectionTimeout(Duration.ofSeconds(2))
-            .socketTimeout(SILENCE_MAX);
+            .socketTimeout(silenceMax);
     AwsSettings.authorities().ifPresent(roots -> client.tlsTrustManagersProvider(() -> roots));
-    http = client.build();
+    return client.build();
   }
 
   /**
@@ -97,7 +103,7 @@ final class S3Calls {
     RetryToken token = null;
     while (true) {
       try {
-        return attempt(request, body, deadlineNanos);
+        return attempt(token == null ? forFirstAttempts : forRetries, request, body, deadlineNanos);
       } catch (IOException | SdkException failure) {
         if (System.nanoTime() - deadlineNanos >= 0) {
           throw interrupted("not done within " + limit.toMillis() + " ms", failure);
@@ -110,7 +116,8 @@ final class S3Calls {
     }
   }
 
-  private Reply attempt(SdkHttpRequest request, Slice body, long deadlineNanos) throws IOException {
+  private Reply attempt(SdkHttpClient http, SdkHttpRequest request, Slice body, long deadlineNanos)
+      throws IOException {
     HttpExecuteRequest.Builder signed = HttpExecuteRequest.builder().request(bucket.sign(request));
     if (body.length() > 0) {
       signed.contentStreamProvider(

@@ -1,6 +1,7 @@
 package io.skerry.runtime.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +16,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
@@ -44,6 +46,19 @@ class S3FaultsTest {
 
   private static ObjectStore open(MockAws s3) throws IOException {
     return open(s3.url(), Duration.ofMinutes(1));
+  }
+
+  @Test
+  void aStoreThatTakesOverTwelveSecondsOverEachCallIsStillUsed() throws IOException {
+    try (MockAws s3 =
+        new MockAws(
+            _ -> {
+              new CompletableFuture<>().completeOnTimeout(null, 12_200, MILLISECONDS).join();
+              return Reply.OK;
+            })) {
+      open(s3).put("a/key", ABC);
+      assertThat(s3.requests).isNotEmpty().allMatch(put -> put.body().equals("abc"));
+    }
   }
 
   @ParameterizedTest
