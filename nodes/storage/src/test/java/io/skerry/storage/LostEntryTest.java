@@ -10,7 +10,6 @@ import io.skerry.logclient.Baseline;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.Waiver;
 import io.skerry.series.SeriesSnapshot;
-import io.skerry.testkit.SimHost;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -80,12 +79,7 @@ class LostEntryTest {
   @Test
   void itCostsNoMoreRightAfterTheUpgradeIsFinalized() throws Exception {
     restartAt(2);
-    LevelStore levels = new LevelStore(rig.world.store());
-    // As a real process does when it starts. A raise fences those that have not.
-    for (SimHost host : rig.world.hosts()) {
-      int _ = levels.join(host.id(), 1, new Levels(1, 3));
-    }
-    levels.raise(3);
+    new LevelStore(rig.world.store()).raise(3);
     for (String id : List.of("s1", "s2")) {
       NodeContext context = rig.node(id).services().context();
       rig.host(id)

@@ -59,15 +59,17 @@ final class FormatLevelTest {
 
   @Test
   void aRaiseFencesAProcessThatAnEarlierReleaseHasForgotten() throws Exception {
-    for (boolean forgotten : new boolean[] {true, false}) {
+    for (boolean old : new boolean[] {true, false}) {
       ObjectStore store = emptyStore();
       LevelStore levels = new LevelStore(store);
-      Incarnation process = start(store, Role.STORAGE, forgotten ? OLD : NEW);
-      if (forgotten) {
-        store.delete(levels.recordsOf("n").getFirst());
+      Incarnation process = start(store, Role.STORAGE, old ? OLD : NEW);
+      // A new process has no record either, just after it has registered.
+      store.delete(levels.recordsOf("n").getFirst());
+      if (old) {
+        store.delete(store.list("incarnations/past/").getFirst());
       }
       levels.raise(2);
-      assertThat(isFenced(store, process)).isEqualTo(forgotten);
+      assertThat(isFenced(store, process)).isEqualTo(old);
     }
   }
 

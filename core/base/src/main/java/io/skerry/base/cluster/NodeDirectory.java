@@ -41,14 +41,14 @@ public final class NodeDirectory {
     List<String> earlier = keysUnder(store, prefix);
     long number = earlier.stream().mapToLong(NodeDirectory::numberIn).max().orElse(0) + 1;
     Incarnation taken = new Incarnation(node, number, token);
+    // Now, since the starts of an earlier release delete records and leave nothing in their place.
+    store.put(pastKeyOf(taken), Slice.EMPTY);
     // The reading settles who won: a retried put can meet its own object, and a slow one can fill
     // a number that a later start has already deleted.
     boolean _ = store.putIfAbsent(prefix + number, FORMAT.encode(taken));
     if (!newest(store, node).equals(Optional.of(taken))) {
       return Optional.empty();
     }
-    // Now, since the starts of an earlier release delete records and leave nothing in their place.
-    store.put(pastKeyOf(taken), Slice.EMPTY);
     for (String key : earlier) {
       if (numberIn(key) <= number - KEPT) {
         Optional<Incarnation> past = load(store, key);
@@ -82,6 +82,12 @@ public final class NodeDirectory {
   /** The newest incarnation with a node's role and id, if it has ever started. */
   public static Optional<Incarnation> newest(ObjectStore store, NodeInfo node) throws IOException {
     return newestUnder(store, prefix(node.role(), node.id()), List.of()).stream().findFirst();
+  }
+
+  /** Whether a node's newest start is of 0.5.0 or earlier, which leave no lasting mark. */
+  public static boolean isOfEarlierRelease(ObjectStore store, Incarnation newest)
+      throws IOException {
+    return store.get(pastKeyOf(newest)).isEmpty();
   }
 
   /** Whether this store has no record of having given an incarnation out. */

@@ -161,7 +161,7 @@ public final class LevelStore {
     }
     Set<String> counted = nodes().keySet();
     for (Incarnation start : starts) {
-      if (!counted.contains(start.node().id())) {
+      if (!counted.contains(start.node().id()) && NodeDirectory.isOfEarlierRelease(store, start)) {
         NodeDirectory.fence(store, start);
       }
     }
