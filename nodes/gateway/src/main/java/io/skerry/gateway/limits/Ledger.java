@@ -65,8 +65,12 @@ final class Ledger {
   }
 
   private void configure(Account account, ClusterSettings settings) {
+    long before = account.newSeries.limit();
     account.configure(settings, loop.nowNanos());
     stored.applyTo(account);
+    if (before != Limit.NONE && before != account.newSeries.limit()) {
+      stored.onLimitChanged();
+    }
   }
 
   /** Charges new series that have been stored. */

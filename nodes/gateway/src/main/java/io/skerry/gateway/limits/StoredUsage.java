@@ -22,7 +22,11 @@ import org.slf4j.LoggerFactory;
 final class StoredUsage {
   /** What a token had used of its limit at a time of the wall clock. */
   record Level(String token, double used, long limit, long millis) {
+    /** A time that is still far ahead came from a wrong clock, and says nothing. */
     double usedAt(long nowMillis) {
+      if (millis - nowMillis > SKEW_MAX.toMillis()) {
+        return 0;
+      }
       double nanos = 1e6 * (double) Math.max(0, nowMillis - millis);
       return used - nanos / Limit.NEW_SERIES_PER_HOUR.periodNanos * limit;
     }
@@ -36,6 +40,7 @@ final class StoredUsage {
   private static final String KEY = "cluster/usage";
   private static final StoredFormat<Usage> FORMAT = StoredFormat.of("skerry-usage", 1, Usage.class);
   private static final Duration RETRY = Duration.ofSeconds(1);
+  private static final Duration SKEW_MAX = Duration.ofSeconds(5);
 
   /** A gateway stores the levels whenever it has charged a token this share of its limit. */
   private static final double STEP = 0.01;
@@ -67,6 +72,12 @@ final class StoredUsage {
       double used = Math.min(level.usedAt(loop.wallMillis()), (double) allowance.limit());
       allowance.raiseTo(used, loop.nowNanos());
     }
+  }
+
+  /** A limit that is lowered or lifted takes some of the count with it. */
+  void onLimitChanged() {
+    due = true;
+    storeIfDue();
   }
 
   void onCharged(Account account, long series) {

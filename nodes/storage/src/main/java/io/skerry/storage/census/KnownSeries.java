@@ -78,7 +78,21 @@ final class KnownSeries {
 
     /** Whether it has every series that was stored before a moment. */
     boolean isCurrent(long moment) {
-      return readAt > moment && sinceMillis == wantedSinceMillis;
+      return readAt > moment;
+    }
+
+    /** Whether it has been read from well before a write's oldest row. */
+    boolean covers(long oldestMillis) {
+      return oldestMillis - SeriesMessage.WINDOW.toMillis() / 2 >= sinceMillis
+          || sinceMillis == EARLIEST_MILLIS;
+    }
+
+    /** As {@link #catchUp}, with a read that {@link #covers} a time. */
+    void catchUpFrom(long oldestMillis, long moment) {
+      if (!hasTried(moment)) {
+        reachBack(oldestMillis);
+        catchUp(moment);
+      }
     }
 
     /**
@@ -151,6 +165,8 @@ final class KnownSeries {
       } else if (hashes == null) {
         dropAfter(RETRY_UNREADABLE);
       } else {
+        // An old file that cannot be read must not stop the writes that do not need it.
+        wantedSinceMillis = sinceMillis;
         catchUp(wantedAt);
       }
       stopWaiting();
@@ -214,12 +230,11 @@ final class KnownSeries {
   /**
    * Begins to read the table if there is none, or if the region has since had another leader.
    *
-   * @param oldestMillis of the write that it is to judge, if any
+   * @param oldestMillis of the write that a new table is to judge, if any
    */
   Table of(int region, long epoch, Optional<Long> oldestMillis) {
     Table table = tables.get(region);
     if (table != null && table.epoch >= epoch) {
-      oldestMillis.ifPresent(table::reachBack);
       return table;
     } else if (table != null) {
       table.drop();

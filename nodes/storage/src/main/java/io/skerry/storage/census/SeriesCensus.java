@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
 
 /** A storage node's side of {@link SeriesMessage}. It does nothing until it is asked. */
@@ -112,11 +113,15 @@ public final class SeriesCensus {
     int exampleField = 0;
     int unchecked = 0;
     boolean unsure = false;
+    Optional<Long> oldest = question.count.oldestMillis();
     for (var rows = new SeriesHashes.Reader(question.count.rows()); rows.next(); ) {
-      KnownSeries.Table table =
-          known.of(rows.region(), rows.epoch(), question.count.oldestMillis());
+      KnownSeries.Table table = known.of(rows.region(), rows.epoch(), oldest);
       HashFilter hashes = table.hashes();
       if (hashes == null) {
+        question.awaited.add(table);
+        unchecked++;
+      } else if (oldest.isPresent() && !table.covers(oldest.get()) && hasNewSeries(rows, hashes)) {
+        table.catchUpFrom(oldest.get(), question.moment);
         question.awaited.add(table);
         unchecked++;
       } else if (mayHaveNewSeries(rows, hashes)) {
@@ -154,6 +159,10 @@ public final class SeriesCensus {
             newFields.toLongArray(),
             unsure));
     return true;
+  }
+
+  private static boolean hasNewSeries(SeriesHashes.Reader row, HashFilter hashes) {
+    return IntStream.range(0, row.fields()).anyMatch(field -> hashes.isNew(row.series(field)));
   }
 
   /** A whole table also remembers rows, so a known one takes one look-up for all its fields. */

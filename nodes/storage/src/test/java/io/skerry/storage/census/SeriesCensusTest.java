@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
 import io.skerry.query.node.RegionSource;
 import io.skerry.series.Points;
@@ -38,7 +39,9 @@ class SeriesCensusTest {
       gateway.start(
           node -> node.network().open(SeriesMessage.PROTOCOL, (_, answer) -> answers.add(answer)));
 
+  private Loop storageLoop;
   private boolean readable = true;
+  private long readableSinceNanos = Long.MIN_VALUE;
 
   @Test
   void seriesAreNewUntilTheyArePaidForAndTablesEndWithTheirEpoch() {
@@ -83,6 +86,24 @@ class SeriesCensusTest {
   }
 
   @Test
+  void anOldRowThatCannotBeJudgedIsNotChargedAndStopsNoLaterOne() {
+    start(1 << 20);
+    long now = storageLoop.wallMillis();
+    assertThat(count(rows(1, 8, 1))).isEqualTo(16);
+    readableSinceNanos = (now - Duration.ofDays(3).toMillis()) * 1_000_000;
+    send(
+        new SeriesMessage.Count(
+            1, rows(2, 8, 1), Optional.of(now - Duration.ofDays(30).toMillis())));
+    var old = (SeriesMessage.Counted) answers.removeLast();
+    assertThat(List.of(old.newSeries(), old.uncheckedRows())).containsExactly(0, 8);
+
+    send(new SeriesMessage.Count(2, rows(3, 8, 1), Optional.of(now)));
+    var live = (SeriesMessage.Counted) answers.removeLast();
+    assertThat(live.newSeries()).isEqualTo(16);
+    assertThat(live.unsure()).isFalse();
+  }
+
+  @Test
   void filtersOfAnyKindAndSizeKeepEveryMemberWhenJoined() {
     for (int ownHalvings = 0; ownHalvings < 4; ownHalvings++) {
       for (int otherHalvings = 0; otherHalvings < 4; otherHalvings++) {
@@ -113,7 +134,11 @@ class SeriesCensusTest {
                     readable
                         ? new RegionSource.Pinned(ids[0], new Empty())
                         : new RegionSource.NotHere(ids[0], Optional.empty())));
-    storage.start(node -> new SeriesCensus(node, regions, memoryBytes));
+    storage.start(
+        node -> {
+          storageLoop = node.loop();
+          return new SeriesCensus(node, regions, memoryBytes);
+        });
   }
 
   private static Slice rows(long seed, int count, long epoch) {
@@ -142,9 +167,12 @@ class SeriesCensusTest {
     world.runFor(Duration.ofSeconds(1));
   }
 
-  private static final class Empty implements SeriesSnapshot, SeriesCursor {
+  private final class Empty implements SeriesSnapshot, SeriesCursor {
     @Override
     public SeriesCursor open(Selection selection, ScanGuard guard) {
+      if (selection.minNanos() < readableSinceNanos) {
+        throw new IllegalStateException("an old file is missing");
+      }
       return this;
     }
 

@@ -231,6 +231,30 @@ final class SeriesLimitTest {
     assertCharged(120);
   }
 
+  @Test
+  void aCountThatEndedWithItsLimitStaysEndedAfterARestart() {
+    start(12);
+    limit(1000);
+    assertThat(write(TOKEN, 0, 990)).isEqualTo("Stored");
+    limit(Limit.NONE);
+    limit(1000);
+    restartGatewaysAfter(ofSeconds(1));
+    assertThat(write(TOKEN, 1000, 1500)).isEqualTo("Stored");
+  }
+
+  @Test
+  void aCountThatWasStoredByAClockAheadRefusesNothingThatFits() {
+    start(13);
+    // A process that starts has the right time again.
+    world.hosts(Role.GATEWAY).forEach(gateway -> gateway.jumpClock(Duration.ofHours(2)));
+    world.runFor(ofSeconds(20));
+    limit(3600);
+    assertThat(write(TOKEN, 0, 3600)).isEqualTo("Stored");
+    world.runFor(ofSeconds(200));
+    restartGatewaysAfter(ofSeconds(1));
+    assertThat(write(TOKEN, 4000, 4150)).isEqualTo("Stored");
+  }
+
   private void restartGatewaysAfter(Duration away) {
     world.runFor(ofSeconds(1));
     world.hosts(Role.GATEWAY).forEach(SimHost::kill);
