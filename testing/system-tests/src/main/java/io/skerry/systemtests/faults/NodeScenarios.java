@@ -1,13 +1,13 @@
 package io.skerry.systemtests.faults;
 
-import static io.skerry.systemtests.history.Expectation.FROZEN_GATEWAY;
 import static io.skerry.systemtests.history.Expectation.INVISIBLE;
-import static io.skerry.systemtests.history.Expectation.OUTAGE;
 import static io.skerry.systemtests.history.Expectation.RESUMES_IN_10_S;
 
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
+import io.skerry.systemtests.history.Event;
 import io.skerry.systemtests.history.Expectation;
+import io.skerry.systemtests.history.History;
 import io.skerry.systemtests.history.Recorder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -29,6 +29,9 @@ final class NodeScenarios {
   /** Long enough for the others to give the victim up, and to go on without it. */
   private static final Duration UNTIL_REPLACED = Duration.ofSeconds(3);
 
+  /** Only a gateway that is away for longer than the limit shows whether it stops the others. */
+  private static final Duration PAST_THE_LIMIT = Duration.ofSeconds(12);
+
   private static final int SMALLEST_DATA_FILE = 1024;
 
   private final LocalCluster cluster;
@@ -48,9 +51,8 @@ final class NodeScenarios {
   List<Scenario> ofProcesses() {
     List<Scenario> all = new ArrayList<>();
     for (String role : ROLES) {
-      Expectation frozen = role.equals("gateway") ? FROZEN_GATEWAY : RESUMES_IN_10_S;
       all.add(harming("kill", role, RESUMES_IN_10_S, node -> restart(node, _ -> {})));
-      all.add(harming("freeze", role, frozen, node -> freeze(node, frozen)));
+      all.add(harming("freeze", role, RESUMES_IN_10_S, this::freeze));
       all.add(harming("wipe", role, RESUMES_IN_10_S, node -> restart(node, NodeProcess::wipe)));
       all.add(harming("roll-back", role, RESUMES_IN_10_S, this::rollBack));
     }
@@ -65,44 +67,36 @@ final class NodeScenarios {
   List<Scenario> ofNetwork(Partitions network) {
     List<Scenario> all = new ArrayList<>();
     for (String role : ROLES) {
-      Expectation expectation = role.equals("gateway") ? OUTAGE : RESUMES_IN_10_S;
-      all.add(cutting("isolate", role, expectation, network, n -> network.isolate(List.of(n))));
+      all.add(cutting("isolate", role, network, n -> network.isolate(List.of(n))));
     }
-    all.add(
-        cutting(
-            "mute",
-            "log",
-            RESUMES_IN_10_S,
-            network,
-            n -> network.cut(List.of(n), cluster.nodes())));
+    all.add(cutting("mute", "log", network, n -> network.cut(List.of(n), cluster.nodes())));
     all.add(
         cutting(
             "deafen",
             "gateway",
-            OUTAGE,
             network,
             node -> network.cut(cluster.nodes("storage"), List.of(node))));
     all.add(
         cutting(
             "cut-from-log",
             "storage",
-            RESUMES_IN_10_S,
             network,
             node -> network.cut(cluster.nodes("log"), List.of(node))));
     all.add(
         cutting(
             "cut-from-gateways",
             "storage",
-            RESUMES_IN_10_S,
             network,
             node -> network.cut(cluster.nodes("gateway"), List.of(node))));
     all.add(
-        cutting(
+        harming(
             "minority-with",
             "storage",
-            OUTAGE,
-            network,
-            node -> network.isolate(List.of(node, victim("log"), victim("gateway")))));
+            RESUMES_IN_10_S,
+            node -> {
+              NodeProcess gateway = victim("gateway");
+              cutOff(gateway, network, _ -> network.isolate(List.of(node, victim("log"), gateway)));
+            }));
     for (int one = 0; one < ROLES.size(); one++) {
       for (String other : ROLES.subList(one, ROLES.size())) {
         all.addAll(cuttingOneLink(ROLES.get(one), other, network));
@@ -126,11 +120,10 @@ final class NodeScenarios {
   }
 
   private Scenario cuttingOneLink(String from, String to, boolean bothWays, Partitions network) {
-    return cutting(
+    return harming(
         "link-" + from + (bothWays ? "-and" : "-to"),
         to,
         RESUMES_IN_10_S,
-        network,
         receiver -> {
           List<NodeProcess> senders =
               from.equals(to)
@@ -143,6 +136,8 @@ final class NodeScenarios {
           // A writer may succeed over other links, so only a cut that outlasts the limit shows one
           // that is stuck.
           Thread.sleep(Duration.ofSeconds(9));
+          recorder.endure(UNTIL_REPLACED);
+          network.heal();
         });
   }
 
@@ -150,17 +145,13 @@ final class NodeScenarios {
     return new Scenario(verb + "-" + role, expectation, () -> harm.to(victim(role)));
   }
 
-  private Scenario cutting(
-      String verb, String role, Expectation expectation, Partitions network, Harm cut) {
-    return harming(
-        verb,
-        role,
-        expectation,
-        node -> {
-          cut.to(node);
-          lastFor(UNTIL_REPLACED, expectation);
-          network.heal();
-        });
+  private Scenario cutting(String verb, String role, Partitions network, Harm cut) {
+    return harming(verb, role, RESUMES_IN_10_S, node -> cutOff(node, network, cut));
+  }
+
+  private void cutOff(NodeProcess node, Partitions network, Harm cut)
+      throws IOException, InterruptedException {
+    takeAway(node, cut, _ -> network.heal(), /* frozen= */ false);
   }
 
   NodeProcess victim(String role) throws IOException {
@@ -176,18 +167,27 @@ final class NodeScenarios {
     };
   }
 
-  private void freeze(NodeProcess node, Expectation expectation)
-      throws IOException, InterruptedException {
-    node.freeze();
-    lastFor(UNTIL_REPLACED, expectation);
-    node.thaw();
+  private void freeze(NodeProcess node) throws IOException, InterruptedException {
+    takeAway(node, NodeProcess::freeze, NodeProcess::thaw, /* frozen= */ true);
   }
 
-  private void lastFor(Duration time, Expectation expectation) throws InterruptedException {
-    if (expectation == RESUMES_IN_10_S) {
-      recorder.endure(time);
-    } else {
-      Thread.sleep(expectation == OUTAGE ? time.multipliedBy(2) : time);
+  private void takeAway(NodeProcess node, Harm begin, Harm end, boolean frozen)
+      throws IOException, InterruptedException {
+    if (!node.role().equals("gateway")) {
+      begin.to(node);
+      recorder.endure(UNTIL_REPLACED);
+      end.to(node);
+      return;
+    }
+    History history = recorder.history();
+    for (Duration time : List.of(UNTIL_REPLACED.multipliedBy(frozen ? 1 : 2), PAST_THE_LIMIT)) {
+      long since = history.now();
+      begin.to(node);
+      Thread.sleep(time);
+      end.to(node);
+      history.add(new Event.Away(node.url(), since, history.now(), frozen));
+      cluster.awaitHealthy();
+      recorder.awaitWrites();
     }
   }
 

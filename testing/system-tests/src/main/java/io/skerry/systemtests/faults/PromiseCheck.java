@@ -224,7 +224,9 @@ public final class PromiseCheck implements Callable<Integer> {
               more.addAll(new NodeScenarios(cluster, recorder, random).ofNetwork(network));
               more.add(
                   new Scenario(
-                      "storm", Expectation.FROZEN_GATEWAY, new Storm(cluster, network, random)));
+                      "storm",
+                      Expectation.OUTAGE,
+                      new Storm(cluster, network, recorder.history(), random)));
               more.add(new StallScenarios(cluster, recorder).ofNetwork(network));
               more.addAll(new SlowScenarios(cluster, audit, random).ofNetwork(network));
               return more;

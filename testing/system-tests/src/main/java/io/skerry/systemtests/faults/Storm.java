@@ -3,6 +3,8 @@ package io.skerry.systemtests.faults;
 import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
+import io.skerry.systemtests.history.Event;
+import io.skerry.systemtests.history.History;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,9 +25,11 @@ final class Storm implements Scenario.Action {
 
   private final LocalCluster cluster;
   private final Partitions network;
+  private final History history;
   private final Random random;
 
-  Storm(LocalCluster cluster, Partitions network, Random random) {
+  Storm(LocalCluster cluster, Partitions network, History history, Random random) {
+    this.history = history;
     this.cluster = cluster;
     this.network = network;
     this.random = random;
@@ -46,7 +50,7 @@ final class Storm implements Scenario.Action {
     System.out.printf("  %d faults%n", faults);
   }
 
-  private static int torment(NodeProcess node, Random random, long endNanos)
+  private int torment(NodeProcess node, Random random, long endNanos)
       throws IOException, InterruptedException {
     int faults = 0;
     for (; sleepUnlessOver(random.nextInt(MAX_CALM_MILLIS), endNanos); faults++) {
@@ -54,9 +58,11 @@ final class Storm implements Scenario.Action {
         throw new IOException(node + " has exited by itself");
       }
       if (random.nextInt(3) > 0) {
+        long since = history.now();
         node.freeze();
         Thread.sleep(random.nextInt(MAX_FAULT_MILLIS));
         node.thaw();
+        history.add(new Event.Away(node.url(), since, history.now(), true));
       } else {
         node.kill();
         if (random.nextBoolean() && !node.role().equals("log")) {

@@ -1,6 +1,7 @@
 package io.skerry.systemtests.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.net.URI;
 import java.util.BitSet;
 import java.util.Map;
 
@@ -18,7 +19,8 @@ public sealed interface Event {
   long start();
 
   /** A request. The status is HTTP's, or one of the constants. */
-  record Write(int writer, int number, long start, long end, int status) implements Event {
+  record Write(int writer, int number, URI gateway, long start, long end, int status)
+      implements Event {
     static final int UNREACHABLE = -1;
     static final int NO_ANSWER = -2;
 
@@ -42,6 +44,9 @@ public sealed interface Event {
   record Read(
       int writer, boolean follower, int from, long start, long end, Map<Integer, View> devices)
       implements Event {}
+
+  /** An export or a count that ended in an error, or was broken off. */
+  record FailedRead(int writer, long start, long end, String why) implements Event {}
 
   /**
    * What a read showed of one device.
@@ -67,6 +72,15 @@ public sealed interface Event {
 
   /** A span in which everything was read, to see whether a certain promise had been kept. */
   record Inquest(long start, long end, Promise promise) implements Event {}
+
+  /** A span in which a node was frozen, or else cut off. It excuses only requests to that node. */
+  record Away(URI node, long start, long end, boolean frozen) implements Event {
+
+    long microsOf(Write write) {
+      long shared = Math.min(end, write.end()) - Math.max(start, write.start());
+      return node.equals(write.gateway()) ? Math.max(0, shared) : 0;
+    }
+  }
 
   /** A span in which the cluster was disturbed. */
   record Fault(String name, long start, long end, Expectation expectation) implements Event {

@@ -11,10 +11,8 @@ public enum Expectation {
   RESUMES_IN_10_S(10_000),
   /** Memory or disks are full. Writes may be refused, but none is left in doubt. */
   MEMORY_PRESSURE(Long.MAX_VALUE),
-  /** A majority is gone, or the client's own gateway is cut off. */
-  OUTAGE(Long.MAX_VALUE),
-  /** As an outage, and a gateway that does not run cannot answer within its 30 s. */
-  FROZEN_GATEWAY(Long.MAX_VALUE);
+  /** A majority is gone, or may be. */
+  OUTAGE(Long.MAX_VALUE);
 
   private final long pauseLimitMillis;
 

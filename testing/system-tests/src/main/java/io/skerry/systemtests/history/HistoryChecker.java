@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import io.skerry.systemtests.history.Event.Away;
 import io.skerry.systemtests.history.Event.Count;
+import io.skerry.systemtests.history.Event.FailedRead;
 import io.skerry.systemtests.history.Event.Fault;
 import io.skerry.systemtests.history.Event.Inquest;
 import io.skerry.systemtests.history.Event.Read;
@@ -21,12 +23,14 @@ public final class HistoryChecker {
 
   private final History history;
   private final List<Fault> faults;
+  private final List<Away> absences;
   private final List<Write> writes;
   private final Map<Integer, List<Write>> writesByWriter;
 
   public HistoryChecker(History history) {
     this.history = history;
     this.faults = history.all(Fault.class);
+    this.absences = history.all(Away.class);
     this.writes = history.all(Write.class);
     this.writesByWriter =
         writes.stream().collect(groupingBy(Write::writer, TreeMap::new, toList()));
@@ -51,6 +55,7 @@ public final class HistoryChecker {
           counts.stream().filter(count -> count.writer() == writer).forEach(checker::check);
         });
     writes.forEach(write -> checkAnswer(write, findings));
+    history.all(FailedRead.class).forEach(read -> checkFailure(read, findings));
     for (Fault fault : faults) {
       long pause = longestPauseMillis(fault);
       long limit = fault.expectation().pauseLimitMillis();
@@ -73,10 +78,9 @@ public final class HistoryChecker {
     }
     List<Fault> during =
         faults.stream().filter(f -> f.overlaps(write.start(), write.end())).toList();
-    if (during.stream().noneMatch(fault -> fault.expectation() == Expectation.FROZEN_GATEWAY)) {
-      boolean inTime = write.end() - write.start() <= ANSWER_LIMIT_MICROS;
-      findings.test(Promise.ANSWERED_IN_TIME, inTime, write.start(), write::toString);
-    }
+    long frozen = absences.stream().filter(Away::frozen).mapToLong(it -> it.microsOf(write)).sum();
+    boolean inTime = write.end() - write.start() - frozen <= ANSWER_LIMIT_MICROS;
+    findings.test(Promise.ANSWERED_IN_TIME, inTime, write.start(), write::toString);
     boolean allowed =
         write.acknowledged()
             || during.stream().anyMatch(fault -> fault.expectation().allows(write));
@@ -88,7 +92,17 @@ public final class HistoryChecker {
         write::toString);
   }
 
-  /** A failed read leaves no event, so this looks at the gaps between one writer's whole reads. */
+  private void checkFailure(FailedRead read, Findings findings) {
+    boolean excused =
+        faults.stream()
+            .anyMatch(
+                f ->
+                    f.expectation() != Expectation.INVISIBLE
+                        && f.overlaps(read.start(), read.end()));
+    findings.test(Promise.READS_SUCCEED, excused, read.start(), read::toString);
+  }
+
+  /** Looks at the gaps between one writer's whole reads, which failed and slow ones widen alike. */
   private static void checkReadsGoOn(Fault fault, List<Read> reads, Findings findings) {
     long[] ends =
         LongStream.concat(
@@ -109,18 +123,27 @@ public final class HistoryChecker {
     }
   }
 
-  /** Returns the longest that a writer tried without an acknowledgement, during a fault. */
+  /**
+   * Returns the longest that a writer tried without an acknowledgement, during a fault. Requests to
+   * a gateway that was away do not count.
+   */
   public long longestPauseMillis(Fault fault) {
     long longest = 0;
     for (List<Write> own : writesByWriter.values()) {
       long tryingSince = Long.MAX_VALUE;
+      long excused = 0;
       for (Write write : own) {
+        if (absences.stream().anyMatch(away -> away.microsOf(write) > 0)) {
+          excused += tryingSince < write.start() ? write.end() - write.start() : 0;
+          continue;
+        }
         tryingSince = Math.min(tryingSince, write.start());
         if (fault.overlaps(tryingSince, write.end())) {
-          longest = Math.max(longest, write.end() - tryingSince);
+          longest = Math.max(longest, write.end() - tryingSince - excused);
         }
         if (write.acknowledged()) {
           tryingSince = Long.MAX_VALUE;
+          excused = 0;
         }
       }
     }
@@ -140,7 +163,11 @@ public final class HistoryChecker {
     long followers = reads.stream().filter(Read::follower).count();
     long counts =
         history.all(Count.class).stream().filter(c -> fault.overlaps(c.start(), c.end())).count();
-    return "%-32s %5.1f s  pause %5d ms  reads %d leader, %d follower, %d PromQL  writes %s"
+    long failed =
+        history.all(FailedRead.class).stream()
+            .filter(r -> fault.overlaps(r.start(), r.end()))
+            .count();
+    return "%-32s %5.1f s  pause %5d ms  reads %d leader, %d follower, %d PromQL, %d failed  writes %s"
         .formatted(
             fault.name(),
             (fault.end() - fault.start()) / 1e6,
@@ -148,6 +175,7 @@ public final class HistoryChecker {
             reads.size() - followers,
             followers,
             counts,
+            failed,
             statuses);
   }
 }

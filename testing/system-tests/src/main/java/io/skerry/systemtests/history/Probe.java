@@ -61,6 +61,10 @@ final class Probe {
     this.writer = writer;
   }
 
+  int writer() {
+    return writer;
+  }
+
   int sent() {
     return sent;
   }
@@ -97,7 +101,7 @@ final class Probe {
       status = Event.Write.NO_ANSWER;
     }
     hangUps = status == Event.Write.GAVE_UP ? hangUps + 1 : 0;
-    Event.Write write = new Event.Write(writer, number, start, history.now(), status);
+    Event.Write write = new Event.Write(writer, number, gateway, start, history.now(), status);
     history.add(write);
     return write;
   }
@@ -124,7 +128,7 @@ final class Probe {
     }
   }
 
-  /** Exports everything from request {@code from} on. A read that fails leaves no event. */
+  /** Exports everything from request {@code from} on. */
   void read(boolean follower, int from) throws IOException {
     read(client, selector(), follower, from, IntStream.range(0, DEVICES));
   }

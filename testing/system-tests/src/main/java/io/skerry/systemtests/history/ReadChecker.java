@@ -16,12 +16,13 @@ import java.util.TreeMap;
 /**
  * Holds every read of one writer's devices against that writer's requests.
  *
- * <p>A request in doubt may take effect at any later time, separately on each device. But it does
- * so only once, so after any read has shown it, it must behave like an acknowledged one. And if it
- * was answered 504, it cannot follow a later request.
+ * <p>A request in doubt may take effect later, separately on each device. But it does so only once,
+ * so after any read has shown it, it must behave like an acknowledged one. And it cannot follow a
+ * request that was sent after its 504, or 30 s after itself.
  */
 final class ReadChecker {
   private static final long NEVER = Long.MAX_VALUE;
+  private static final long LONGEST_DOUBT_MICROS = 30_000_000;
 
   private final List<Write> writes;
   private final List<Read> reads;
@@ -30,7 +31,6 @@ final class ReadChecker {
   private final BitSet acknowledged = new BitSet();
   private final BitSet refused = new BitSet();
   private final BitSet doubted = new BitSet();
-  private final BitSet timedOut = new BitSet();
   private final NavigableMap<Long, Integer> byStart = new TreeMap<>();
   private final NavigableMap<Long, Integer> byEnd = new TreeMap<>();
 
@@ -45,7 +45,6 @@ final class ReadChecker {
     for (Write write : writes) {
       (write.acknowledged() ? acknowledged : write.refused() ? refused : doubted)
           .set(write.number());
-      timedOut.set(write.number(), write.timedOut());
       byStart.put(write.start(), write.number());
       byEnd.put(write.end(), write.number());
     }
@@ -129,6 +128,18 @@ final class ReadChecker {
       }
       checkRegister();
       checkLinks();
+      checkDoubtsHaveEnded();
+    }
+
+    /** The next request would hide the register of one that lands too late, but not its entry. */
+    private void checkDoubtsHaveEnded() {
+      int newest = read.from() + shown.length() - 1;
+      BitSet late = new BitSet();
+      absent(upTo(doubted, newest)).stream()
+          .filter(bit -> firstShown[read.from() + bit] != NEVER)
+          .filter(bit -> !inDoubtAtStartOf(read.from() + bit, newest))
+          .forEach(late::set);
+      expectNone(Promise.DOUBT_ENDS, late, "shows request " + newest + " before the given-up");
     }
 
     private void checkFreshness() {
@@ -177,8 +188,14 @@ final class ReadChecker {
     /** Returns whether a request can rightly have taken effect after a later one. */
     private boolean mayFollow(int earlier, int later) {
       return doubted.get(earlier)
-          && !timedOut.get(earlier)
+          && inDoubtAtStartOf(earlier, later)
           && firstShown[earlier] > writes.get(later - 1).start();
+    }
+
+    private boolean inDoubtAtStartOf(int earlier, int later) {
+      Write first = writes.get(earlier - 1);
+      return !first.timedOut()
+          && writes.get(later - 1).start() - first.start() <= LONGEST_DOUBT_MICROS;
     }
 
     private BitSet upTo(BitSet numbers, int last) {

@@ -41,6 +41,10 @@ public final class Recorder {
     void run(Random random) throws IOException, InterruptedException;
   }
 
+  private interface Reading {
+    void run() throws IOException;
+  }
+
   /** Starts so many writers, and three readers for each. */
   public Recorder(List<URI> urls, @Nullable String token, long seed, int writers) {
     this.urls = List.copyOf(urls);
@@ -55,7 +59,7 @@ public final class Recorder {
       probes.add(probe);
       repeat(seeds.nextLong(), WRITE_GAP, random -> write(probe, acknowledged, random));
       repeat(seeds.nextLong(), READ_GAP, random -> readLeader(probe, acknowledged, random));
-      repeat(seeds.nextLong(), READ_GAP, random -> probe.read(true, from(probe, random)));
+      repeat(seeds.nextLong(), READ_GAP, random -> readFollower(probe, random));
       repeat(
           seeds.nextLong(),
           GLANCE_GAP,
@@ -74,8 +78,8 @@ public final class Recorder {
           while (!finishing) {
             try {
               step.run(random);
-            } catch (IOException failedRead) {
-              // A fault may cost an answer. It is only answers that can be wrong.
+            } catch (IOException failedGlance) {
+              // It gives up too soon for that to say anything.
             }
             Thread.sleep(gap);
           }
@@ -95,14 +99,27 @@ public final class Recorder {
   }
 
   /** Reads at the instant after an acknowledgement, when a stale answer is most likely. */
-  private static void readLeader(Probe probe, Semaphore acknowledged, Random random)
-      throws IOException, InterruptedException {
+  private void readLeader(Probe probe, Semaphore acknowledged, Random random)
+      throws InterruptedException {
     acknowledged.drainPermits();
     var _ = acknowledged.tryAcquire(READ_GAP.toMillis(), TimeUnit.MILLISECONDS);
     if (random.nextInt(ONE_COUNT_IN) == 0) {
-      probe.count();
+      attempt(probe, probe::count);
     } else {
-      probe.read(false, from(probe, random));
+      attempt(probe, () -> probe.read(false, from(probe, random)));
+    }
+  }
+
+  private void readFollower(Probe probe, Random random) {
+    attempt(probe, () -> probe.read(true, from(probe, random)));
+  }
+
+  private void attempt(Probe probe, Reading reading) {
+    long start = history.now();
+    try {
+      reading.run();
+    } catch (IOException failure) {
+      history.add(new Event.FailedRead(probe.writer(), start, history.now(), failure.toString()));
     }
   }
 

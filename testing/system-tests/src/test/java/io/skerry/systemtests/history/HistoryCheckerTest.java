@@ -2,6 +2,7 @@ package io.skerry.systemtests.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.Test;
 /** Each rule of the checker can fail, and none fails a history that the promises allow. */
 class HistoryCheckerTest {
   private static final long SECOND = 1_000_000;
+  private static final URI ONE = URI.create("http://localhost:1");
+  private static final URI OTHER = URI.create("http://localhost:2");
 
   private final History history = new History();
   private long clock;
@@ -121,7 +124,7 @@ class HistoryCheckerTest {
 
   @Test
   void catchesALateAnswer() {
-    history.add(new Event.Write(0, 1, 0, clock += 31 * SECOND, 204));
+    history.add(new Event.Write(0, 1, ONE, 0, clock += 31 * SECOND, 204));
     leader(1, 1);
     assertThat(broken()).containsExactly(Promise.ANSWERED_IN_TIME);
   }
@@ -135,14 +138,71 @@ class HistoryCheckerTest {
         .containsExactly(Promise.SHORT_PAUSE, Promise.RIGHT_STATUS);
   }
 
+  @Test
+  void catchesAnAbandonedWriteThatOverwritesOneSent30SecondsLater() {
+    write(Event.Write.GAVE_UP);
+    clock += 29 * SECOND;
+    write(204);
+    leader(1, 1, 2);
+    assertThat(broken()).containsExactly(Promise.LAST_WRITE_WINS);
+  }
+
+  @Test
+  void catchesALateLandingThatALaterWriteCovered() {
+    write(Event.Write.GAVE_UP, 503);
+    clock += 27 * SECOND;
+    write(204);
+    leader(3, 3);
+    write(204);
+    leader(4, 1, 3, 4);
+    assertThat(broken()).containsExactly(Promise.DOUBT_ENDS);
+  }
+
+  @Test
+  void allowsAFailedReadInAnOutageButNotInAMove() {
+    write(204);
+    history.add(new Event.FailedRead(0, tick(), tick(), "503"));
+    leader(1, 1);
+    assertThat(brokenIn(Expectation.INVISIBLE)).containsExactly(Promise.READS_SUCCEED);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void excusesALateAnswerOnlyForTheTimeThatItsOwnGatewayWasFrozen() {
+    history.add(new Event.Write(0, 1, ONE, 0, clock += 34 * SECOND, 204));
+    leader(1, 1);
+    history.add(new Event.Away(OTHER, 0, 30 * SECOND, true));
+    history.add(new Event.Away(ONE, 10 * SECOND, 30 * SECOND, false));
+    history.add(new Event.Away(ONE, 0, 3 * SECOND, true));
+    assertThat(broken()).containsExactly(Promise.ANSWERED_IN_TIME);
+    history.add(new Event.Away(ONE, 4 * SECOND, 6 * SECOND, true));
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void boundsThePausesOfWritersOnHealthyGateways() {
+    write(503);
+    history.add(new Event.Write(0, ++requests, OTHER, tick(), clock += 20 * SECOND, 504));
+    write(204);
+    history.add(new Event.Away(OTHER, 0, Long.MAX_VALUE, true));
+    leader(3, 3);
+    assertThat(brokenIn(Expectation.RESUMES_IN_10_S)).isEmpty();
+    write(503, 503, 503, 503, 503, 204);
+    assertThat(brokenIn(Expectation.RESUMES_IN_10_S)).containsExactly(Promise.SHORT_PAUSE);
+  }
+
   private Set<Promise> broken() {
-    history.add(new Event.Fault("anything", 0, clock, Expectation.OUTAGE));
+    return brokenIn(Expectation.OUTAGE);
+  }
+
+  private Set<Promise> brokenIn(Expectation expectation) {
+    history.add(new Event.Fault("anything", 0, clock, expectation));
     return new HistoryChecker(history).check().broken();
   }
 
   private void write(int... statuses) {
     for (int status : statuses) {
-      history.add(new Event.Write(0, ++requests, tick(), tick(), status));
+      history.add(new Event.Write(0, ++requests, ONE, tick(), tick(), status));
     }
   }
 
