@@ -25,6 +25,7 @@ import io.skerry.sim.history.History;
 import io.skerry.sim.history.Write;
 import io.skerry.sim.promises.EveryRegionKeepsTakingWrites;
 import io.skerry.sim.promises.MemoryPressureLeavesNoDoubt;
+import io.skerry.sim.promises.NoReadFails;
 import io.skerry.sim.promises.OneLeaderAtATime;
 import io.skerry.sim.promises.OnlySlowNodesAreSetAside;
 import io.skerry.sim.promises.Promise;
@@ -102,6 +103,7 @@ public final class Run {
     clients = new Clients(cluster);
     operator = new Operator(cluster);
     verdicts = new OnlySlowNodesAreSetAside(world);
+    promises.add(new NoReadFails(scenario::mayFail));
     if (!scenario.chaotic()) {
       verdicts.watch();
     }

@@ -1,10 +1,12 @@
 package io.skerry.sim;
 
 import io.skerry.log.LogSettings;
+import io.skerry.sim.faults.Ailments;
 import io.skerry.sim.faults.BadLinks;
 import io.skerry.sim.faults.CrossedChores;
 import io.skerry.sim.faults.DeepLog;
 import io.skerry.sim.faults.Slowdowns;
+import io.skerry.sim.history.FailedRead;
 
 /** What a run subjects the cluster to. */
 public enum Scenario {
@@ -46,7 +48,10 @@ public enum Scenario {
   SLOW_STORAGE_MACHINE,
   /** All nodes, a gateway or one link are slow, or a node pauses or is busy: none is set aside. */
   NOBODY_IS_SLOW,
-  /** A region kills whichever node loads it: it is held after a few deaths. */
+  /**
+   * A region kills whichever node loads it: it is held after a few deaths, and no writes stop for
+   * 10 s.
+   */
   POISONED_REGION,
 
   /** A gateway's frames arrive after it has given their writes up, and must overwrite nothing. */
@@ -103,6 +108,29 @@ public enum Scenario {
         || this == CHAOS
         || this == REMOVALS
         || this == VOTER_CHURN;
+  }
+
+  /** Any read may fail where the store or a quorum is away, or clocks jump past its deadline. */
+  boolean mayFail(FailedRead read) {
+    return switch (this) {
+      case MOVES,
+          LATE_FRAMES,
+          SLOW_LOG_LEADER,
+          NOBODY_IS_SLOW,
+          RESTART_BESIDE_DEAD_LOG_NODE,
+          TWO_LOG_NODES_LOST ->
+          false;
+      case FROZEN_LEADER,
+          DEATH_MID_MOVE,
+          DEATH_MID_SPLIT,
+          CUT_FROM_GATEWAYS,
+          CUT_LINK,
+          SLOW_STORAGE_MACHINE,
+          DEEP_LOG ->
+          read.cutShort();
+      case POISONED_REGION -> Ailments.poisonMayFail(read);
+      default -> true;
+    };
   }
 
   LogSettings log() {

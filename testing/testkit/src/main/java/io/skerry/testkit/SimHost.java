@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,6 +97,13 @@ public final class SimHost {
 
   public boolean paused() {
     return process != null && process.paused();
+  }
+
+  /** Follows the running process from now on, even if it is replaced. */
+  public Supplier<Uptime> watch() {
+    SimProcess watched = Objects.requireNonNull(process);
+    Uptime before = watched.uptime();
+    return () -> watched.uptime().since(before);
   }
 
   /** Sets the format level of the processes that start from now on. At first it is the newest. */

@@ -45,10 +45,14 @@ final class SimProcess implements Loop {
   private boolean inJob;
   private long jobNanos;
   private long busyNanos;
+  private long ranNanos;
+  private long countedNanos;
+  private long jumpedNanos;
 
   SimProcess(SimWorld world, SimHost host) {
     this.world = world;
     this.host = host;
+    countedNanos = world.nowNanos();
     random = new SplittableRandom(world.random().nextLong());
     clockOffsetNanos = random.nextLong(1L << 40, 1L << 50);
   }
@@ -201,18 +205,33 @@ final class SimProcess implements Loop {
     return paused;
   }
 
+  Uptime uptime() {
+    countRunningTime();
+    return new Uptime(ranNanos, jumpedNanos, !alive);
+  }
+
+  private void countRunningTime() {
+    if (alive && !paused) {
+      ranNanos += world.nowNanos() - countedNanos;
+    }
+    countedNanos = world.nowNanos();
+  }
+
   void end() {
+    countRunningTime();
     alive = false;
     paused = false;
     timers.clear();
   }
 
   void pause() {
+    countRunningTime();
     paused = true;
   }
 
   /** A woken process may see its overdue timers before its mail, or after. */
   void resume() {
+    countRunningTime();
     paused = false;
     List<List<Runnable>> waiting = new ArrayList<>(List.of(pausedEvents, pausedTimers));
     Collections.shuffle(waiting, world.random());
@@ -226,6 +245,7 @@ final class SimProcess implements Loop {
     wallOffsetNanos += nanos;
     if (nanos > 0) {
       clockOffsetNanos += nanos;
+      jumpedNanos += nanos;
       timers.stream()
           .sorted(Comparator.comparingLong(timer -> timer.dueNanos))
           .forEach(SimTimer::arm);

@@ -117,10 +117,7 @@ public final class Clients {
   /** Waits for the writes whose gateways still owe an answer. */
   public void awaitAnswers(Duration limit) {
     for (Write write : cluster.history().writes()) {
-      world.await(
-          "an answer to " + write.id(),
-          limit,
-          () -> write.gatewayDisturbed() || write.outcome() != Write.Outcome.UNANSWERED);
+      world.await("an answer to " + write.id(), limit, () -> !write.owed());
     }
   }
 

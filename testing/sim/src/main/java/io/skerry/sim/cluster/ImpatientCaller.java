@@ -44,18 +44,12 @@ public final class ImpatientCaller {
 
   private final SimCluster cluster;
   private final SimWorld world;
-  private final Consumer<String> onGatewayPaused;
   private int unfinished;
   private boolean mishapUnderWay;
 
-  /**
-   * Needs two gateways.
-   *
-   * @param onGatewayPaused excuses the writes that the gateway holds
-   */
-  public ImpatientCaller(SimCluster cluster, Consumer<String> onGatewayPaused) {
+  /** Needs two gateways. */
+  public ImpatientCaller(SimCluster cluster) {
     this.cluster = cluster;
-    this.onGatewayPaused = onGatewayPaused;
     world = cluster.world();
   }
 
@@ -195,13 +189,8 @@ public final class ImpatientCaller {
   }
 
   private void pause(SimHost host, List<Runnable> cures) {
-    onGatewayPaused.accept(host.id());
     host.pause();
-    cures.add(
-        () -> {
-          onGatewayPaused.accept(host.id());
-          host.resume();
-        });
+    cures.add(host::resume);
   }
 
   /** Strikes about when a message arrives, unless the mishap is over by then. */

@@ -13,18 +13,20 @@ import io.skerry.series.Matcher;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import io.skerry.sim.history.Cell;
+import io.skerry.sim.history.FailedRead;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Read;
 import io.skerry.testkit.SimWorld;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Exports whole regions through the gateways' read path, and records what complete reads show. */
+/** Exports whole regions through the gateways' read path, and records what each read shows. */
 final class Readers {
   private static final Logger LOG = LoggerFactory.getLogger(Readers.class);
 
@@ -104,16 +106,21 @@ final class Readers {
 
     @Override
     public void onComplete() {
-      byRegion.forEach(
-          (region, cells) ->
-              history.add(new Read(region, fromLeaders, sentNanos, world.nowNanos(), cells)));
+      shown().forEach(history::add);
       onEnd.accept(true);
     }
 
     @Override
     public void onFailure(QueryException failure) {
       LOG.info("READ FAILED: {}", failure.getMessage());
+      history.add(new FailedRead(shown(), String.valueOf(failure.getMessage())));
       onEnd.accept(false);
+    }
+
+    private List<Read> shown() {
+      return byRegion.entrySet().stream()
+          .map(it -> new Read(it.getKey(), fromLeaders, sentNanos, world.nowNanos(), it.getValue()))
+          .toList();
     }
   }
 }

@@ -145,11 +145,6 @@ public final class Remover {
     }
   }
 
-  /** Excuses the writes that a gateway holds. */
-  public void disturb(String gateway) {
-    history.disturb(gateway);
-  }
-
   /**
    * The coming restore need keep only the removals that were answered before some moment, and the
    * deletes that the settings of its source list.
@@ -354,8 +349,6 @@ public final class Remover {
   private void jumpClocks() {
     List<SimHost> hosts = world.chance(0.5) ? world.hosts() : List.of(world.pick(world.hosts()));
     for (SimHost host : hosts) {
-      cluster.history().disturb(host.id());
-      history.disturb(host.id());
       host.jumpClock(Duration.ofDays(365));
     }
   }

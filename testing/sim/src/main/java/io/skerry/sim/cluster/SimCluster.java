@@ -115,7 +115,6 @@ public final class SimCluster {
   /** Starts the host's node, unless it runs. */
   public void start(SimHost host) {
     if (!host.running()) {
-      history.disturb(host.id());
       nodes.put(
           host.id(),
           host.start(

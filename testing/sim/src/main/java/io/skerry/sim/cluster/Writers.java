@@ -98,6 +98,7 @@ final class Writers {
     RoutedRows rows =
         Replicas.mark(
             parsed.rows(), REPLICA_LABEL, Levels.OF_THIS_RELEASE.newest(), fleet.partitioner());
+    write.handTo(gateway.host());
     gateway.host().post(() -> gateway.node().write(rows, onResult::accept));
   }
 

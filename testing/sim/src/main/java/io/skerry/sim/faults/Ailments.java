@@ -8,6 +8,7 @@ import io.skerry.control.wire.NodeStatus;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.query.node.RegionSource;
 import io.skerry.sim.cluster.SimCluster;
+import io.skerry.sim.history.FailedRead;
 import io.skerry.sim.history.Write;
 import io.skerry.storage.StorageNode;
 import io.skerry.testkit.SimHost;
@@ -49,6 +50,11 @@ public final class Ailments {
   /** Whether the ailment may hold up this write. */
   public boolean excuses(Write write) {
     return excused.test(write);
+  }
+
+  /** A held region answers no read, and a node that it kills breaks off its exports. */
+  public static boolean poisonMayFail(FailedRead read) {
+    return read.cutShort() || read.parts().stream().anyMatch(part -> part.region() == REGION);
   }
 
   /** A leader loses the object store, or all but a trickle of it. */
@@ -103,7 +109,6 @@ public final class Ailments {
 
   /** Any node dies as soon as it can show one region's data, and is restarted within a second. */
   public void poisonARegion() {
-    excused = write -> write.batches().stream().anyMatch(batch -> batch.region() == REGION);
     List<SimHost> dead = new ArrayList<>();
     for (int step = 1; step <= 400; step++) {
       for (SimHost host : world.hosts(Role.STORAGE)) {

@@ -126,7 +126,6 @@ public final class Chaos {
       return;
     }
     Fault fault = world.pick(faults);
-    cluster.history().disturb(host.id());
     switch (fault) {
       case KILL -> host.kill();
       case POWER_LOSS -> host.losePower();
@@ -260,7 +259,6 @@ public final class Chaos {
             .toList();
     split(island);
     for (SimHost host : island) {
-      cluster.history().disturb(host.id());
       host.pause();
     }
     after(

@@ -59,13 +59,7 @@ public final class CrossedChores {
     this.disasters = disasters;
     world = cluster.world();
     backups = disasters.emptyStore();
-    caller =
-        new ImpatientCaller(
-            cluster,
-            gateway -> {
-              cluster.history().disturb(gateway);
-              remover.disturb(gateway);
-            });
+    caller = new ImpatientCaller(cluster);
   }
 
   public void run(int pair) throws IOException {

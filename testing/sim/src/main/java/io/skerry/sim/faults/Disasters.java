@@ -101,11 +101,18 @@ public final class Disasters {
     stallUploads(world.hosts(), true);
     Map<SimHost, SimDisk.Image> old = logDisks();
     clients.writeEveryRegion(PATIENCE);
-    // By then the writers have heard of every commit.
-    world.runFor(Duration.ofSeconds(2));
+    if (cluster.shape().splitDepth() > 0 && cluster.shape().log() > ClusterSpec.REPLICAS) {
+      // Splits may leave a topic idle and with no busy neighbour, which is a known issue.
+      world.runFor(Duration.ofSeconds(2));
+    }
     world.hosts(Role.LOG).forEach(SimHost::losePower);
     stallUploads(world.hosts(Role.LOG), false);
     if (world.chance(0.5)) {
+      if (world.chance(0.5)) {
+        // Only the gateways are left as witnesses.
+        world.hosts(Role.STORAGE).forEach(SimHost::losePower);
+        world.hosts(Role.STORAGE).forEach(cluster::start);
+      }
       rollBackAndRepent(old);
       stallUploads(world.hosts(), false);
     } else {
@@ -169,13 +176,13 @@ public final class Disasters {
   }
 
   /**
-   * The topics serve until the writers wake, and must then be blocked, through a full restart too.
+   * With every witness silent, a topic cannot tell this from a loss of power, and must serve. Once
+   * they wake it must be blocked, through a full restart too.
    */
   private void rollBackWhileTheWritersSleep(Map<SimHost, SimDisk.Image> old, long flushedNanos) {
     clients.stop();
     List<SimHost> others = world.hosts().stream().filter(host -> !old.containsKey(host)).toList();
     others.forEach(SimHost::pause);
-    others.forEach(host -> cluster.history().disturb(host.id()));
     // The checkers start afresh, so no request that they have not seen may be on its way.
     world.runFor(Duration.ofSeconds(1));
     onLoss.accept(flushedNanos);

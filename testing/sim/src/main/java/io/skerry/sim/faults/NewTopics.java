@@ -1,5 +1,7 @@
 package io.skerry.sim.faults;
 
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.Role;
 import io.skerry.log.ForcedRecovery;
 import io.skerry.log.raft.StoredMembership;
 import io.skerry.logclient.LogMessage;
@@ -14,7 +16,8 @@ import java.util.Set;
 
 /**
  * Watches, from a rollback on, the topics that a split has added and that have flushed nothing. No
- * proof of the rollback need exist for them, so they alone may go on from the old disks.
+ * proof of the rollback need exist for them, so they alone may go on from the old disks, and only
+ * if there are more log nodes than voters. Otherwise they must wait with their neighbours.
  */
 final class NewTopics implements SimNetwork.Filter {
   private final SimWorld world;
@@ -53,7 +56,8 @@ final class NewTopics implements SimNetwork.Filter {
     all.keySet()
         .removeIf(
             topic ->
-                topic < world.cluster().topics()
+                world.hosts(Role.LOG).size() <= ClusterSpec.REPLICAS
+                    || topic < world.cluster().topics()
                     || flushed.contains(topic)
                     || !wentOn.contains(topic));
     return all;

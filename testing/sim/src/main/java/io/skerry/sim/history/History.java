@@ -2,12 +2,14 @@ package io.skerry.sim.history;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Every write in the order sent, and every successful read in the order answered. */
+/** Every write in the order sent, and every read in the order answered. */
 public final class History {
   private final List<Write> writes = new ArrayList<>();
   private final List<List<Batch>> batches = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
+  private final List<FailedRead> failedReads = new ArrayList<>();
   private long flushedByNanos;
 
   public History(int regions) {
@@ -31,13 +33,8 @@ public final class History {
     reads.add(read);
   }
 
-  /** Notes that a gateway is or was stopped, which excuses the writes it holds from deadlines. */
-  public void disturb(String gateway) {
-    for (Write write : writes) {
-      if (write.outcome() == Write.Outcome.UNANSWERED && write.gateway().equals(gateway)) {
-        write.disturb();
-      }
-    }
+  public void add(FailedRead read) {
+    failedReads.add(read);
   }
 
   /**
@@ -73,6 +70,16 @@ public final class History {
 
   public List<Read> reads() {
     return reads;
+  }
+
+  public List<FailedRead> failedReads() {
+    return failedReads;
+  }
+
+  /** The successful reads, and what the others had shown when they failed. */
+  public List<Read> readsAndParts() {
+    return Stream.concat(reads.stream(), failedReads.stream().flatMap(it -> it.parts().stream()))
+        .toList();
   }
 
   public long count(Write.Outcome outcome) {

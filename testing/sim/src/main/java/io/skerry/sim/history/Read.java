@@ -3,7 +3,8 @@ package io.skerry.sim.history;
 import java.util.Map;
 
 /**
- * All of one region's points, as one successful read showed them.
+ * One region's points, as one read showed them: all of them, unless it is part of a {@link
+ * FailedRead}.
  *
  * @param points for each cell, the id of the write whose value it held
  */

@@ -1,7 +1,10 @@
 package io.skerry.sim.history;
 
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.Uptime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** One write request. Every point it carries has its id as the value. */
 public final class Write {
@@ -22,7 +25,8 @@ public final class Write {
   private final List<Batch> batches = new ArrayList<>();
   private Outcome outcome = Outcome.UNANSWERED;
   private long answeredNanos = NEVER;
-  private boolean gatewayDisturbed;
+  private boolean answered;
+  private Supplier<Uptime> gatewayUptime = () -> new Uptime(0, 0, false);
 
   Write(int id, String gateway, long sentNanos) {
     this.id = id;
@@ -58,19 +62,23 @@ public final class Write {
     return outcome == Outcome.ACKNOWLEDGED ? answeredNanos : NEVER;
   }
 
-  /** Whether its gateway stopped or stood still before answering, so no deadline could hold. */
-  public boolean gatewayDisturbed() {
-    return gatewayDisturbed;
+  /** What its gateway went through from taking it until the answer, or with none until now. */
+  public Uptime gatewayUptime() {
+    return gatewayUptime.get();
   }
 
-  void disturb() {
-    gatewayDisturbed = true;
+  /** Whether its gateway is alive, and has not answered. */
+  public boolean owed() {
+    return !answered && !gatewayUptime().ended();
+  }
+
+  public void handTo(SimHost host) {
+    gatewayUptime = host.watch();
   }
 
   void forgetAnswer() {
     outcome = Outcome.UNANSWERED;
     answeredNanos = NEVER;
-    disturb();
   }
 
   public void answer(Outcome answer, long nowNanos) {
@@ -79,6 +87,9 @@ public final class Write {
     }
     outcome = answer;
     answeredNanos = nowNanos;
+    answered = true;
+    Uptime taken = gatewayUptime();
+    gatewayUptime = () -> taken;
   }
 
   @Override

@@ -10,7 +10,7 @@ import io.skerry.sim.history.Write;
 final class OnlyWrittenPointsShow implements Promise {
   @Override
   public void check(History history) {
-    for (Read read : history.reads()) {
+    for (Read read : history.readsAndParts()) {
       read.points()
           .forEach(
               (cell, id) -> {

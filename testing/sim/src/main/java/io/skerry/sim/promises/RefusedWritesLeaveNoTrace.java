@@ -8,7 +8,7 @@ import io.skerry.sim.history.Write;
 final class RefusedWritesLeaveNoTrace implements Promise {
   @Override
   public void check(History history) {
-    for (Read read : history.reads()) {
+    for (Read read : history.readsAndParts()) {
       for (int id : read.points().values()) {
         Write write = history.writes().get(id);
         if (write.outcome() == Write.Outcome.REFUSED) {

@@ -36,7 +36,8 @@ final class Sightings {
    */
   boolean yieldsTo(Write first, Write second) {
     // A jump of its clock makes a gateway give up early, which no real monotonic clock does.
-    long givenUpNanos = first.gatewayDisturbed() ? Write.NEVER : first.answeredNanos();
+    long givenUpNanos =
+        first.gatewayUptime().jumpedNanos() > 0 ? Write.NEVER : first.answeredNanos();
     return precedes(first, second)
         || Math.min(givenUpNanos, first.sentNanos() + OLD_NANOS) < second.sentNanos();
   }
