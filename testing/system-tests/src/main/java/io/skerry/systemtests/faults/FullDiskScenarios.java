@@ -1,6 +1,6 @@
 package io.skerry.systemtests.faults;
 
-import static io.skerry.systemtests.history.Expectation.INVISIBLE;
+import static io.skerry.systemtests.history.Expectation.INVISIBLE_TO_WRITERS;
 import static io.skerry.systemtests.history.Expectation.MEMORY_PRESSURE;
 import static io.skerry.systemtests.history.Expectation.OUTAGE;
 import static io.skerry.systemtests.history.Expectation.RESUMES_IN_10_S;
@@ -70,7 +70,7 @@ final class FullDiskScenarios {
 
   List<Scenario> all() {
     List<Scenario> all = new ArrayList<>();
-    all.add(new Scenario("store-away", INVISIBLE, this::doWithoutStore));
+    all.add(new Scenario("store-away", INVISIBLE_TO_WRITERS, this::doWithoutStore));
     addBoth(all, "", () -> () -> {});
     addBoth(all, "-kill-log", () -> kill(List.of(logLeader())));
     addBoth(all, "-freeze-log", () -> freeze(logLeader()));

@@ -2,8 +2,10 @@ package io.skerry.systemtests.history;
 
 /** What a fault may cost writers. None excuses a wrong answer. */
 public enum Expectation {
-  /** Every write is acknowledged, within 10 s. */
+  /** Every write is acknowledged, within 10 s, and no read fails. */
   INVISIBLE(10_000),
+  /** As above, but a read may need a store that is away, or an earlier release that stops. */
+  INVISIBLE_TO_WRITERS(10_000),
   /** Another client or a machine misbehaves. As above, and reads go on too. */
   BYSTANDER(10_000),
   RESUMES_IN_2_S(2_000),
@@ -27,7 +29,7 @@ public enum Expectation {
 
   boolean allows(Event.Write write) {
     return switch (this) {
-      case INVISIBLE, BYSTANDER -> write.acknowledged();
+      case INVISIBLE, INVISIBLE_TO_WRITERS, BYSTANDER -> write.acknowledged();
       case MEMORY_PRESSURE -> write.acknowledged() || write.status() == 503;
       default -> true;
     };
