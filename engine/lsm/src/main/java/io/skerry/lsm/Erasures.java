@@ -21,7 +21,7 @@ public final class Erasures {
     this(cutoffs, tombstones, ownership, LapseIndex.NONE);
   }
 
-  /** For reads, which alone go by lapses. */
+  /** For what must see the points as reads do. Merges do not go by lapses. */
   public Erasures(
       Cutoffs cutoffs, TombstoneIndex tombstones, Ownership ownership, LapseIndex lapses) {
     this.lapses = lapses;

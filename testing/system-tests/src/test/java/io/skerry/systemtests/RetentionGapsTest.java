@@ -8,6 +8,8 @@ import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +60,44 @@ class RetentionGapsTest {
       cluster.client().post("/admin/flush");
       assertThat(pointsOf(cluster, "m_v")).isEqualTo(20);
     }
+  }
+
+  @Test
+  void aDeleteTakesNoSampleForTheTwinOfAHiddenLeftover(@TempDir Path dir) throws Exception {
+    String options = "--small --storage 1 --regions 1 --replica-label replica";
+    try (LocalCluster cluster = LocalCluster.start(dir, options)) {
+      long now = System.currentTimeMillis() / 1_000;
+      long old = now - Duration.ofHours(2).toSeconds();
+      // The recent points keep the file from being dropped or rewritten.
+      assertThat(
+              cluster
+                  .write(scrapes("m,replica=a", old, 10) + scrapes("r", now - 1_500, 100))
+                  .statusCode())
+          .isEqualTo(204);
+      cluster.client().post("/admin/flush");
+      cluster.client().post("/admin/retention?period=1h&grace=1s&confirm=true");
+      Await.until(
+          "the grace has passed",
+          () -> cluster.client().get("/admin/retention").hasNonNull("recoverable_from"));
+      cluster.client().post("/admin/retention?period=30d&grace=1d");
+      assertThat(cluster.write(scrapes("m,replica=b", old + 2, 10)).statusCode()).isEqualTo(204);
+
+      String bounds = "&start=%d&end=%d".formatted(old + 55, old + 61);
+      cluster.client().open("POST", "/api/v1/admin/tsdb/delete_series?match=m_v" + bounds).close();
+      assertThat(
+              cluster
+                  .client()
+                  .get(QUERY + "count_over_time(m_v%5B1d%5D)")
+                  .at("/data/result/0/value/1")
+                  .asString())
+          .isEqualTo("10");
+    }
+  }
+
+  private static String scrapes(String series, long fromSeconds, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(n -> "%s v=%d %d000000000\n".formatted(series, n, fromSeconds + 15L * n))
+        .collect(Collectors.joining());
   }
 
   private static int pointsOf(LocalCluster cluster, String metric) throws IOException {

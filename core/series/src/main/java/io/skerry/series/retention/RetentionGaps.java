@@ -31,7 +31,11 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
     boolean sameRules = old.policy().rules().equals(next.policy().rules());
     long until = sameRules ? dropped.ordinaryNanos() : dropped.latestNanos();
     ClusterSettings changed = settings.with(Retention.SETTING, next);
-    if (!old.policy().shortens(next.policy()) || dropped.latestNanos() == Cutoffs.NEVER) {
+    // Files also keep more again once too many policies have been replaced within one grace.
+    boolean keepsMore =
+        old.policy().shortens(next.policy())
+            || next.purgeable().latestNanos() < dropped.latestNanos();
+    if (!keepsMore || dropped.latestNanos() == Cutoffs.NEVER) {
       return changed;
     } else if (formats.allows(Lapses.class)) {
       changed = changed.with(Lapses.SETTING, settings.get(Lapses.SETTING).with(dropped));

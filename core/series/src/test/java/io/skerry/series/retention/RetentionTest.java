@@ -65,6 +65,22 @@ class RetentionTest {
   }
 
   @Test
+  void whatWasDroppedIsRememberedThroughAnyNumberOfShorterPeriodsInOneGrace() {
+    run(2 * DAY);
+    long dropped = retention.purgeable().latestNanos();
+    ClusterSettings settings = ClusterSettings.NONE.with(Retention.SETTING, retention);
+    for (int days : new int[] {89, 88, 87, 86, 85, 84, 83, 82, 81, 365}) {
+      Retention next =
+          RetentionChange.period(days * DAY).applyTo(settings.get(Retention.SETTING), wall);
+      settings = RetentionGaps.withRetention(settings, next, LEVEL);
+    }
+    assertThat(mayHaveGaps(settings, 100 * DAY)).isTrue();
+    assertThat(settings.get(Lapses.SETTING).list())
+        .map(lapse -> lapse.cutoffs().latestNanos())
+        .containsExactly(dropped);
+  }
+
+  @Test
   void aLapseStaysWhileItHidesMoreThanALaterOneAndAPurgeTakesItsLabelValues() {
     Selector metric = Selector.of(List.of(Matcher.metric("pmu")));
     Selector customer = Selector.of(List.of(Matcher.equal("customer", "4711")));

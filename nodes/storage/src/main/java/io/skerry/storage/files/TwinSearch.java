@@ -4,6 +4,7 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.lsm.Erasures;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileStore;
+import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.Ownership;
 import io.skerry.lsm.TombstoneIndex;
 import io.skerry.lsm.Tombstones;
@@ -29,6 +30,7 @@ final class TwinSearch {
 
   private final FileStore store;
   private final Ownership ownership;
+  private final LapseIndex lapses;
   private final Manifest next;
   private final long appliedThrough;
   private final List<Deletion> bounded;
@@ -36,6 +38,7 @@ final class TwinSearch {
   TwinSearch(Services services, Manifest current, Manifest next) {
     this.next = next;
     store = services.files();
+    lapses = services.removals().lapses();
     ownership = services.lineage().ownership(next.region());
     appliedThrough = current.tombstones().appliedThrough();
     bounded =
@@ -59,7 +62,7 @@ final class TwinSearch {
     try {
       return store.voidTwins(
           next.files(),
-          new Erasures(Cutoffs.NONE, new TombstoneIndex(before), ownership),
+          new Erasures(Cutoffs.NONE, new TombstoneIndex(before), ownership, lapses),
           bounded,
           key);
     } catch (MalformedException | NoSuchFileException lost) {
