@@ -41,7 +41,7 @@ by a purge. Undoing a mistake within its grace, back to the earlier period, need
 
 ## The fix
 
-Nothing is deleted. The change of settings that lengthens retention also records the cutoffs by which files could drop points until then, as a numbered *lapse*, whether the
+Nothing is deleted (9ab0ddd1). The change of settings that lengthens retention also records the cutoffs by which files could drop points until then, as a numbered *lapse*, whether the
 controller makes it or `--retention` does. Reads apply each lapse to the files from before it. So all regions hide the same time at the same moment, and one that is idle or down has nothing to do.
 
 A file's name says which lapses came before it: `5-12.after3.data`. A flush lists the store's settings after its buffer is frozen, and takes the latest number. A gateway accepts a backfill only once
@@ -70,3 +70,7 @@ a longer period, and take space until that ends. Each lengthening leaves a few f
 - if they were unflushed for the whole grace: their region was down, or the grace is a few seconds;
 - once a purge has dropped the selector of a removed rule that tests a label, since no object may keep that value;
 - past 64 lapses that each hide something that the later ones do not.
+
+An independent test found three more: [a purge](bug-purge_uncovers_other_series_leftovers.md) also uncovers series that the removed rule never matched, [a pair's purge](bug-twin_purge_merges_across_lapse.md) merges across a lapse,
+and [clocks that go back](bug-clocks_set_back_show_leftovers.md) record none. It also found that the new `LENGTHENED_RETENTION` missed four planted bugs in the order of expiry, since lapses hid their effect.
+Half of its runs now have no lapses and the earlier check, and catch all four within three seeds.

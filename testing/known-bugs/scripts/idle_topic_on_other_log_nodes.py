@@ -1,0 +1,41 @@
+"""Log nodes start on old directories by mistake, and the latest are put back as the runbook says. A write acknowledged meanwhile is lost.
+
+Promised: a log that is behind serves nothing. Happens: there are six log nodes, and the idle topic lacks a voter of the busy one. It takes a
+write on the old disks, and on the right disks it is then blocked until it is forced. In the control the old directories are never used.
+"""
+import os, subprocess, time
+from lib import CONTROL, Cluster, ms, q, until, verdict
+
+logs = [f'l{number}' for number in range(1, 7)]
+c = Cluster(n=(6, 1, 1, 1), regions=2, init=['--topics', '2', '--partition-by', 'site'])
+apart = lambda topics: len({id for topic in topics for id in topic['in_sync']}) == 6
+assert until(lambda: apart(c.get('/admin/topics')), 90), c.get('/admin/topics')
+time.sleep(3)
+topic_of = {r['id']: r['topic'] for r in c.regions()}
+site = {topic_of[c.get('/admin/locate?' + q(series=f'm_v{{site="{k}"}}'))['region']]: k for k in range(20)}
+now = ms()
+
+
+def restart(away=None, back=None):
+    c.kill(*logs)
+    for id in logs:
+        if away and not CONTROL:
+            subprocess.run(['mv' if back else 'cp', *([] if back else ['-a']), f'{c.dir}/{id}', f'{c.dir}/{id}.{away}'], check=True)
+        if back and not CONTROL:
+            os.rename(f'{c.dir}/{id}.{back}', f'{c.dir}/{id}')
+        c.start(id)
+
+
+assert c.write(f'm,site={site[0]} v=1 {now}\nm,site={site[1]} v=1 {now}')[0] == 204
+assert c.post('/admin/flush')[0] == 200
+restart('old')
+c.up()
+assert c.write(f'm,site={site[0]} v=2 {now + 1}')[0] == 204
+assert c.post('/admin/flush')[0] == 200
+restart('latest', 'old')
+taken = until(lambda: c.write(f'm,site={site[1]} v=3 {now + 2}')[0] == 204, 25)
+restart('mistake', 'latest')
+read = lambda: c.export(f'm_v{{site="{site[1]}"}}')
+answer = until(lambda: (found := read())[0] == 200 and found, 40) or read()
+whole = answer[0] == 200 and (not taken or any(now + 2 in points for points in answer[1].values()))
+verdict(not whole, f'a write on the old directories was acknowledged: {bool(taken)}; on the latest the export gives {str(answer)[:400]}')
